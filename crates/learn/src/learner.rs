@@ -1,0 +1,104 @@
+//! The contract between a learner and the rest of Tamsin.
+//!
+//! Every method here is a function of its arguments and the recipe, bit for bit: on any processor,
+//! on any thread, and whatever was called before.
+
+use std::sync::Arc;
+
+use tamsin_protocol::{Contribution, Digest, Part};
+use tamsin_records::Row;
+
+/// The key of a ChaCha stream.
+pub type Seed = [u8; 32];
+
+/// Why a learner could not do as asked. The text never holds a measurement.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The recipe names no known learner, or its features or settings are wrong.
+    #[error("bad recipe: {0}")]
+    Recipe(String),
+    /// A checkpoint, contribution or model is malformed, not finite or absurdly large.
+    #[error("malformed {0}")]
+    Malformed(String),
+    /// Training failed and may be tried again.
+    #[error("training failed: {0}")]
+    Training(String),
+}
+
+/// Turns slices of records into checkpoints, checkpoints into contributions, and those into a model.
+pub trait Learner: Send + Sync {
+    /// Covers the recipe and the version of the code; the root of every checkpoint's name.
+    fn identity(&self) -> Digest;
+
+    /// The checkpoint before any slice. `seed` differs from shard to shard.
+    fn start(&self, seed: Seed) -> Result<Vec<u8>, Error>;
+
+    /// The checkpoint after one more slice. `stays` come in a canonical order and may be empty.
+    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error>;
+
+    /// Present if this learner can take a stay back out of a checkpoint.
+    fn reversible(&self) -> Option<&dyn Reversible> {
+        None
+    }
+
+    /// An empty tally of a site's shards.
+    fn tally(&self) -> Box<dyn Tally>;
+
+    /// Refuses a contribution that must not reach a merge.
+    fn check(&self, contribution: &Contribution) -> Result<(), Error>;
+
+    /// A merger for a hub.
+    fn merger(&self) -> Box<dyn Merger>;
+
+    /// Reads what a merger made.
+    fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error>;
+}
+
+/// A learner whose checkpoint is a sum of integers with one term for each stay.
+///
+/// Such a checkpoint depends on the set of stays alone, not on their slices or order.
+pub trait Reversible: Send + Sync {
+    /// Gives exactly the bytes that training from the start would, had `removed` been absent and `added` present.
+    fn amend(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error>;
+}
+
+/// A site's running combination of one checkpoint for each shard in service.
+pub trait Tally: Send {
+    /// Adds the checkpoint of a shard that is not in the tally.
+    fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error>;
+
+    /// Takes a shard out, given the checkpoint that was inserted for it.
+    fn remove(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error>;
+
+    /// The parts of the contribution. `noise` is a secret function of the checkpoints in the tally.
+    fn parts(&self, noise: Seed) -> Vec<Part>;
+}
+
+/// Makes one model of many contributions. It may cache, but its result never depends on earlier calls.
+pub trait Merger: Send {
+    /// Merges checked contributions, given in order of site.
+    fn merge(&mut self, contributions: &[Arc<Contribution>]) -> Result<Vec<Part>, Error>;
+}
+
+/// A measurement's share in a risk.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Driver {
+    /// The measurement's column name, or the name of a derived input.
+    pub measurement: String,
+    /// How far it moves the log-odds from those of a normal value.
+    pub effect: f64,
+}
+
+/// A model that can be served. Stays are not empty, and in increasing order of hour.
+pub trait Model: Send + Sync {
+    /// The probability of sepsis at the stay's last hour.
+    fn risk(&self, stay: &[Row]) -> f64;
+
+    /// For each row, the same bits as [`Model::risk`] of the stay up to that row.
+    fn risks(&self, stay: &[Row]) -> Vec<f64>;
+
+    /// What moved the last hour's risk, largest first. Empty if the model cannot say.
+    fn drivers(&self, _stay: &[Row]) -> Vec<Driver> {
+        Vec::new()
+    }
+}

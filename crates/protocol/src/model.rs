@@ -1,0 +1,130 @@
+//! What the protocol knows about models: their names and sizes, never their arithmetic.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, SiteId, Token};
+
+/// Everything, besides records, that decides what a federation learns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The learner's name.
+    pub learner: String,
+    /// The root of all randomness in training.
+    pub seed: u64,
+    /// The text of the features file.
+    pub features: String,
+    /// The learner's own settings, as TOML.
+    pub settings: String,
+}
+
+impl Recipe {
+    /// Names the recipe by its content.
+    pub fn name(&self) -> Digest {
+        let Self { learner, seed, features, settings } = self;
+        let fields = [learner.as_bytes(), &seed.to_le_bytes(), features.as_bytes(), settings.as_bytes()];
+        Digest::of("tamsin recipe 1", &fields)
+    }
+}
+
+/// How a site divides its patients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Shards train in isolation from each other.
+    pub shards: u32,
+    /// A shard trains its slices in order.
+    pub slices: u32,
+}
+
+/// A piece of a contribution or of a served model. Links send only the parts that changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    digest: Digest,
+    bytes: Bytes,
+}
+
+impl Part {
+    /// Names `bytes` by their hash.
+    pub fn new(bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self { digest: Digest::of("tamsin part 1", &[&bytes]), bytes }
+    }
+
+    /// The hash of the bytes.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The content, which only the learner understands.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+/// The checkpoint that one shard contributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardHead {
+    /// How many slices it has trained, empty ones included; zero if the shard is out of service.
+    pub slices: u32,
+    /// The checkpoint's keyed digest.
+    pub checkpoint: Digest,
+}
+
+/// The public description of a contribution.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The name of the recipe that trained it.
+    pub recipe: Digest,
+    /// One head for each of the site's shards, in order.
+    pub shards: Vec<ShardHead>,
+    /// Records behind those heads.
+    pub rows_serving: u64,
+    /// Records that the site holds.
+    pub rows_held: u64,
+}
+
+/// What a site makes of its shards' checkpoints. Confidential, and never written to a disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contribution {
+    /// What it was made from.
+    pub manifest: Manifest,
+    /// What the hub merges.
+    pub parts: Vec<Part>,
+}
+
+impl Contribution {
+    /// Names the contribution by its maker and content.
+    pub fn name(&self, site: SiteId) -> Digest {
+        let mut heads = Vec::new();
+        for head in &self.manifest.shards {
+            heads.extend(head.slices.to_le_bytes());
+            heads.extend(head.checkpoint.0);
+        }
+        let parts: Vec<u8> = self.parts.iter().flat_map(|part| part.digest.0).collect();
+        Digest::of("tamsin contribution 1", &[&site.0.to_le_bytes(), &self.manifest.recipe.0, &heads, &parts])
+    }
+}
+
+/// The checkpoints that an erasure cost one shard of one lineage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirement {
+    /// The name of the lineage's recipe.
+    pub recipe: Digest,
+    /// The lineage's layout.
+    pub layout: Layout,
+    /// Which shard.
+    pub shard: u32,
+    /// The checkpoints that saw the patient, now deleted.
+    pub retired: Vec<ShardHead>,
+    /// Those trained in their place.
+    pub replacements: Vec<ShardHead>,
+}
+
+/// A site's finding that some patients are gone from its records and from all its lineages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    /// The patients, who shared the work below.
+    pub tokens: Vec<Token>,
+    /// One for each lineage that had seen them.
+    pub retirements: Vec<Retirement>,
+}

@@ -1,0 +1,67 @@
+//! One hour, one stay and one patient's id.
+
+use std::fmt;
+
+/// How many measurements a record has room for.
+pub const MEASUREMENT_COUNT: usize = 39;
+
+/// The measurements' column names, in the order of [`Row::values`].
+#[rustfmt::skip]
+pub const MEASUREMENTS: [&str; MEASUREMENT_COUNT] = [
+    "HR", "O2Sat", "Temp", "SBP", "MAP", "DBP", "Resp", "EtCO2", "BaseExcess", "HCO3", "FiO2", "pH", "PaCO2",
+    "SaO2", "AST", "BUN", "Alkalinephos", "Calcium", "Chloride", "Creatinine", "Bilirubin_direct", "Glucose",
+    "Lactate", "Magnesium", "Phosphate", "Potassium", "Bilirubin_total", "TroponinI", "Hct", "Hgb", "PTT",
+    "WBC", "Fibrinogen", "Platelets", "Age", "Gender", "Unit1", "Unit2", "HospAdmTime",
+];
+
+/// One hour of one stay.
+#[derive(Clone, Copy, Debug)]
+pub struct Row {
+    /// Hours since admission.
+    pub hour: u32,
+    /// Finite, or [`f32::NAN`] where nothing was measured.
+    pub values: [f32; MEASUREMENT_COUNT],
+    /// Whether sepsis has begun or begins within six hours. Every stored row has one.
+    pub label: Option<bool>,
+}
+
+impl PartialEq for Row {
+    fn eq(&self, other: &Self) -> bool {
+        (self.hour, self.label) == (other.hour, other.label)
+            && self.values.map(f32::to_bits) == other.values.map(f32::to_bits)
+    }
+}
+
+/// The records of one encounter.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stay {
+    /// Whose stay it is.
+    pub patient: PatientId,
+    /// Unique for that patient at that hospital.
+    pub encounter: String,
+    /// In strictly increasing order of hour.
+    pub rows: Vec<Row>,
+}
+
+/// A patient's identifier. It can be neither displayed nor serialized, so it reaches no log or hub by accident.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PatientId(String);
+
+impl PatientId {
+    /// Accepts 1 to 128 bytes.
+    pub fn new(id: impl Into<String>) -> Option<Self> {
+        let id = id.into();
+        (1..=128).contains(&id.len()).then_some(Self(id))
+    }
+
+    /// The id itself, for hashing it or for sending it to the hospital's own site.
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for PatientId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PatientId(..)")
+    }
+}
