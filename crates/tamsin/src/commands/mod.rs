@@ -1,0 +1,27 @@
+//! The subcommands. Each module has an `Args`, whose doc comment is the command's help, and a
+//! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their work.
+
+mod completions;
+
+macro_rules! commands {
+    ($($name:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        #[allow(clippy::large_enum_variant, reason = "there is one, for the life of the process")]
+        pub enum Command {
+            $($name($module::Args),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$name(args) => $module::run(args),)*
+                }
+            }
+        }
+    };
+}
+
+// In the order of `--help`.
+commands! {
+    Completions => completions,
+}
