@@ -1,0 +1,256 @@
+//! The JSON that a site takes and gives. The server, the client and the OpenAPI document all come from here.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::{Digest, Token};
+use utoipa::ToSchema;
+
+pub use crate::hour::Hour;
+pub use crate::timestamp::Timestamp;
+
+/// The largest request body.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+
+/// The most ids that one request may name.
+pub const MAX_IDS: usize = 50_000;
+
+/// How long an erasure may take from its acceptance: 72 hours.
+pub const DEADLINE_MS: u64 = 72 * 3_600_000;
+
+/// An error, as RFC 9457 describes it. It never holds a patient's id or a measurement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// The kind of problem, as a URI that stays the same from release to release.
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// The kind of problem, in words.
+    pub title: String,
+    /// The HTTP status. 503 means "not done, safe to retry".
+    pub status: u16,
+    /// What went wrong this time, and what to do.
+    pub detail: String,
+}
+
+/// What became of the rows of a load, now durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Loaded {
+    /// New rows and corrections.
+    pub stored: u64,
+    /// Rows that the site already had.
+    pub unchanged: u64,
+    /// Rows of erased patients, which were dropped.
+    pub suppressed: u64,
+}
+
+/// One stay so far.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[schema(examples(json!({"hours": [{"hour": 1, "HR": 92.0, "Temp": 38.4}, {"hour": 2, "HR": 104.0}]})))]
+pub struct PredictRequest {
+    /// Oldest first.
+    #[schema(min_items = 1)]
+    pub hours: Vec<Hour>,
+}
+
+/// The risk at a stay's last hour.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Prediction {
+    /// The probability of sepsis within six hours, printed so that it reads back to the same bits.
+    pub risk: f64,
+    /// The version that answered. One version means one function.
+    #[schema(value_type = String)]
+    pub model_version: Digest,
+    /// Shards behind that version, across the network.
+    pub shards_serving: u64,
+    /// Shards that there would be, were none withdrawn.
+    pub shards_total: u64,
+    /// What moved the risk, largest first. Only with `?explain=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drivers: Option<Vec<Driver>>,
+}
+
+/// A measurement's share in a risk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Driver {
+    /// A column's name, or the name of a derived input.
+    pub measurement: String,
+    /// How far it moves the log-odds from those of a normal value.
+    pub effect: f64,
+}
+
+/// A risk for every row of a table, all from one version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchPrediction {
+    /// The version that answered.
+    #[schema(value_type = String)]
+    pub model_version: Digest,
+    /// In row order, each from that stay's rows up to that hour.
+    pub risks: Vec<f64>,
+}
+
+/// Patients, by the ids that hospitals know them by.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(examples(json!({"patient_ids": ["MRN-0012345"]})))]
+pub struct PatientIds {
+    /// Each of 1 to 128 bytes, compared byte for byte.
+    #[schema(max_items = 50_000)]
+    pub patient_ids: Vec<String>,
+}
+
+/// How far an erasure has come. It only moves forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Durable: it survives any crash.
+    Accepted,
+    /// No prediction that starts from now on, at any site, owes anything to the patient.
+    Fenced,
+    /// Also purged and retrained at every hospital that held the patient.
+    Complete,
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Accepted => "accepted",
+            Self::Fenced => "fenced",
+            Self::Complete => "complete",
+        })
+    }
+}
+
+/// An acknowledged erasure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// The same for the same patient, at every site.
+    #[schema(value_type = String)]
+    pub id: Token,
+    /// Its state when the reply was made.
+    pub state: State,
+}
+
+/// The acknowledgement of a request to erase.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipts {
+    /// In request order.
+    pub erasures: Vec<Receipt>,
+}
+
+/// An erasure's progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Erasure {
+    /// The same for the same patient, at every site.
+    #[schema(value_type = String)]
+    pub id: Token,
+    /// How far it has come.
+    pub state: State,
+    /// The sites that it waits for, such as `site-3`.
+    pub waiting_for: Vec<String>,
+    /// When it became durable.
+    pub accepted_at: Timestamp,
+    /// When it was fenced.
+    pub fenced_at: Option<Timestamp>,
+    /// When it became complete.
+    pub completed_at: Option<Timestamp>,
+    /// 72 hours after `accepted_at`.
+    pub due_at: Timestamp,
+}
+
+/// Erasures to look up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lookup {
+    /// As the site gave them. Any other text is an unknown id.
+    #[schema(max_items = 50_000)]
+    pub ids: Vec<String>,
+}
+
+/// The result of a lookup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Erasures {
+    /// In request order; null for an unknown id.
+    pub erasures: Vec<Option<Erasure>>,
+}
+
+/// Where a site keeps a patient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Placement {
+    /// Counted from 0.
+    pub shard: u32,
+    /// Counted from 0.
+    pub slice: u32,
+}
+
+/// Where a site keeps some patients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Placements {
+    /// In request order; empty where this site holds nothing.
+    pub placements: Vec<Vec<Placement>>,
+}
+
+/// What a version was merged from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Version {
+    /// In order of site.
+    pub sites: Vec<Seat>,
+}
+
+/// One site's part in a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Seat {
+    /// Such as `site-3`.
+    pub site: String,
+    /// The name of its contribution.
+    #[schema(value_type = String)]
+    pub contribution: Digest,
+}
+
+/// The checkpoints behind a contribution.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Contribution {
+    /// In order of shard.
+    pub shards: Vec<Shard>,
+}
+
+/// One shard's part in a contribution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Shard {
+    /// Counted from 0.
+    pub shard: u32,
+    /// How many slices it has trained, empty ones included.
+    pub slices: u32,
+    /// The checkpoint's digest.
+    #[schema(value_type = String)]
+    pub checkpoint: Digest,
+}
+
+/// A site's own view of itself. It is given even when no hub can be reached.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// Such as `site-3`.
+    pub site: String,
+    /// Whether a prediction would be answered now.
+    pub serving: bool,
+    /// Nothing is left to train, purge or publish, and the version served has this site's latest contribution.
+    pub settled: bool,
+    /// The version being served.
+    #[schema(value_type = Option<String>)]
+    pub model_version: Option<Digest>,
+    /// Patients held.
+    pub patients: u64,
+    /// Records held.
+    pub records: u64,
+    /// True while the site lacks records that it once confirmed.
+    pub records_missing: bool,
+    /// Records fed to the learner since the process began, each counted once for each time it was trained.
+    pub rows_trained: u64,
+    /// Checkpoints on disk.
+    pub checkpoints: u64,
+    /// Their size.
+    pub checkpoint_bytes: u64,
+    /// Hubs that are up, caught up and voting, as last heard.
+    pub hubs_voting: u32,
+    /// Why predictions are refused, if they are.
+    pub refusal: Option<String>,
+    /// What keeps training or purging from going on, if anything does.
+    pub trouble: Option<String>,
+}
