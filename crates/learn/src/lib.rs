@@ -1,5 +1,8 @@
 //! Features, learners and merging; pure and deterministic.
 
+pub mod features;
 mod learner;
+mod registry;
 
 pub use learner::{Driver, Error, Learner, Merger, Model, Reversible, Seed, Tally};
+pub use registry::{DEFAULT_LEARNER, default_layout, default_recipe, learner};

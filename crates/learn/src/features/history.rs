@@ -1,0 +1,166 @@
+//! The running summaries of one stay.
+
+use tamsin_records::Row;
+
+use super::{Features, INPUT_LIMIT, SIGNALS_MAX};
+
+const SHORT_HALF_LIFE_HOURS: f32 = 2.0;
+const LONG_HALF_LIFE_HOURS: f32 = 8.0;
+/// The age at which a value counts as half stale.
+const HALF_STALE_HOURS: f32 = 6.0;
+/// The number of measurements at which `count` is half way to its limit.
+const HALF_COUNT: f32 = 6.0;
+
+/// One number for each signal. Keeping each summary in its own array lets an hour pass in vector steps.
+type Lanes = [f32; SIGNALS_MAX];
+
+/// A way of reducing a signal's past to one number.
+#[derive(Clone, Copy)]
+pub(super) enum Summary {
+    Last,
+    Step,
+    Short,
+    Long,
+    Rise,
+    High,
+    Low,
+    Spread,
+    Seen,
+    Staleness,
+    Count,
+    Rate,
+}
+
+impl Summary {
+    pub fn named(name: &str) -> Option<Self> {
+        Some(match name {
+            "last" => Self::Last,
+            "step" => Self::Step,
+            "short" => Self::Short,
+            "long" => Self::Long,
+            "rise" => Self::Rise,
+            "high" => Self::High,
+            "low" => Self::Low,
+            "spread" => Self::Spread,
+            "seen" => Self::Seen,
+            "staleness" => Self::Staleness,
+            "count" => Self::Count,
+            "rate" => Self::Rate,
+            _ => return None,
+        })
+    }
+}
+
+/// What is remembered of a stay so far. Its size does not grow with the stay.
+pub struct History<'a> {
+    features: &'a Features,
+    hour: Option<u32>,
+    /// In the signal's own unit, and NaN until known. All other values are scaled.
+    latest: Lanes,
+    last: Lanes,
+    previous: Lanes,
+    first: Lanes,
+    short: Lanes,
+    long: Lanes,
+    high: Lanes,
+    low: Lanes,
+    spread: Lanes,
+    age_hours: Lanes,
+    count: Lanes,
+    rate: Lanes,
+}
+
+impl<'a> History<'a> {
+    pub(super) fn new(features: &'a Features) -> Self {
+        let zeros = [0.0; SIGNALS_MAX];
+        Self {
+            features,
+            hour: None,
+            latest: [f32::NAN; SIGNALS_MAX],
+            last: zeros,
+            previous: zeros,
+            first: zeros,
+            short: zeros,
+            long: zeros,
+            high: zeros,
+            low: zeros,
+            spread: zeros,
+            age_hours: zeros,
+            count: zeros,
+            rate: zeros,
+        }
+    }
+
+    /// Takes in the stay's next row.
+    pub fn push(&mut self, row: &Row) {
+        let gap_hours = self.hour.map_or(1, |hour| row.hour.saturating_sub(hour).max(1));
+        self.hour = Some(row.hour);
+        let [short_pull, long_pull] = [SHORT_HALF_LIFE_HOURS, LONG_HALF_LIFE_HOURS]
+            .map(|half_life| 1.0 - libm::exp2f(-(gap_hours as f32) / half_life));
+
+        for lane in 0..SIGNALS_MAX {
+            self.age_hours[lane] += gap_hours as f32;
+            self.rate[lane] -= long_pull * self.rate[lane];
+        }
+        for (lane, signal) in self.features.signals.iter().enumerate() {
+            let value = signal.read(row, &self.latest);
+            if !value.is_nan() {
+                let scaled = if value == self.latest[lane] { self.last[lane] } else { signal.scale(value) };
+                self.latest[lane] = value;
+                self.observe(lane, scaled);
+            }
+        }
+        for lane in 0..SIGNALS_MAX {
+            let last = self.last[lane];
+            let pulled = |summary: f32| summary + long_pull * (last - summary);
+            self.spread[lane] += long_pull * ((last - self.short[lane]).abs() - self.spread[lane]);
+            self.short[lane] += short_pull * (last - self.short[lane]);
+            self.long[lane] = pulled(self.long[lane]);
+            self.high[lane] = if last > self.high[lane] { last } else { pulled(self.high[lane]) };
+            self.low[lane] = if last < self.low[lane] { last } else { pulled(self.low[lane]) };
+        }
+    }
+
+    fn observe(&mut self, lane: usize, value: f32) {
+        if self.count[lane] == 0.0 {
+            let Self { last, first, short, long, high, low, .. } = self;
+            for summary in [last, first, short, long, high, low] {
+                summary[lane] = value;
+            }
+        }
+        self.previous[lane] = self.last[lane];
+        self.last[lane] = value;
+        self.age_hours[lane] = 0.0;
+        self.count[lane] += 1.0;
+        self.rate[lane] += 1.0;
+    }
+
+    /// Writes the inputs at the latest row: [`Features::width`] numbers, each within [`INPUT_LIMIT`].
+    pub fn write(&self, inputs: &mut [f32]) {
+        assert_eq!(inputs.len(), self.features.width());
+        for (value, input) in inputs.iter_mut().zip(&self.features.inputs) {
+            *value = self.summarise(input.signal, input.summary).clamp(-INPUT_LIMIT, INPUT_LIMIT);
+        }
+    }
+
+    fn summarise(&self, lane: usize, summary: Summary) -> f32 {
+        // From 0 towards 2, so that counts and ages are on the same scale as values.
+        let saturate = |amount: f32, half: f32| 2.0 * amount / (amount + half);
+        let seen = self.count[lane] > 0.0;
+        match summary {
+            Summary::Last => self.last[lane],
+            Summary::Step => self.last[lane] - self.previous[lane],
+            Summary::Short => self.short[lane],
+            Summary::Long => self.long[lane],
+            Summary::Rise => self.last[lane] - self.first[lane],
+            Summary::High => self.high[lane],
+            Summary::Low => self.low[lane],
+            Summary::Spread => self.spread[lane],
+            Summary::Seen => f32::from(seen),
+            Summary::Staleness if seen => saturate(self.age_hours[lane], HALF_STALE_HOURS),
+            Summary::Staleness => 2.0,
+            Summary::Count => saturate(self.count[lane], HALF_COUNT),
+            Summary::Rate => saturate(self.rate[lane], HALF_COUNT / 2.0),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Turns a stay into one vector of inputs for each hour, from that stay's own past alone.
+
+mod file;
+mod history;
+mod signal;
+
+use tamsin_records::Row;
+
+pub use self::history::History;
+use self::history::Summary;
+use self::signal::Signal;
+use crate::Error;
+
+/// The features file that ships with Tamsin.
+pub const DEFAULT_FEATURES: &str = include_str!("../../features.toml");
+
+/// No input is further from zero than this, however absurd the record.
+pub const INPUT_LIMIT: f32 = 6.0;
+
+const FORMAT: u32 = 1;
+const SIGNALS_MAX: usize = 64;
+
+/// A checked features file.
+pub struct Features {
+    signals: Vec<Signal>,
+    inputs: Vec<Input>,
+}
+
+struct Input {
+    name: String,
+    signal: usize,
+    summary: Summary,
+}
+
+impl Features {
+    /// Reads the text of a features file.
+    pub fn parse(text: &str) -> Result<Self, Error> {
+        let refuse = |why: String| Error::Recipe(format!("features file: {why}"));
+        let file: file::File = toml::from_str(text).map_err(|error| refuse(error.to_string()))?;
+        if file.format != FORMAT {
+            return Err(refuse(format!("format {} is unknown; this release reads {FORMAT}", file.format)));
+        }
+        if file.signal.len() > SIGNALS_MAX {
+            return Err(refuse(format!("it may declare at most {SIGNALS_MAX} signals")));
+        }
+        let mut features = Self { signals: Vec::new(), inputs: Vec::new() };
+        for declared in &file.signal {
+            features.declare(declared).map_err(|why| refuse(format!("signal {:?}: {why}", declared.name)))?;
+        }
+        if features.inputs.is_empty() {
+            return Err(refuse("it declares no summaries".into()));
+        }
+        Ok(features)
+    }
+
+    fn declare(&mut self, declared: &file::Declaration) -> Result<(), String> {
+        let signal = self.signals.len();
+        self.signals.push(Signal::new(declared, &self.signals)?);
+        for name in &declared.summaries {
+            let summary = Summary::named(name).ok_or_else(|| format!("no summary is named {name:?}"))?;
+            self.inputs.push(Input { name: format!("{}.{name}", declared.name), signal, summary });
+        }
+        Ok(())
+    }
+
+    /// How many inputs an hour has.
+    pub fn width(&self) -> usize {
+        self.inputs.len()
+    }
+
+    /// The inputs' names in order, such as `HR.last`.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.inputs.iter().map(|input| input.name.as_str())
+    }
+
+    /// The history of a stay that has not begun.
+    pub fn history(&self) -> History<'_> {
+        History::new(self)
+    }
+
+    /// The inputs at the stay's last row.
+    pub fn last(&self, stay: &[Row]) -> Vec<f32> {
+        let mut history = self.history();
+        stay.iter().for_each(|row| history.push(row));
+        let mut inputs = vec![0.0; self.width()];
+        history.write(&mut inputs);
+        inputs
+    }
+
+    /// Calls `visit` with each row of the stay and the inputs at that row.
+    pub fn each(&self, stay: &[Row], mut visit: impl FnMut(&Row, &[f32])) {
+        let mut history = self.history();
+        let mut inputs = vec![0.0; self.width()];
+        for row in stay {
+            history.push(row);
+            history.write(&mut inputs);
+            visit(row, &inputs);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,96 @@
+//! One quantity that is followed through a stay: where it comes from and how it is scaled.
+
+use tamsin_records::{MEASUREMENTS, Row};
+
+use super::INPUT_LIMIT;
+use super::file::{Declaration, Derivation};
+
+pub(super) struct Signal {
+    pub name: String,
+    source: Source,
+    log: bool,
+    centre: f32,
+    half_width: f32,
+}
+
+/// Columns index [`Row::values`]; other numbers index earlier signals.
+enum Source {
+    Column(usize),
+    Hour,
+    HoursBefore { column: usize },
+    Ratio(usize, usize),
+    Difference(usize, usize),
+    Points { below: Vec<(usize, f32)>, above: Vec<(usize, f32)> },
+}
+
+impl Signal {
+    /// Resolves a declaration against the signals declared before it.
+    pub fn new(declaration: &Declaration, earlier: &[Signal]) -> Result<Self, String> {
+        let Declaration { name, from, normal, log, .. } = declaration;
+        if earlier.iter().any(|signal| signal.name == *name) {
+            return Err("it is declared twice".into());
+        }
+        let source = match from {
+            None => Source::Column(column(name)?),
+            Some(derivation) => Source::derived(derivation, earlier)?,
+        };
+        let [low, high] = normal.map(|bound| if *log { libm::logf(bound) } else { bound });
+        let (centre, half_width) = ((low + high) / 2.0, (high - low) / 2.0);
+        if !(centre.is_finite() && half_width.is_finite() && half_width > 0.0) {
+            return Err("`normal` must be [low, high], and above zero with `log = true`".into());
+        }
+        Ok(Self { name: name.clone(), source, log: *log, centre, half_width })
+    }
+
+    /// The value at this row in its own unit, or NaN. `latest` has the earlier signals' latest values.
+    pub fn read(&self, row: &Row, latest: &[f32]) -> f32 {
+        match &self.source {
+            Source::Column(column) => row.values[*column],
+            Source::Hour => row.hour as f32,
+            // One more, so that coming straight to intensive care has a logarithm.
+            Source::HoursBefore { column } => 1.0 - row.values[*column],
+            Source::Ratio(over, under) => latest[*over] / latest[*under],
+            Source::Difference(from, taken) => latest[*from] - latest[*taken],
+            Source::Points { below, above } => {
+                let lows = below.iter().filter(|(signal, bound)| latest[*signal] < *bound);
+                let highs = above.iter().filter(|(signal, bound)| latest[*signal] > *bound);
+                (lows.count() + highs.count()) as f32
+            }
+        }
+    }
+
+    /// Maps the normal range onto -1 to 1, and any value but NaN within [`INPUT_LIMIT`].
+    pub fn scale(&self, value: f32) -> f32 {
+        let value = if self.log { libm::logf(value.max(f32::MIN_POSITIVE)) } else { value };
+        ((value - self.centre) / self.half_width).clamp(-INPUT_LIMIT, INPUT_LIMIT)
+    }
+}
+
+impl Source {
+    fn derived(derivation: &Derivation, earlier: &[Signal]) -> Result<Self, String> {
+        let signal = |name: &str| {
+            let found = earlier.iter().position(|signal| signal.name == name);
+            found.ok_or_else(|| format!("no signal above it is named {name:?}"))
+        };
+        Ok(match derivation {
+            Derivation::Hour => Self::Hour,
+            Derivation::HoursBefore(name) => Self::HoursBefore { column: column(name)? },
+            Derivation::Ratio([over, under]) => Self::Ratio(signal(over)?, signal(under)?),
+            Derivation::Difference([from, taken]) => Self::Difference(signal(from)?, signal(taken)?),
+            Derivation::Points(all) => {
+                let (mut below, mut above) = (Vec::new(), Vec::new());
+                for thresholds in all {
+                    let of = signal(&thresholds.of)?;
+                    below.extend(thresholds.below.iter().map(|bound| (of, *bound)));
+                    above.extend(thresholds.above.iter().map(|bound| (of, *bound)));
+                }
+                Self::Points { below, above }
+            }
+        })
+    }
+}
+
+fn column(name: &str) -> Result<usize, String> {
+    let found = MEASUREMENTS.iter().position(|measurement| *measurement == name);
+    found.ok_or_else(|| format!("no measurement is named {name:?}"))
+}
