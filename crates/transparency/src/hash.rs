@@ -1,0 +1,72 @@
+//! The hashes of RFC 9162, section 2.1.1.
+
+use std::fmt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest, Sha256};
+
+/// A SHA-256 hash: base64 in text, as C2SP has it, and raw in binary formats.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Hash(pub [u8; 32]);
+
+impl Hash {
+    /// The root of a tree without leaves: the hash of no bytes.
+    pub const EMPTY: Self = Self([
+        0xe3, 0xb0, 0xc4, 0x42, 0x98, 0xfc, 0x1c, 0x14, 0x9a, 0xfb, 0xf4, 0xc8, 0x99, 0x6f, 0xb9, 0x24, 0x27,
+        0xae, 0x41, 0xe4, 0x64, 0x9b, 0x93, 0x4c, 0xa4, 0x95, 0x99, 0x1b, 0x78, 0x52, 0xb8, 0x55,
+    ]);
+
+    pub(crate) fn of(pieces: &[&[u8]]) -> Self {
+        Self(pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
+    }
+}
+
+/// The hash of a leaf with these bytes.
+pub fn leaf_hash(bytes: &[u8]) -> Hash {
+    Hash::of(&[&[0], bytes])
+}
+
+pub(crate) fn node_hash(left: Hash, right: Hash) -> Hash {
+    Hash::of(&[&[1], &left.0, &right.0])
+}
+
+impl Default for Hash {
+    fn default() -> Self {
+        Self::EMPTY
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&BASE64_STANDARD.encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+impl Serialize for Hash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Hash {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Deserialize::deserialize(deserializer).map(Self);
+        }
+        // The standard engine refuses stray bits and padding, so a hash has one spelling only.
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).ok();
+        let hash = bytes.and_then(|bytes| bytes.try_into().ok()).map(Self);
+        hash.ok_or_else(|| serde::de::Error::custom("expected 32 bytes in base64"))
+    }
+}

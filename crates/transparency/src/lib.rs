@@ -1,0 +1,14 @@
+//! Merkle logs, signed heads and roster commitments that outsiders can check.
+//!
+//! The log follows RFC 9162 and its heads follow C2SP, so tools written for certificate transparency
+//! can check them too. Nothing here knows what the leaves mean.
+
+mod hash;
+mod head;
+mod roster;
+mod tree;
+
+pub use hash::{Hash, leaf_hash};
+pub use head::Head;
+pub use roster::{Roster, RosterProof};
+pub use tree::{Tree, root_from_inclusion, verify_consistency, verify_inclusion};
