@@ -5,10 +5,12 @@
 
 mod hash;
 mod head;
+mod note;
 mod roster;
 mod tree;
 
 pub use hash::{Hash, leaf_hash};
 pub use head::Head;
+pub use note::{NoteKey, signed_note, tlog_proof};
 pub use roster::{Roster, RosterProof};
 pub use tree::{Tree, root_from_inclusion, verify_consistency, verify_inclusion};
