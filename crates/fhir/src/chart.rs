@@ -1,0 +1,122 @@
+//! One stay's observations, binned into hours.
+
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, Unit};
+use tamsin_records::{MEASUREMENT_COUNT, MEASUREMENTS, Row};
+
+use crate::mapping::{Mapping, column_index};
+use crate::resources::{Observation, Patient};
+
+/// The label turns 1 this long before onset.
+const WARNING_HOURS: i64 = 6;
+
+/// An observation that the model needs and that cannot be read without guessing.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChartError {
+    /// The mapping has no conversion from this unit.
+    #[error("{column} came in the unit \"{unit}\", which fhir.toml does not convert")]
+    Unit {
+        /// Which measurement.
+        column: &'static str,
+        /// The start of the unit's text.
+        unit: String,
+    },
+    /// The value does not fit a 32-bit float.
+    #[error("a value of {0} is too large")]
+    TooLarge(&'static str),
+    /// The observation cannot be placed in an hour.
+    #[error("an observation of {0} has no effective time of day with a time zone")]
+    Untimed(&'static str),
+}
+
+impl ChartError {
+    /// A unit is free text that ends up on screens, so only what a UCUM code can hold is kept of it.
+    pub(crate) fn unit(column: &'static str, unit: &str) -> Self {
+        let plain = |c: &char| c.is_ascii_alphabetic() || "/[]{}%*. 01".contains(*c);
+        Self::Unit { column, unit: unit.chars().filter(plain).take(20).collect() }
+    }
+}
+
+struct Reading {
+    time: Timestamp,
+    column: usize,
+    value: f32,
+}
+
+/// The usable readings of one stay, gathered in any order.
+#[derive(Default)]
+pub struct Chart {
+    readings: Vec<Reading>,
+}
+
+impl Chart {
+    /// Takes what the model uses of an observation, and ignores the rest.
+    pub fn add(&mut self, mapping: &Mapping, observation: &Observation) -> Result<(), ChartError> {
+        if observation.is_withdrawn() {
+            return Ok(());
+        }
+        for (code, quantity) in observation.quantities() {
+            if let Some((column, value)) = mapping.convert(code, quantity)? {
+                let time = observation.time().ok_or(ChartError::Untimed(MEASUREMENTS[column]))?;
+                self.readings.push(Reading { time, column, value });
+            }
+        }
+        Ok(())
+    }
+
+    /// The time of the newest reading.
+    pub fn latest(&self) -> Option<Timestamp> {
+        self.readings.iter().map(|reading| reading.time).max()
+    }
+
+    /// A row for each hour that has a reading, with the hour's last value of each measurement.
+    ///
+    /// Hour 1 begins at `admitted`, or else at the first reading; anything before it is dropped.
+    pub fn into_rows(mut self, admitted: Option<Timestamp>, patient: &Patient) -> Vec<Row> {
+        // Ties go by value, so that the rows do not depend on the order in which a server lists things.
+        self.readings.sort_by(|a, b| a.time.cmp(&b.time).then(a.value.total_cmp(&b.value)));
+        let Some(admitted) = admitted.or(self.readings.first().map(|first| first.time)) else {
+            return Vec::new();
+        };
+        let values = demographics(patient, admitted);
+        let mut rows: Vec<Row> = Vec::new();
+        for reading in self.readings.iter().filter(|reading| reading.time >= admitted) {
+            let hour = hour_of(reading.time, admitted) as u32;
+            let mut row = rows.pop_if(|row| row.hour == hour).unwrap_or(Row { hour, values, label: None });
+            row.values[reading.column] = reading.value;
+            rows.push(row);
+        }
+        rows
+    }
+}
+
+/// Labels the rows of a stay in which sepsis began at `onset`, or never.
+pub(crate) fn label(rows: &mut [Row], admitted: Timestamp, onset: Option<Timestamp>) {
+    let first_positive = onset.map(|onset| hour_of(onset, admitted) - WARNING_HOURS);
+    for row in rows {
+        row.label = Some(first_positive.is_some_and(|first| i64::from(row.hour) >= first));
+    }
+}
+
+fn hour_of(time: Timestamp, admitted: Timestamp) -> i64 {
+    time.duration_since(admitted).as_secs().div_euclid(3600) + 1
+}
+
+/// A row's values with only age at admission and sex filled in.
+fn demographics(patient: &Patient, admitted: Timestamp) -> [f32; MEASUREMENT_COUNT] {
+    let day = admitted.to_zoned(TimeZone::UTC).date();
+    let age =
+        patient.born().and_then(|born| day.since((Unit::Year, born)).ok()).map(|age| age.get_years().into());
+    let gender = match patient.gender.as_deref() {
+        Some("male") => Some(1.0),
+        Some("female") => Some(0.0),
+        _ => None,
+    };
+    let mut values = [f32::NAN; MEASUREMENT_COUNT];
+    for (name, value) in [("Age", age), ("Gender", gender)] {
+        if let (Some(column), Some(value)) = (column_index(name), value) {
+            values[column] = value;
+        }
+    }
+    values
+}

@@ -1,0 +1,14 @@
+//! Turns FHIR R4 resources into hourly records.
+//!
+//! The bedside ([`Chart`]) and the training data ([`read_export`]) go through the same code, so a model is
+//! served the inputs that it was trained on.
+
+mod bulk;
+mod chart;
+mod mapping;
+mod resources;
+
+pub use bulk::{Export, ExportError, read_export};
+pub use chart::{Chart, ChartError};
+pub use mapping::{DEFAULT_MAPPING, MAPPING_FILE, Mapping, MappingError};
+pub use resources::{Bundle, Encounter, Observation, Patient, Resource};

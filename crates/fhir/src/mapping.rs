@@ -1,0 +1,130 @@
+//! The file of LOINC codes and unit conversions that a hospital can edit.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::Deserialize;
+use tamsin_records::MEASUREMENTS;
+
+use crate::chart::ChartError;
+use crate::resources::{Concept, Quantity};
+
+/// The mapping's name in a site's folder.
+pub const MAPPING_FILE: &str = "fhir.toml";
+
+/// The text of the mapping that is used where a hospital has none of its own.
+pub const DEFAULT_MAPPING: &str = include_str!("../fhir.toml");
+
+const FORMAT: u32 = 1;
+const LOINC: &str = "http://loinc.org";
+
+/// Why a mapping cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum MappingError {
+    /// The file cannot be read.
+    #[error("cannot read the FHIR mapping {0}: {1}")]
+    Read(PathBuf, io::Error),
+    /// The text is not a mapping.
+    #[error("the FHIR mapping is malformed: {0}")]
+    Syntax(#[from] toml::de::Error),
+    /// It was written for another release.
+    #[error("the FHIR mapping has format {0}, and this release reads only format {FORMAT}")]
+    Format(u32),
+    /// It names something that Tamsin does not measure.
+    #[error("the FHIR mapping names the unknown column `{0}`")]
+    Column(String),
+    /// One code would mean two things.
+    #[error("the FHIR mapping lists the code {0} twice")]
+    Repeated(String),
+}
+
+#[derive(Deserialize)]
+struct Header {
+    format: u32,
+}
+
+#[derive(Deserialize)]
+struct File {
+    measurement: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    column: String,
+    loinc: Vec<String>,
+    units: HashMap<String, Conversion>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+enum Conversion {
+    Factor(f64),
+    Affine { add: f64, times: f64 },
+}
+
+struct Rule {
+    column: usize,
+    units: HashMap<String, Conversion>,
+}
+
+/// Which LOINC codes are which columns, and how their units convert.
+pub struct Mapping {
+    rules: Vec<Rule>,
+    rule_of_code: HashMap<String, usize>,
+}
+
+impl Default for Mapping {
+    fn default() -> Self {
+        Self::parse(DEFAULT_MAPPING).expect("the shipped mapping is parsed by every test of this crate")
+    }
+}
+
+impl Mapping {
+    /// Reads a mapping from a file.
+    pub fn read(path: &Path) -> Result<Self, MappingError> {
+        Self::parse(&fs::read_to_string(path).map_err(|error| MappingError::Read(path.into(), error))?)
+    }
+
+    /// Reads a mapping from its text.
+    pub fn parse(text: &str) -> Result<Self, MappingError> {
+        let Header { format } = toml::from_str(text)?;
+        if format != FORMAT {
+            return Err(MappingError::Format(format));
+        }
+        let mut mapping = Self { rules: Vec::new(), rule_of_code: HashMap::new() };
+        for Entry { column, loinc, units } in toml::from_str::<File>(text)?.measurement {
+            let column = column_index(&column).ok_or(MappingError::Column(column))?;
+            for code in loinc {
+                if mapping.rule_of_code.insert(code.clone(), mapping.rules.len()).is_some() {
+                    return Err(MappingError::Repeated(code));
+                }
+            }
+            mapping.rules.push(Rule { column, units });
+        }
+        Ok(mapping)
+    }
+
+    /// The column and the value in the model's unit; `None` if the model has no use for this code.
+    pub(crate) fn convert(
+        &self,
+        code: &Concept,
+        quantity: &Quantity,
+    ) -> Result<Option<(usize, f32)>, ChartError> {
+        let first = code.codes_in(LOINC).filter_map(|code| self.rule_of_code.get(code)).min();
+        let (Some(&rule), Some(value)) = (first, quantity.value) else { return Ok(None) };
+        let Rule { column, units } = &self.rules[rule];
+        let name = MEASUREMENTS[*column];
+        let converted = match units.get(quantity.unit()) {
+            Some(Conversion::Factor(times)) => value * times,
+            Some(Conversion::Affine { add, times }) => (value + add) * times,
+            None => return Err(ChartError::unit(name, quantity.unit())),
+        } as f32;
+        if converted.is_finite() { Ok(Some((*column, converted))) } else { Err(ChartError::TooLarge(name)) }
+    }
+}
+
+pub(crate) fn column_index(name: &str) -> Option<usize> {
+    MEASUREMENTS.iter().position(|known| *known == name)
+}

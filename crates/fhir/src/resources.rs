@@ -1,0 +1,189 @@
+//! The few fields of FHIR R4 that Tamsin reads. None of these types can be printed.
+
+use jiff::Timestamp;
+use jiff::civil::Date;
+use serde::Deserialize;
+
+const UCUM: &str = "http://unitsofmeasure.org";
+
+/// Any resource.
+#[derive(Deserialize)]
+#[serde(tag = "resourceType")]
+pub enum Resource {
+    /// A measurement, or a panel of them.
+    Observation(Box<Observation>),
+    /// Gives age and sex.
+    Patient(Patient),
+    /// Gives the time of admission.
+    Encounter(Encounter),
+    /// The result of a search.
+    Bundle(Bundle),
+    /// The server's word that it could not answer.
+    OperationOutcome,
+    /// Of no use to the model.
+    #[serde(other)]
+    Other,
+}
+
+/// A FHIR Bundle.
+#[derive(Deserialize)]
+pub struct Bundle {
+    #[serde(default)]
+    entry: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+struct Entry {
+    resource: Option<Resource>,
+}
+
+impl Bundle {
+    /// Its resources.
+    pub fn into_resources(self) -> impl Iterator<Item = Resource> {
+        self.entry.into_iter().filter_map(|entry| entry.resource)
+    }
+}
+
+/// A FHIR Patient.
+#[derive(Clone, Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Patient {
+    /// The server's id for the patient.
+    pub id: Option<String>,
+    pub(crate) gender: Option<String>,
+    birth_date: Option<String>,
+}
+
+impl Patient {
+    /// FHIR allows a bare year or month of birth, which is taken at its middle.
+    pub(crate) fn born(&self) -> Option<Date> {
+        let text = self.birth_date.as_deref()?;
+        ["", "-15", "-07-01"].iter().find_map(|rest| format!("{text}{rest}").parse().ok())
+    }
+}
+
+/// A FHIR Encounter.
+#[derive(Deserialize)]
+pub struct Encounter {
+    /// The server's id for the encounter.
+    pub id: Option<String>,
+    #[serde(default)]
+    pub(crate) subject: Reference,
+    period: Option<Period>,
+}
+
+impl Encounter {
+    /// When it began, if that is known to the second.
+    pub fn start(&self) -> Option<Timestamp> {
+        self.period.as_ref()?.start.as_ref()?.parse().ok()
+    }
+}
+
+/// A FHIR Observation.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Observation {
+    status: Option<String>,
+    code: Concept,
+    #[serde(default)]
+    pub(crate) subject: Reference,
+    #[serde(default)]
+    pub(crate) encounter: Reference,
+    effective_date_time: Option<String>,
+    effective_instant: Option<String>,
+    effective_period: Option<Period>,
+    value_quantity: Option<Quantity>,
+    #[serde(default)]
+    component: Vec<Component>,
+}
+
+impl Observation {
+    /// The id of the patient whom it is about, if it says.
+    pub fn patient(&self) -> Option<&str> {
+        self.subject.id_of("Patient")
+    }
+
+    /// The id of the encounter that it belongs to, if it says.
+    pub fn encounter(&self) -> Option<&str> {
+        self.encounter.id_of("Encounter")
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        matches!(self.status.as_deref(), Some("entered-in-error" | "cancelled"))
+    }
+
+    /// When it held true, if that is known to the second.
+    pub(crate) fn time(&self) -> Option<Timestamp> {
+        let period =
+            self.effective_period.as_ref().and_then(|period| period.end.as_ref().or(period.start.as_ref()));
+        self.effective_date_time.as_ref().or(self.effective_instant.as_ref()).or(period)?.parse().ok()
+    }
+
+    /// Its own value and its components', as blood pressure has them.
+    pub(crate) fn quantities(&self) -> impl Iterator<Item = (&Concept, &Quantity)> {
+        let components = self.component.iter().map(|component| (&component.code, &component.value_quantity));
+        let all = std::iter::once((&self.code, &self.value_quantity)).chain(components);
+        all.filter_map(|(code, quantity)| Some((code, quantity.as_ref()?)))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Component {
+    code: Concept,
+    value_quantity: Option<Quantity>,
+}
+
+#[derive(Deserialize)]
+struct Period {
+    start: Option<String>,
+    end: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+pub(crate) struct Reference {
+    reference: Option<String>,
+}
+
+impl Reference {
+    /// The id in `Patient/7`, `https://ehr.example/Patient/7` or `Patient/7/_history/2`.
+    pub(crate) fn id_of(&self, resource_type: &str) -> Option<&str> {
+        self.reference.as_deref()?.split('/').skip_while(|segment| *segment != resource_type).nth(1)
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Concept {
+    #[serde(default)]
+    coding: Vec<Coding>,
+}
+
+impl Concept {
+    pub(crate) fn codes_in(&self, system: &'static str) -> impl Iterator<Item = &str> {
+        let codings = self.coding.iter().filter(move |coding| coding.system.as_deref() == Some(system));
+        codings.filter_map(|coding| coding.code.as_deref())
+    }
+}
+
+#[derive(Deserialize)]
+struct Coding {
+    system: Option<String>,
+    code: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Quantity {
+    pub(crate) value: Option<f64>,
+    unit: Option<String>,
+    system: Option<String>,
+    code: Option<String>,
+}
+
+impl Quantity {
+    /// The UCUM code if there is one, else the unit as written for people.
+    pub(crate) fn unit(&self) -> &str {
+        let ucum =
+            self.code.as_deref().filter(|_| self.system.as_deref().is_none_or(|system| system == UCUM));
+        ucum.or(self.unit.as_deref()).unwrap_or_default()
+    }
+}

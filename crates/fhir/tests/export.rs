@@ -1,0 +1,150 @@
+//! Exports go in, and rows or an error come out, as text.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tamsin_fhir::{DEFAULT_MAPPING, Mapping, read_export};
+use tamsin_records::MEASUREMENTS;
+
+const HEALTHY: &str = "patient_id,encounter_id,sepsis_onset\np1,e1,\n";
+
+fn concept(codes: &[&str]) -> Value {
+    json!({"coding": codes.iter().map(|code| json!({"system": "http://loinc.org", "code": code})).collect::<Vec<_>>()})
+}
+
+fn quantity(value: f64, unit: &str) -> Value {
+    json!({"value": value, "system": "http://unitsofmeasure.org", "code": unit})
+}
+
+fn observation(clock: &str, codes: &[&str], value: f64, unit: &str) -> Value {
+    json!({
+        "resourceType": "Observation", "status": "final", "code": concept(codes),
+        "subject": {"reference": "Patient/p1"}, "encounter": {"reference": "https://ehr.example/Encounter/e1"},
+        "effectiveDateTime": format!("2026-03-01T{clock}:00+01:00"), "valueQuantity": quantity(value, unit),
+    })
+}
+
+fn with(mut resource: Value, field: &str, value: Value) -> Value {
+    resource[field] = value;
+    resource
+}
+
+/// The rows of a man of 65 who was admitted at 08:00, without those two constants.
+fn read(mapping: &Mapping, labels: &str, observations: &[Value]) -> Result<Vec<String>, String> {
+    let context = [
+        json!({"resourceType": "Patient", "id": "p1", "gender": "male", "birthDate": "1960-03-02"}),
+        json!({"resourceType": "Encounter", "id": "e1", "period": {"start": "2026-03-01T07:00:00Z"}}),
+        json!({"resourceType": "Condition", "id": "c1"}),
+    ];
+    let dir = tempfile::tempdir().expect("a scratch folder");
+    let (export, labels_file) = (dir.path().join("export.ndjson"), dir.path().join("labels.csv"));
+    let lines: String = observations.iter().chain(&context).map(|resource| format!("{resource}\n")).collect();
+    fs::write(&export, lines).and_then(|()| fs::write(&labels_file, labels)).expect("the folder is writable");
+    let shorten = |error: String| error.replace(&format!("{}/", dir.path().display()), "");
+    let export = read_export(&[export], &labels_file, mapping).map_err(|error| shorten(error.to_string()))?;
+    let rows = export.stays.iter().flat_map(|stay| &stay.rows).map(|row| {
+        let known = MEASUREMENTS.iter().zip(row.values).filter(|(_, value)| !value.is_nan());
+        let values: String = known.map(|(name, value)| format!(" {name}={value}")).collect();
+        let values = values.strip_suffix(" Age=65 Gender=1").expect("every row has age and sex");
+        format!("{}:{values}{}", row.hour, if row.label == Some(true) { " septic" } else { "" })
+    });
+    Ok(rows.collect())
+}
+
+#[track_caller]
+fn check(labels: &str, observations: &[Value], expected: Result<&[&str], &str>) {
+    let expected =
+        expected.map(|rows| rows.iter().map(|row| row.to_string()).collect()).map_err(String::from);
+    assert_eq!(read(&Mapping::default(), labels, observations), expected);
+}
+
+#[test]
+fn an_hour_keeps_its_last_value_in_any_order() {
+    let mut pulses = [("07:59", 50.0), ("08:00", 80.0), ("08:59", 90.0), ("11:30", 70.0), ("11:30", 75.0)]
+        .map(|(clock, value)| observation(clock, &["8867-4"], value, "/min"));
+    check(HEALTHY, &pulses, Ok(&["1: HR=90", "4: HR=75"]));
+    pulses.reverse();
+    check(HEALTHY, &pulses, Ok(&["1: HR=90", "4: HR=75"]));
+}
+
+#[test]
+fn units_are_converted() {
+    let observations = [
+        observation("08:00", &["8310-5"], 102.2, "[degF]"),
+        observation("08:00", &["3150-0"], 40.0, "%"),
+        observation("08:00", &["718-7"], 125.0, "g/L"),
+    ];
+    check(HEALTHY, &observations, Ok(&["1: Temp=39 FiO2=0.4 Hgb=12.5"]));
+}
+
+#[test]
+fn panels_and_double_codes_are_understood() {
+    let components = [("8480-6", 120.0), ("8462-4", 80.0)]
+        .map(|(code, value)| json!({"code": concept(&[code]), "valueQuantity": quantity(value, "mm[Hg]")}));
+    let observations = [
+        with(observation("08:00", &["85354-9"], 0.0, ""), "component", json!(components)),
+        observation("08:00", &["2708-6", "59408-5"], 97.0, "%"),
+        observation("09:00", &["2708-6"], 93.0, "%"),
+    ];
+    check(HEALTHY, &observations, Ok(&["1: O2Sat=97 SBP=120 DBP=80", "2: SaO2=93"]));
+}
+
+#[test]
+fn what_is_withdrawn_unmapped_or_unlabelled_is_left_out() {
+    let pulse = observation("08:00", &["8867-4"], 80.0, "/min");
+    let observations = [
+        with(pulse.clone(), "status", json!("entered-in-error")),
+        with(pulse, "encounter", json!({"reference": "Encounter/e2"})),
+        observation("08:00", &["29463-7"], 12.0, "[stone_av]"),
+    ];
+    check(HEALTHY, &observations, Ok(&[]));
+}
+
+#[test]
+fn the_label_turns_six_hours_before_onset() {
+    let pulses = ["09:59", "10:00", "18:00"].map(|clock| observation(clock, &["8867-4"], 80.0, "/min"));
+    let labels = "patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T16:30:00+01:00\n";
+    check(labels, &pulses, Ok(&["2: HR=80", "3: HR=80 septic", "11: HR=80 septic"]));
+}
+
+#[test]
+fn nothing_is_guessed() {
+    let pulse = observation("08:00", &["8867-4"], 80.0, "/min");
+    let refused = |observation, reason: &str| {
+        check(HEALTHY, &[observation], Err(&format!("export.ndjson, line 1: {reason}")));
+    };
+    refused(
+        observation("08:00", &["8867-4"], 1.3, "Hz"),
+        "HR came in the unit \"Hz\", which fhir.toml does not convert",
+    );
+    refused(
+        with(pulse.clone(), "effectiveDateTime", json!("2026-03-01")),
+        "an observation of HR has no effective time of day with a time zone",
+    );
+    refused(
+        with(pulse, "subject", json!({"reference": "Patient/p2"})),
+        "the labels give this encounter to another patient",
+    );
+    let misspelt = "patient_id,encounter_id,onset\np1,e1,\n";
+    check(
+        misspelt,
+        &[],
+        Err("labels.csv, line 2: expected the columns patient_id,encounter_id,sepsis_onset"),
+    );
+}
+
+#[test]
+fn a_hospital_can_edit_the_mapping() {
+    let edited = Mapping::parse(&DEFAULT_MAPPING.replace("\"{beats}/min\" = 1", "Hz = 60")).unwrap();
+    let pulse = observation("08:00", &["8867-4"], 1.5, "Hz");
+    assert_eq!(read(&edited, HEALTHY, &[pulse]), Ok(vec!["1: HR=90".into()]));
+
+    for (from, to, complaint) in [
+        ("format = 1", "format = 2", "format 2"),
+        ("\"HR\"", "\"Pulse\"", "`Pulse`"),
+        ("9279-1", "8867-4", "twice"),
+    ] {
+        let error = Mapping::parse(&DEFAULT_MAPPING.replace(from, to)).err().unwrap().to_string();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
