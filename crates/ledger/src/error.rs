@@ -1,0 +1,73 @@
+//! What can go wrong with a ledger.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a ledger could not be opened, written or read.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No quorum answered, or this hub is still catching up. A write may yet take effect.
+    #[error("the ledger is unavailable: {0}")]
+    Unavailable(String),
+    /// Entries that this ledger has handed out are no longer part of it. Nothing built on them may be
+    /// used: drop the ledger and open it again.
+    #[error("the ledger was rolled back while this hub was running")]
+    Rewound,
+    /// The entry is longer than [`MAX_ENTRY_BYTES`](crate::MAX_ENTRY_BYTES).
+    #[error("an entry of {bytes} bytes is too large for the ledger")]
+    TooLarge {
+        /// The entry's length.
+        bytes: usize,
+    },
+    /// This hub has neither appended nor read that entry.
+    #[error("ledger entry {position} is not in this hub's archive")]
+    NotArchived {
+        /// The position asked for.
+        position: u64,
+    },
+    /// An entry that was once whole on disk no longer is.
+    #[error(
+        "ledger entry {position} in {} is damaged. A hub with peers fetches it again by itself; \
+         on a single hub, restore the data folder from a backup or empty it, then run `tamsin recover`",
+        path.display()
+    )]
+    Damaged {
+        /// The segment file.
+        path: PathBuf,
+        /// The first entry that cannot be read.
+        position: u64,
+    },
+    /// The data is in a format that this release does not know.
+    #[error("{what} has format {found}, which this release cannot read; run the release that wrote it")]
+    UnknownFormat {
+        /// The file or key.
+        what: String,
+        /// The format that it declares.
+        found: u32,
+    },
+    /// Another process has the folder open.
+    #[error("{} is in use; is this hub already running?", .0.display())]
+    Locked(PathBuf),
+    /// The settings cannot work; the text says what to change.
+    #[error("{0}")]
+    Settings(String),
+    /// A file could not be read or written.
+    #[error("cannot use {}: {cause}", path.display())]
+    Io {
+        /// The file or folder.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+}
+
+/// Adds the path to an I/O error.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|cause| Error::Io { path: path.to_owned(), cause })
+    }
+}

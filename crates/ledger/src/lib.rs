@@ -1,0 +1,87 @@
+//! The ordered log that the hubs share. Entries are opaque bytes, numbered from 1.
+//!
+//! Consensus hides behind [`Ledger`], whose writes are all compare-and-swap. Every hub keeps the whole
+//! log in a local archive. For a single hub that archive *is* the ledger; several hubs agree on each
+//! next entry through etcd.
+
+mod archive;
+mod embedded;
+mod error;
+mod settings;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use error::Error;
+pub use settings::{Address, Backend, External, Member, Settings, Tls};
+
+/// The longest entry that a ledger accepts.
+pub const MAX_ENTRY_BYTES: usize = 32 << 20;
+
+/// How a compare-and-swap ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It is durable on a quorum.
+    Written,
+    /// The log is not as the writer thought, and nothing was written.
+    Overtaken,
+}
+
+/// A stretch of the log. It may be stale, but is never wrong.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// Committed entries from the position asked for: a few megabytes' worth at most, but at least
+    /// one if `length` reaches that position.
+    pub entries: Vec<Bytes>,
+    /// How many entries the log has.
+    pub length: u64,
+    /// Changes with every append and touch, which tells a follower that the leader is alive.
+    pub pulse: u64,
+}
+
+/// An append-only log with one order for all hubs.
+#[async_trait]
+pub trait Ledger: Send + Sync {
+    /// Adds `entry` at `position`, if the log has exactly `position - 1` entries.
+    ///
+    /// After an error the outcome is unknown. Repeating the call is safe, and says
+    /// [`Outcome::Written`] if these very bytes are at that position.
+    async fn append(&self, position: u64, entry: Bytes) -> Result<Outcome, Error>;
+
+    /// Proves that the log had exactly `length` entries at some moment during the call, by a write
+    /// that adds no entry but changes the pulse.
+    async fn touch(&self, length: u64) -> Result<Outcome, Error>;
+
+    /// Reads entries from position `from` on.
+    async fn read(&self, from: u64) -> Result<Page, Error>;
+
+    /// Reads from the local disk an entry no later than the last that this hub appended or read. Blocks.
+    fn archived(&self, position: u64) -> Result<Bytes, Error>;
+
+    /// How many hubs are up, caught up and voting, as last heard.
+    fn voting(&self) -> u32;
+}
+
+/// Opens the ledger, without waiting for other hubs: until it has caught up with them, its calls fail
+/// with [`Error::Unavailable`]. Dropping it stops whatever it started.
+pub async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
+    match settings.backend {
+        Backend::Embedded => Ok(Arc::new(embedded::Embedded::open(settings.dir).await?)),
+        Backend::Member(_) | Backend::External(_) => {
+            Err(Error::Settings("this build has only the embedded ledger; use one hub".into()))
+        }
+    }
+}
+
+/// Runs file work off the async threads.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Error::Unavailable(error.to_string()))?
+}
+
+fn check_size(entry: &[u8]) -> Result<(), Error> {
+    if entry.len() > MAX_ENTRY_BYTES { Err(Error::TooLarge { bytes: entry.len() }) } else { Ok(()) }
+}
