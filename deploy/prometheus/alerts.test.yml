@@ -1,0 +1,92 @@
+# Each alert stays quiet up to a moment, and then fires.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: deadlines
+    input_series:
+      - {series: 'tamsin_oldest_open_erasure_seconds{instance="a"}', values: 172500+60x20}
+      - {series: 'tamsin_erasures_overdue{instance="a"}', values: 0x9 3x9}
+      - {series: 'tamsin_erasures_overdue{instance="b"}', values: 0x9 3x9}
+    alert_rule_test:
+      - {alertname: TamsinErasureAtRisk, eval_time: 5m, exp_alerts: []}
+      - alertname: TamsinErasureAtRisk
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "An erasure has less than 24 of its 72 hours left."}
+      - {alertname: TamsinErasureOverdue, eval_time: 9m, exp_alerts: []}
+      - alertname: TamsinErasureOverdue
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Erasures past their 72 hours: 3."}
+
+  - name: lease
+    input_series:
+      - {series: 'tamsin_serving{instance="a"}', values: 1 0 1 0x9}
+    alert_rule_test:
+      - {alertname: TamsinNoLease, eval_time: 1m30s, exp_alerts: []}
+      - alertname: TamsinNoLease
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a refuses predictions."}
+
+  - name: one hub of three is lost, then another
+    input_series:
+      - {series: 'tamsin_hubs{instance="a"}', values: 3x30}
+      - {series: 'tamsin_hubs_voting{instance="a"}', values: 3 2x19 1x9}
+    alert_rule_test:
+      - {alertname: TamsinHubNotVoting, eval_time: 15m, exp_alerts: []}
+      - alertname: TamsinHubNotVoting
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A hub is down or behind."}
+      - {alertname: TamsinNoQuorum, eval_time: 20m, exp_alerts: []}
+      - alertname: TamsinNoQuorum
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The hubs have no quorum, so nothing is acknowledged or served."}
+
+  - name: a site in trouble
+    input_series:
+      - {series: 'tamsin_records_missing{instance="a"}', values: 0x9 1x9}
+      - {series: 'tamsin_training_trouble{instance="a"}', values: 0x9 1x9}
+      - {series: 'tamsin_disk_size_bytes{instance="a"}', values: 100x20}
+      - {series: 'tamsin_disk_free_bytes{instance="a"}', values: 10x9 9x9}
+      - {series: 'tamsin_webhook_failing{instance="a"}', values: 0x9 1x40}
+      - {series: 'up{job="tamsin-site", instance="a"}', values: 1x9 0x9}
+    alert_rule_test:
+      - {alertname: TamsinRecordsMissing, eval_time: 14m, exp_alerts: []}
+      - alertname: TamsinRecordsMissing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a lacks records that it once confirmed."}
+      - {alertname: TamsinTrainingStuck, eval_time: 14m, exp_alerts: []}
+      - alertname: TamsinTrainingStuck
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a cannot train or purge."}
+      - {alertname: TamsinDiskLow, eval_time: 14m, exp_alerts: []}
+      - alertname: TamsinDiskLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has less than a tenth of its disk free."}
+      - {alertname: TamsinWebhookFailing, eval_time: 39m, exp_alerts: []}
+      - alertname: TamsinWebhookFailing
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a cannot deliver its webhooks."}
+      - {alertname: TamsinNodeDown, eval_time: 11m, exp_alerts: []}
+      - alertname: TamsinNodeDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, job: tamsin-site}
+            exp_annotations: {summary: "a does not answer."}

@@ -1,0 +1,72 @@
+# What to do about each alert is in docs/guides/runbooks.md, under the alert's name.
+groups:
+  - name: tamsin
+    rules:
+      - alert: TamsinErasureAtRisk
+        expr: max(tamsin_oldest_open_erasure_seconds) > 48 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: An erasure has less than 24 of its 72 hours left.
+
+      - alert: TamsinErasureOverdue
+        expr: max(tamsin_erasures_overdue) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Erasures past their 72 hours: {{ $value }}."
+
+      - alert: TamsinNoLease
+        expr: tamsin_serving == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses predictions."
+
+      - alert: TamsinNoQuorum
+        expr: max(tamsin_hubs_voting) * 2 <= max(tamsin_hubs)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The hubs have no quorum, so nothing is acknowledged or served.
+
+      - alert: TamsinHubNotVoting
+        expr: max(tamsin_hubs_voting) < max(tamsin_hubs)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A hub is down or behind.
+
+      - alert: TamsinRecordsMissing
+        expr: tamsin_records_missing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks records that it once confirmed."
+
+      - alert: TamsinTrainingStuck
+        expr: tamsin_training_trouble == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot train or purge."
+
+      # An erasure writes the new files before it deletes the old ones, so it needs room.
+      - alert: TamsinDiskLow
+        expr: tamsin_disk_free_bytes / tamsin_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than a tenth of its disk free."
+
+      - alert: TamsinWebhookFailing
+        expr: tamsin_webhook_failing == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver its webhooks."
+
+      - alert: TamsinNodeDown
+        expr: up{job=~"tamsin.*"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
