@@ -4,6 +4,7 @@ evaluation_interval: 30s
 
 tests:
   - name: deadlines
+    interval: 1m
     input_series:
       - {series: 'tamsin_oldest_open_erasure_seconds{instance="a"}', values: 172500+60x20}
       - {series: 'tamsin_erasures_overdue{instance="a"}', values: 0x9 3x9}
@@ -23,6 +24,7 @@ tests:
             exp_annotations: {summary: "Erasures past their 72 hours: 3."}
 
   - name: lease
+    interval: 1m
     input_series:
       - {series: 'tamsin_serving{instance="a"}', values: 1 0 1 0x9}
     alert_rule_test:
@@ -34,6 +36,7 @@ tests:
             exp_annotations: {summary: "a refuses predictions."}
 
   - name: one hub of three is lost, then another
+    interval: 1m
     input_series:
       - {series: 'tamsin_hubs{instance="a"}', values: 3x30}
       - {series: 'tamsin_hubs_voting{instance="a"}', values: 3 2x19 1x9}
@@ -52,6 +55,7 @@ tests:
             exp_annotations: {summary: "The hubs have no quorum, so nothing is acknowledged or served."}
 
   - name: a site in trouble
+    interval: 1m
     input_series:
       - {series: 'tamsin_records_missing{instance="a"}', values: 0x9 1x9}
       - {series: 'tamsin_training_trouble{instance="a"}', values: 0x9 1x9}

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Token};
 use utoipa::ToSchema;
 
-pub use crate::hour::Hour;
 pub use crate::timestamp::Timestamp;
 
 /// The largest request body.
@@ -30,6 +29,12 @@ pub struct Problem {
     pub status: u16,
     /// What went wrong this time, and what to do.
     pub detail: String,
+    /// The row to blame, counted from 1, if records were refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub row: Option<u64>,
+    /// The column to blame.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub column: Option<String>,
 }
 
 /// What became of the rows of a load, now durable.
@@ -41,15 +46,6 @@ pub struct Loaded {
     pub unchanged: u64,
     /// Rows of erased patients, which were dropped.
     pub suppressed: u64,
-}
-
-/// One stay so far.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[schema(examples(json!({"hours": [{"hour": 1, "HR": 92.0, "Temp": 38.4}, {"hour": 2, "HR": 104.0}]})))]
-pub struct PredictRequest {
-    /// Oldest first.
-    #[schema(min_items = 1)]
-    pub hours: Vec<Hour>,
 }
 
 /// The risk at a stay's last hour.
