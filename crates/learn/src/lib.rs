@@ -1,7 +1,10 @@
 //! Features, learners and merging; pure and deterministic.
 
+pub mod ensemble;
 pub mod features;
 mod learner;
+pub mod metrics;
+mod mlp;
 mod registry;
 
 pub use learner::{Driver, Error, Learner, Merger, Model, Reversible, Seed, Tally};

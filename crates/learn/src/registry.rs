@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Layout, Recipe};
 
 use crate::features::DEFAULT_FEATURES;
-use crate::{Error, Learner};
+use crate::{Error, Learner, mlp};
 
 /// The learner that a federation gets unless it asks for another.
 pub const DEFAULT_LEARNER: &str = "curvature";
@@ -20,7 +20,12 @@ struct Entry {
     build: fn(&Recipe) -> Result<Arc<dyn Learner>, Error>,
 }
 
-const ENTRIES: &[Entry] = &[];
+const ENTRIES: &[Entry] = &[Entry {
+    name: "mlp",
+    settings: mlp::DEFAULT_SETTINGS,
+    layout: Layout { shards: 20, slices: 50 },
+    build: |recipe| Ok(Arc::new(mlp::Mlp::new(recipe)?)),
+}];
 
 fn entry(name: &str) -> Result<&'static Entry, Error> {
     ENTRIES.iter().find(|entry| entry.name == name).ok_or_else(|| {

@@ -87,6 +87,13 @@ impl Features {
         inputs
     }
 
+    /// The inputs at every row of the stay, one row after another.
+    pub fn all(&self, stay: &[Row]) -> Vec<f32> {
+        let mut all = Vec::with_capacity(stay.len() * self.width());
+        self.each(stay, |_, inputs| all.extend(inputs));
+        all
+    }
+
     /// Calls `visit` with each row of the stay and the inputs at that row.
     pub fn each(&self, stay: &[Row], mut visit: impl FnMut(&Row, &[f32])) {
         let mut history = self.history();

@@ -1,0 +1,154 @@
+//! `mlp`: a small network for each shard, trained by Adam and served as an ensemble.
+
+mod network;
+mod serving;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+use serde::Deserialize;
+use tamsin_protocol::{Contribution, Digest, Part, Recipe};
+use tamsin_records::Row;
+
+use self::network::{BLOCK, Input, Shape};
+use self::serving::{Ensemble, MAX_INPUTS};
+use self::state::State;
+use crate::features::Features;
+use crate::{Error, Learner, Merger, Model, Seed, Tally, ensemble};
+
+/// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
+const CODE_VERSION: &str = "tamsin mlp 1";
+
+/// The settings that ship with the learner.
+pub const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
+
+/// Explained in [`DEFAULT_SETTINGS`].
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    width: usize,
+    epochs: u32,
+    batch_rows: usize,
+    learning_rate: f32,
+}
+
+impl Settings {
+    fn parse(text: &str) -> Result<Self, Error> {
+        let settings: Self = toml::from_str(text).map_err(|error| Error::Recipe(error.to_string()))?;
+        let Self { width, epochs, batch_rows, learning_rate } = settings;
+        let rules = [
+            (
+                (BLOCK..=4096).contains(&width) && width % BLOCK == 0,
+                "width must be a multiple of 16, up to 4096",
+            ),
+            (epochs > 0 && batch_rows > 0, "epochs and batch_rows must be at least 1"),
+            (learning_rate > 0.0 && learning_rate <= 0.1, "learning_rate must be above 0 and at most 0.1"),
+        ];
+        match rules.into_iter().find(|(holds, _)| !holds) {
+            Some((_, rule)) => Err(Error::Recipe(rule.into())),
+            None => Ok(settings),
+        }
+    }
+}
+
+/// The learner.
+pub struct Mlp {
+    identity: Digest,
+    features: Arc<Features>,
+    shape: Shape,
+    settings: Settings,
+}
+
+impl Mlp {
+    /// Reads the recipe's features and settings.
+    pub fn new(recipe: &Recipe) -> Result<Self, Error> {
+        let settings = Settings::parse(&recipe.settings)?;
+        let features = Features::parse(&recipe.features)?;
+        if features.width() > MAX_INPUTS {
+            return Err(Error::Recipe(format!("mlp takes at most {MAX_INPUTS} inputs")));
+        }
+        Ok(Self {
+            identity: Digest::of(CODE_VERSION, &[&recipe.name().0]),
+            shape: Shape { inputs: features.width(), width: settings.width },
+            features: Arc::new(features),
+            settings,
+        })
+    }
+
+    /// The inputs of all labelled records, and for each record its range of them and its label.
+    fn examples(&self, stays: &[&[Row]]) -> (Vec<Input>, Vec<(Range<usize>, bool)>) {
+        let (mut inputs, mut examples) = (Vec::new(), Vec::new());
+        for stay in stays {
+            self.features.each(stay, |row, values| {
+                let start = inputs.len();
+                let present = (0..).zip(values).filter(|(_, value)| value.abs() > 1e-6);
+                inputs.extend(present.map(|(index, &value)| Input { index, value }));
+                examples.extend(row.label.map(|label| (start..inputs.len(), label)));
+            });
+        }
+        (inputs, examples)
+    }
+}
+
+impl Learner for Mlp {
+    fn identity(&self) -> Digest {
+        self.identity
+    }
+
+    fn start(&self, seed: Seed) -> Result<Vec<u8>, Error> {
+        Ok(State::new(self.shape.initial_weights(&mut ChaCha8Rng::from_seed(seed))).encode())
+    }
+
+    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
+        let mut state = State::decode(&checkpoint, self.shape.weight_count())?;
+        let (inputs, mut examples) = self.examples(stays);
+        let mut random = ChaCha8Rng::from_seed(seed);
+        let mut hidden = vec![[0.0; BLOCK]; self.shape.width / BLOCK];
+        let mut gradient = vec![0.0; self.shape.weight_count()];
+        for _ in 0..self.settings.epochs {
+            shuffle(&mut examples, &mut random);
+            for batch in examples.chunks(self.settings.batch_rows) {
+                for (range, label) in batch {
+                    let example = (&inputs[range.clone()], *label);
+                    self.shape.add_gradient(&state.weights, example, &mut hidden, &mut gradient);
+                }
+                state.step(&mut gradient, &self.settings);
+            }
+        }
+        state.rows += examples.len() as u64;
+        Ok(state.encode())
+    }
+
+    fn tally(&self) -> Box<dyn Tally> {
+        let shape = self.shape;
+        ensemble::tally(move |checkpoint| {
+            let state = State::decode(checkpoint, shape.weight_count())?;
+            Ok(ensemble::member(state.rows, &serving::quantise(shape, &state.weights)))
+        })
+    }
+
+    fn check(&self, contribution: &Contribution) -> Result<(), Error> {
+        ensemble::check_weights(contribution)?;
+        contribution.parts.iter().try_for_each(|part| serving::check(self.shape, part))
+    }
+
+    fn merger(&self) -> Box<dyn Merger> {
+        Box::new(ensemble::Concatenation)
+    }
+
+    fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error> {
+        Ok(Arc::new(Ensemble::new(Arc::clone(&self.features), self.shape, parts)?))
+    }
+}
+
+/// Fisher and Yates's shuffle, written out because a library's may change between releases.
+fn shuffle<T>(items: &mut [T], random: &mut ChaCha8Rng) {
+    for last in (1..items.len()).rev() {
+        items.swap(last, (random.next_u64() % (last as u64 + 1)) as usize);
+    }
+}

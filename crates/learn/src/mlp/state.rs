@@ -1,0 +1,81 @@
+//! A shard's whole state between slices: the weights and Adam's moments.
+
+use super::Settings;
+use crate::Error;
+
+const FORMAT: &[u8; 4] = b"mlp1";
+const MOMENTUM_DECAY: f32 = 0.9;
+const VARIANCE_DECAY: f32 = 0.999;
+const EPSILON: f32 = 1e-4;
+
+/// Far above any weight that training reaches. It is what makes every sum finite.
+pub const MAX_WEIGHT: f32 = 64.0;
+
+pub struct State {
+    /// Records trained on, each counted once.
+    pub rows: u64,
+    steps: u64,
+    pub weights: Vec<f32>,
+    momentum: Vec<f32>,
+    variance: Vec<f32>,
+}
+
+impl State {
+    pub fn new(weights: Vec<f32>) -> Self {
+        let zeros = vec![0.0; weights.len()];
+        Self { rows: 0, steps: 0, momentum: zeros.clone(), variance: zeros, weights }
+    }
+
+    /// One step of Adam, which also clears `gradient`.
+    pub fn step(&mut self, gradient: &mut [f32], settings: &Settings) {
+        self.steps += 1;
+        let steps = self.steps as f32;
+        let rate = settings.learning_rate * (1.0 - libm::powf(VARIANCE_DECAY, steps)).sqrt()
+            / (1.0 - libm::powf(MOMENTUM_DECAY, steps));
+        let per_row = 1.0 / settings.batch_rows as f32;
+
+        let moments = self.momentum.iter_mut().zip(&mut self.variance);
+        for ((gradient, (momentum, variance)), weight) in
+            gradient.iter_mut().zip(moments).zip(&mut self.weights)
+        {
+            let slope = flush(std::mem::take(gradient) * per_row);
+            *momentum = flush(MOMENTUM_DECAY * *momentum + (1.0 - MOMENTUM_DECAY) * slope);
+            *variance = flush(VARIANCE_DECAY * *variance + (1.0 - VARIANCE_DECAY) * slope * slope);
+            let moved = *weight - rate * *momentum / (variance.sqrt() + EPSILON);
+            *weight = flush(moved.clamp(-MAX_WEIGHT, MAX_WEIGHT));
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = [FORMAT.as_slice(), &self.rows.to_le_bytes(), &self.steps.to_le_bytes()].concat();
+        for vector in [&self.weights, &self.momentum, &self.variance] {
+            bytes.extend(vector.iter().flat_map(|value| value.to_le_bytes()));
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8], weight_count: usize) -> Result<Self, Error> {
+        let decode = || {
+            let (rows, rest) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
+            let (steps, rest) = rest.split_first_chunk()?;
+            let vector_bytes = weight_count * size_of::<f32>();
+            let vector = |index: usize| {
+                let values = rest[index * vector_bytes..][..vector_bytes].as_chunks().0;
+                values.iter().map(|value| f32::from_le_bytes(*value)).collect()
+            };
+            (rest.len() == 3 * vector_bytes).then(|| Self {
+                rows: u64::from_le_bytes(*rows),
+                steps: u64::from_le_bytes(*steps),
+                weights: vector(0),
+                momentum: vector(1),
+                variance: vector(2),
+            })
+        };
+        decode().ok_or_else(|| Error::Malformed("checkpoint: not format mlp1 of this recipe's size".into()))
+    }
+}
+
+/// Whatever decays for long becomes subnormal, and arithmetic on that is a hundred times slower.
+fn flush(value: f32) -> f32 {
+    if value.abs() < 1e-15 { 0.0 } else { value }
+}

@@ -1,0 +1,121 @@
+use tamsin_protocol::{Manifest, ShardHead};
+use tamsin_records::MEASUREMENT_COUNT;
+
+use super::*;
+use crate::features::DEFAULT_FEATURES;
+use crate::metrics;
+
+/// The golden digests rest on these, so that the shipped features and settings can change.
+const FEATURES: &str = r#"
+    format = 1
+    signal = [
+        { name = "HR", normal = [60, 100], summaries = ["last", "rise"] },
+        { name = "Temp", normal = [36, 38], summaries = ["last", "seen"] },
+    ]"#;
+const SETTINGS: &str = "width = 32\nepochs = 8\nbatch_rows = 16\nlearning_rate = 0.01";
+
+fn mlp(features: &str, settings: &str) -> Result<Mlp, Error> {
+    Mlp::new(&Recipe { learner: "mlp".into(), seed: 0, features: features.into(), settings: settings.into() })
+}
+
+/// A stay that is septic while its temperature is far from normal either way, which no line separates.
+fn stay(seed: u8) -> Vec<Row> {
+    let mut random = ChaCha8Rng::from_seed([seed; 32]);
+    let row = |hour| {
+        let mut values = [f32::NAN; MEASUREMENT_COUNT];
+        values[0] = (50 + random.next_u32() % 70) as f32;
+        values[2] = 34.0 + (random.next_u32() % 60) as f32 / 10.0;
+        Row { hour, values, label: Some((values[2] - 37.0).abs() > 2.4) }
+    };
+    (0..50).map(row).collect()
+}
+
+fn trained(mlp: &Mlp, stays: &[Vec<Row>]) -> Vec<u8> {
+    let slice = |checkpoint, stay: &Vec<Row>| mlp.train(checkpoint, &[stay], [2; 32]).unwrap();
+    stays.iter().fold(mlp.start([1; 32]).unwrap(), slice)
+}
+
+fn parts(mlp: &Mlp, shards: &[&[Vec<Row>]]) -> Vec<Part> {
+    let mut tally = mlp.tally();
+    for (shard, stays) in (0..).zip(shards) {
+        tally.insert(shard, &trained(mlp, stays)).unwrap();
+    }
+    tally.parts([0; 32])
+}
+
+#[test]
+fn golden_digests_pin_the_arithmetic() {
+    let mlp = mlp(FEATURES, SETTINGS).unwrap();
+    let stays = [stay(1), stay(2), stay(3)];
+    let model = mlp.model(&parts(&mlp, &[&stays, &stays[1..]])).unwrap();
+    let risks: Vec<u8> = model.risks(&stay(4)).into_iter().flat_map(f64::to_le_bytes).collect();
+    let digests =
+        [trained(&mlp, &stays), risks].map(|bytes| format!("{:?}", Digest::of("golden", &[&bytes])));
+    assert_eq!(digests, ["ed4b48d7", "6910d55d"], "if this change is meant, change CODE_VERSION too");
+}
+
+#[test]
+fn learns_a_signal_that_is_not_linear() {
+    let mlp = mlp(FEATURES, SETTINGS).unwrap();
+    let stays: Vec<_> = (0..20).map(stay).collect();
+    let model = mlp.model(&parts(&mlp, &[&stays[..10], &stays[10..]])).unwrap();
+    let unseen = stay(99);
+    let labels = unseen.iter().map(|row| row.label.unwrap());
+    assert!(metrics::areas(model.risks(&unseen).into_iter().zip(labels)).unwrap().auroc > 0.98);
+}
+
+#[test]
+fn a_batch_has_the_bits_of_single_predictions() {
+    let mlp = mlp(DEFAULT_FEATURES, DEFAULT_SETTINGS).unwrap();
+    let model = mlp.model(&parts(&mlp, &[&[stay(1)], &[stay(2)]])).unwrap();
+    let unseen = stay(3);
+    let singly: Vec<_> = (1..=unseen.len()).map(|hours| model.risk(&unseen[..hours])).collect();
+    assert_eq!(model.risks(&unseen), singly);
+}
+
+#[test]
+fn shards_weigh_as_their_rows_and_empty_ones_are_left_out() {
+    let mlp = mlp(FEATURES, SETTINGS).unwrap();
+    let parts = parts(&mlp, &[&[stay(1)], &[], &[stay(2), stay(3), stay(4)]]);
+    assert_eq!(parts.len(), 2);
+    let risk = |parts: &[Part]| mlp.model(parts).unwrap().risk(&stay(5));
+    assert!((risk(&parts) - (0.25 * risk(&parts[..1]) + 0.75 * risk(&parts[1..]))).abs() < 1e-12);
+    assert_eq!(risk(&[]), ensemble::BASE_RATE);
+}
+
+#[test]
+fn absurd_records_give_a_probability() {
+    let mlp = mlp(DEFAULT_FEATURES, &SETTINGS.replace("0.01", "0.1")).unwrap();
+    let extremes = [f32::MAX, f32::MIN, 0.0, f32::MIN_POSITIVE, f32::NAN];
+    let row = |hour: u32| {
+        let values = std::array::from_fn(|column| extremes[(column * hour as usize) % extremes.len()]);
+        Row { hour: hour * 20_000_000, values, label: Some(hour.is_multiple_of(2)) }
+    };
+    let absurd: Vec<Row> = (0..200).map(row).collect();
+    let model = mlp.model(&parts(&mlp, &[std::slice::from_ref(&absurd)])).unwrap();
+    assert!(model.risks(&absurd).iter().all(|risk| (0.0..=1.0).contains(risk)));
+}
+
+#[test]
+fn a_contribution_that_training_could_not_have_made_is_refused() {
+    let mlp = mlp(FEATURES, SETTINGS).unwrap();
+    let sound = parts(&mlp, &[&[stay(1)]])[0].bytes().to_vec();
+    let accepts = |bytes: &[u8]| {
+        let shards = vec![ShardHead { slices: 1, checkpoint: Digest::default() }];
+        let manifest = Manifest { recipe: Digest::default(), shards, rows_serving: 50, rows_held: 50 };
+        mlp.check(&Contribution { manifest, parts: vec![Part::new(bytes.to_vec())] }).is_ok()
+    };
+    let with = |at: usize, patch: [u8; 4]| [&sound[..at], &patch, &sound[at + 4..]].concat();
+    assert!(accepts(&sound));
+    assert!(!accepts(&sound[..sound.len() - 1]));
+    assert!(!accepts(&with(0, 51u32.to_le_bytes())), "more rows than the manifest");
+    assert!(!accepts(&with(8, f32::NAN.to_le_bytes())));
+    assert!(!accepts(&with(12, 1e9f32.to_le_bytes())));
+}
+
+#[test]
+fn wrong_settings_are_refused() {
+    for (right, wrong) in [("32", "20"), ("= 8", "= 0"), ("0.01", "nan"), ("width", "depth")] {
+        assert!(mlp(FEATURES, &SETTINGS.replace(right, wrong)).is_err(), "{wrong}");
+    }
+}
