@@ -1,5 +1,63 @@
 //! Hourly patient records and the formats they arrive in.
+//!
+//! [`parse`] reads a request's body into a [`Batch`] of stays, [`parse_question`] reads the body of one
+//! prediction, and [`scan`] streams a file of any size. All three apply the same rules, and no [`Error`]
+//! quotes an id or a value.
 
+mod batch;
+mod column;
+mod delimited;
+mod error;
+mod files;
+mod parquet;
+mod question;
 mod record;
 
-pub use record::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Row, Stay};
+use bytes::Bytes;
+
+pub use self::batch::{Batch, BatchBuilder, MAX_ROWS, Place};
+pub use self::column::{Column, Labels};
+pub use self::delimited::{CsvWriter, to_csv};
+pub use self::error::{Error, Fault};
+pub use self::files::{list_files, read_file, scan};
+pub use self::parquet::{ParquetWriter, panic_is_contained};
+pub use self::question::{Question, parse_question, to_question};
+pub use self::record::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay};
+
+/// A format that a site accepts over HTTP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// RFC 4180, with a header.
+    Csv,
+    /// A flat table.
+    Parquet,
+}
+
+impl Format {
+    /// The value of the `Content-Type` header.
+    pub const fn media_type(self) -> &'static str {
+        match self {
+            Self::Csv => "text/csv",
+            Self::Parquet => "application/vnd.apache.parquet",
+        }
+    }
+
+    /// Recognises a `Content-Type` header, whatever its parameters.
+    pub fn from_media_type(header: &str) -> Option<Self> {
+        let essence = header.split(';').next()?.trim();
+        [Self::Csv, Self::Parquet]
+            .into_iter()
+            .find(|format| essence.eq_ignore_ascii_case(format.media_type()))
+    }
+}
+
+/// Reads a whole request of at most [`MAX_ROWS`] rows, or refuses all of it.
+pub fn parse(format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error> {
+    let mut batch = BatchBuilder::bounded();
+    let sink = &mut |record: Record| batch.push(record);
+    match format {
+        Format::Csv => delimited::scan_csv(&body[..], labels, sink)?,
+        Format::Parquet => parquet::scan_request(body, labels, sink)?,
+    }
+    batch.finish()
+}

@@ -25,11 +25,29 @@ pub struct Row {
     pub label: Option<bool>,
 }
 
+impl Row {
+    /// An hour in which nothing was measured.
+    pub const fn empty(hour: u32) -> Self {
+        Self { hour, values: [f32::NAN; MEASUREMENT_COUNT], label: None }
+    }
+}
+
 impl PartialEq for Row {
     fn eq(&self, other: &Self) -> bool {
         (self.hour, self.label) == (other.hour, other.label)
             && self.values.map(f32::to_bits) == other.values.map(f32::to_bits)
     }
+}
+
+/// A row under its key, as a reader meets it.
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    /// The patient's id.
+    pub patient: &'a str,
+    /// The encounter's id.
+    pub encounter: &'a str,
+    /// The hour and its values.
+    pub row: &'a Row,
 }
 
 /// The records of one encounter.
@@ -43,15 +61,25 @@ pub struct Stay {
     pub rows: Vec<Row>,
 }
 
+impl Stay {
+    /// Its rows, each under its key.
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.rows.iter().map(|row| Record { patient: self.patient.expose(), encounter: &self.encounter, row })
+    }
+}
+
 /// A patient's identifier. It can be neither displayed nor serialized, so it reaches no log or hub by accident.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PatientId(String);
 
 impl PatientId {
-    /// Accepts 1 to 128 bytes.
+    /// The length of the longest id.
+    pub const MAX_BYTES: usize = 128;
+
+    /// Accepts 1 to [`Self::MAX_BYTES`] bytes.
     pub fn new(id: impl Into<String>) -> Option<Self> {
         let id = id.into();
-        (1..=128).contains(&id.len()).then_some(Self(id))
+        (1..=Self::MAX_BYTES).contains(&id.len()).then_some(Self(id))
     }
 
     /// The id itself, for hashing it or for sending it to the hospital's own site.

@@ -28,6 +28,7 @@ enum LogFormat {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_format);
+    abort_on_panic();
     match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -44,4 +45,16 @@ fn start_logging(format: LogFormat) {
         LogFormat::Text => logs.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
     }
+}
+
+/// A node that has broken one of its own rules stops; restarting is always safe. This is a hook, and not
+/// `panic = "abort"`, so that a damaged Parquet file can cost its sender a refusal and nobody a hospital.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !tamsin_records::panic_is_contained() {
+            report(panic);
+            std::process::abort();
+        }
+    }));
 }

@@ -1,0 +1,132 @@
+//! Groups rows, which may come in any order, into stays.
+
+use std::collections::HashMap;
+
+use crate::{Column, Error, Fault, MEASUREMENT_COUNT, PatientId, Record, Row, Stay};
+
+/// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds any number.
+pub const MAX_ROWS: usize = 8_000_000;
+
+/// The most memory that one request's stays may take besides their rows.
+const MAX_KEY_BYTES: usize = 512 << 20;
+
+/// The records of one request.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Batch {
+    /// In order of first appearance.
+    pub stays: Vec<Stay>,
+    /// Where each row of the request went, in the request's order. Identical rows share a place.
+    pub places: Vec<Place>,
+}
+
+/// Where a row lies in a [`Batch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// An index into [`Batch::stays`].
+    pub stay: u32,
+    /// An index into that stay's rows.
+    pub row: u32,
+}
+
+impl Batch {
+    /// How many rows of the request repeated an earlier one.
+    pub fn duplicates(&self) -> u64 {
+        (self.places.len() - self.stays.iter().map(|stay| stay.rows.len()).sum::<usize>()) as u64
+    }
+
+    /// One answer for each row of the request, given one for each row of a stay.
+    pub fn in_row_order<T: Copy>(&self, answer: impl FnMut(&Stay) -> Vec<T>) -> Vec<T> {
+        let answers: Vec<Vec<T>> = self.stays.iter().map(answer).collect();
+        self.places.iter().map(|place| answers[place.stay as usize][place.row as usize]).collect()
+    }
+}
+
+/// Collects records into a [`Batch`]. The default one takes as many as fit in memory.
+#[derive(Default)]
+pub struct BatchBuilder {
+    batch: Batch,
+    stays_by_key: HashMap<(PatientId, String), u32>,
+    key_bytes: usize,
+    bounded: bool,
+}
+
+impl BatchBuilder {
+    /// One that refuses more than a request may hold.
+    pub fn bounded() -> Self {
+        Self { bounded: true, ..Self::default() }
+    }
+
+    /// Adds the next record.
+    pub fn push(&mut self, record: Record) -> Result<(), Error> {
+        if self.bounded && (self.batch.places.len() == MAX_ROWS || self.key_bytes > MAX_KEY_BYTES) {
+            return Err(Error::TooLarge);
+        }
+        let stay = self.stay_of(record)?;
+        let rows = &mut self.batch.stays[stay as usize].rows;
+        self.batch.places.push(Place { stay, row: rows.len() as u32 });
+        rows.push(*record.row);
+        Ok(())
+    }
+
+    fn stay_of(&mut self, record: Record) -> Result<u32, Error> {
+        let Batch { stays, places } = &mut self.batch;
+        if let Some(last) = places.last() {
+            let stay = &stays[last.stay as usize];
+            if stay.patient.expose() == record.patient && stay.encounter == record.encounter {
+                return Ok(last.stay);
+            }
+        }
+        let row = places.len() as u64 + 1;
+        let patient = PatientId::new(record.patient).ok_or(Fault::TooLong.at(row, Column::Patient))?;
+        let entry = self.stays_by_key.entry((patient, record.encounter.to_owned()));
+        Ok(*entry.or_insert_with_key(|(patient, encounter)| {
+            self.key_bytes += 2 * (size_of::<Stay>() + record.patient.len() + encounter.len());
+            stays.push(Stay {
+                patient: patient.clone(),
+                encounter: encounter.clone(),
+                rows: Vec::with_capacity(1),
+            });
+            stays.len() as u32 - 1
+        }))
+    }
+
+    /// Orders each stay by hour, and refuses two different rows under one key.
+    pub fn finish(mut self) -> Result<Batch, Error> {
+        let mut disordered: Vec<Option<Vec<usize>>> = (self.batch.stays.iter())
+            .map(|stay| (!stay.rows.is_sorted_by(|a, b| a.hour < b.hour)).then(Vec::new))
+            .collect();
+        for (index, place) in self.batch.places.iter().enumerate() {
+            if let Some(indices) = &mut disordered[place.stay as usize] {
+                indices.push(index);
+            }
+        }
+        for (stay, indices) in self.batch.stays.iter_mut().zip(disordered) {
+            if let Some(indices) = indices {
+                stay.rows = put_in_order(&stay.rows, indices, &mut self.batch.places)?;
+            }
+        }
+        Ok(self.batch)
+    }
+}
+
+/// Sorts one stay's `rows`, drops repeats, and updates the `places` at `indices`, which point into them.
+fn put_in_order(rows: &[Row], mut indices: Vec<usize>, places: &mut [Place]) -> Result<Vec<Row>, Error> {
+    indices.sort_by_key(|&index| rows[places[index].row as usize].hour);
+    let mut ordered: Vec<Row> = Vec::with_capacity(rows.len());
+    let mut earlier = 0;
+    for index in indices {
+        let row = &rows[places[index].row as usize];
+        match ordered.last().filter(|kept| kept.hour == row.hour) {
+            None => ordered.push(*row),
+            Some(kept) if kept == row => {}
+            Some(kept) => {
+                let differs = |&at: &usize| kept.values[at].to_bits() != row.values[at].to_bits();
+                let column = (0..MEASUREMENT_COUNT).find(differs).map_or(Column::Label, Column::Measurement);
+                return Err(Error::Conflict { row: index as u64 + 1, column, earlier });
+            }
+        }
+        earlier = index as u64 + 1;
+        places[index].row = ordered.len() as u32 - 1;
+    }
+    Ok(ordered)
+}

@@ -1,0 +1,96 @@
+//! Why records were refused. Errors end up in replies and logs, so they point at a cell and never quote it.
+
+use crate::Column;
+
+/// Why records were refused. Rows are counted from 1, and a header is not a row.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Error {
+    #[error("row {row}, column {column}: {fault}")]
+    Cell { row: u64, column: Column, fault: Fault },
+    #[error(
+        "row {row}, column {column}: differs from row {earlier}, which has the same patient, encounter and hour"
+    )]
+    Conflict { row: u64, column: Column, earlier: u64 },
+    #[error("row {row}: has {found} cells, but the header names {expected} columns")]
+    Ragged { row: u64, found: usize, expected: usize },
+    #[error("row {row}, column {name:?}: there is no such column; names are case-sensitive")]
+    UnknownColumn { row: u64, name: String },
+    #[error("column {0} appears twice")]
+    RepeatedColumn(Column),
+    #[error("row 1, column {0}: this column is required")]
+    MissingColumn(Column),
+    #[error("the first line must name the columns, among them patient_id, encounter_id and hour")]
+    NoHeader,
+    #[error("too much to take in one request; send at most {} rows at a time", crate::MAX_ROWS)]
+    TooLarge,
+    #[error("not a readable Parquet file")]
+    Parquet,
+    #[error(r#"expected JSON like {{"hours": [{{"hour": 1, "HR": 92.0}}]}}; see line {line}, character {character}"#)]
+    Json { line: usize, character: usize },
+    #[error("\"hours\" must list at least one hour")]
+    NoHours,
+    #[error("expected a file named *.csv, *.parquet or *.psv")]
+    UnknownFormat,
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// The row to blame, if there is one.
+    pub fn row(&self) -> Option<u64> {
+        match self {
+            Self::Cell { row, .. }
+            | Self::Conflict { row, .. }
+            | Self::Ragged { row, .. }
+            | Self::UnknownColumn { row, .. } => Some(*row),
+            _ => None,
+        }
+    }
+
+    /// The column to blame, if there is one.
+    pub fn column(&self) -> Option<&str> {
+        match self {
+            Self::Cell { column, .. }
+            | Self::Conflict { column, .. }
+            | Self::RepeatedColumn(column)
+            | Self::MissingColumn(column) => Some(column.name()),
+            Self::UnknownColumn { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn unknown_column(row: u64, name: &str) -> Self {
+        Self::UnknownColumn { row, name: name.chars().take(64).collect() }
+    }
+}
+
+/// What is wrong with one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Fault {
+    #[error("must not be empty")]
+    Empty,
+    #[error("must be UTF-8 text")]
+    NotText,
+    #[error("must be at most {} bytes", crate::PatientId::MAX_BYTES)]
+    TooLong,
+    #[error("must be a number")]
+    NotNumber,
+    #[error("must be finite")]
+    Infinite,
+    #[error("must be a whole number from 0 to {}", u32::MAX)]
+    NotHour,
+    #[error("must be 0 or 1")]
+    NotLabel,
+    #[error("must be later than the hour before it")]
+    OutOfOrder,
+    #[error("appears twice")]
+    Repeated,
+}
+
+impl Fault {
+    pub(crate) fn at(self, row: u64, column: Column) -> Error {
+        Error::Cell { row, column, fault: self }
+    }
+}

@@ -1,0 +1,93 @@
+//! Turns a run of one Parquet column, of any physical type, into text or numbers.
+
+use parquet::basic::{ConvertedType, LogicalType, Type};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::data_type::{ByteArray, DataType};
+use parquet::errors::{ParquetError, Result};
+use parquet::schema::types::ColumnDescriptor;
+
+/// What a column's values stand for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Meaning {
+    Text,
+    Number,
+    Unsigned,
+    Half,
+    Decimal {
+        divisor: f64,
+    },
+    /// A date, a time, or something else that is neither an id nor a measurement.
+    Other,
+}
+
+impl Meaning {
+    pub(super) fn of(column: &ColumnDescriptor) -> Self {
+        use ConvertedType as C;
+        match (column.physical_type(), column.converted_type(), column.logical_type_ref()) {
+            (Type::BYTE_ARRAY, C::NONE | C::UTF8 | C::ENUM, _) => Self::Text,
+            (_, C::DECIMAL, _) => Self::Decimal { divisor: 10_f64.powi(column.type_scale()) },
+            (_, C::UINT_8 | C::UINT_16 | C::UINT_32 | C::UINT_64, _) => Self::Unsigned,
+            (_, C::INT_8 | C::INT_16 | C::INT_32 | C::INT_64, _) => Self::Number,
+            (_, _, Some(LogicalType::Float16)) => Self::Half,
+            (Type::INT96 | Type::FIXED_LEN_BYTE_ARRAY, ..) => Self::Other,
+            (_, C::NONE, None) => Self::Number,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// One value of any column.
+pub(super) enum Cell {
+    Null,
+    Text(ByteArray),
+    Number(f64),
+    Other,
+}
+
+/// Reads exactly `count` cells.
+pub(super) fn read(reader: &mut ColumnReader, meaning: Meaning, count: usize) -> Result<Vec<Cell>> {
+    let integer = |signed: f64, unsigned: f64| match meaning {
+        Meaning::Number => Cell::Number(signed),
+        Meaning::Unsigned => Cell::Number(unsigned),
+        Meaning::Decimal { divisor } => Cell::Number(signed / divisor),
+        _ => Cell::Other,
+    };
+    let bytes = |value: ByteArray| match (meaning, value.data()) {
+        (Meaning::Text, _) => Cell::Text(value),
+        (Meaning::Half, &[low, high]) => Cell::Number(half::f16::from_le_bytes([low, high]).into()),
+        (Meaning::Decimal { divisor }, [first, rest @ ..]) if rest.len() < size_of::<i128>() => {
+            let unscaled =
+                rest.iter().fold(i128::from(*first as i8), |sum, &byte| (sum << 8) | i128::from(byte));
+            Cell::Number(unscaled as f64 / divisor)
+        }
+        _ => Cell::Other,
+    };
+    match reader {
+        ColumnReader::BoolColumnReader(r) => read_as(r, count, |value| Cell::Number(value.into())),
+        ColumnReader::Int32ColumnReader(r) => read_as(r, count, |v| integer(v.into(), (v as u32).into())),
+        ColumnReader::Int64ColumnReader(r) => read_as(r, count, |v| integer(v as f64, v as u64 as f64)),
+        ColumnReader::Int96ColumnReader(r) => read_as(r, count, |_| Cell::Other),
+        ColumnReader::FloatColumnReader(r) => read_as(r, count, |value| Cell::Number(value.into())),
+        ColumnReader::DoubleColumnReader(r) => read_as(r, count, Cell::Number),
+        ColumnReader::ByteArrayColumnReader(r) => read_as(r, count, bytes),
+        ColumnReader::FixedLenByteArrayColumnReader(r) => read_as(r, count, |value| bytes(value.into())),
+    }
+}
+
+fn read_as<T: DataType>(
+    reader: &mut ColumnReaderImpl<T>,
+    count: usize,
+    convert: impl Fn(T::T) -> Cell,
+) -> Result<Vec<Cell>> {
+    let (mut levels, mut values) = (Vec::new(), Vec::new());
+    if reader.read_records(count, Some(&mut levels), None, &mut values)?.0 != count {
+        return Err(ParquetError::EOF("a column is shorter than its row group".into()));
+    }
+    // A column that cannot be null has no levels.
+    levels.resize(count, 1);
+    let mut values = values.into_iter();
+    Ok(levels
+        .iter()
+        .map(|&level| if level == 0 { Cell::Null } else { values.next().map_or(Cell::Other, &convert) })
+        .collect())
+}

@@ -1,0 +1,9 @@
+//! Parquet, through the library's column readers and writers. Arrow would only be a copy in between.
+
+mod cells;
+mod read;
+mod write;
+
+pub use read::panic_is_contained;
+pub(crate) use read::{scan_file, scan_request};
+pub use write::ParquetWriter;

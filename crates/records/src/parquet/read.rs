@@ -1,0 +1,147 @@
+//! Reads a flat Parquet table, a run of rows at a time.
+
+use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bytes::Bytes;
+use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
+
+use super::cells::{self, Cell, Meaning};
+use crate::column::{KEY, resolve};
+use crate::{Column, Error, Fault, Labels, MAX_ROWS, Record, Row};
+
+/// Few enough that a run's rows stay in the cache while each column in turn is spread over them.
+const RUN_ROWS: usize = 1024;
+
+/// The most that a request may say that it inflates to.
+const MAX_INFLATED_BYTES: i64 = 2 << 30;
+
+thread_local! {
+    static DECODING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Whether a panic on this thread will become [`Error::Parquet`], so that a panic hook should let it pass.
+pub fn panic_is_contained() -> bool {
+    DECODING.get()
+}
+
+/// The library panics on some damaged files, and its errors may quote them. Neither gets past here.
+fn decode<T>(call: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T, Error> {
+    DECODING.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(call));
+    DECODING.set(false);
+    outcome.ok().and_then(Result::ok).ok_or(Error::Parquet)
+}
+
+pub(crate) fn scan_request(
+    body: Bytes,
+    labels: Labels,
+    sink: &mut impl FnMut(Record) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let file = decode(|| SerializedFileReader::new(body))?;
+    let chunks = file.metadata().row_groups().iter().flat_map(|group| group.columns());
+    let inflated_bytes =
+        chunks.fold(0_i64, |sum, chunk| sum.saturating_add(chunk.uncompressed_size().max(0)));
+    if file.metadata().file_metadata().num_rows() > MAX_ROWS as i64 || inflated_bytes > MAX_INFLATED_BYTES {
+        return Err(Error::TooLarge);
+    }
+    scan(&file, labels, sink)
+}
+
+pub(crate) fn scan_file<E: From<Error>>(
+    file: File,
+    labels: Labels,
+    sink: &mut impl FnMut(Record) -> Result<(), E>,
+) -> Result<(), E> {
+    scan(&decode(|| SerializedFileReader::new(file))?, labels, sink)
+}
+
+fn scan<E: From<Error>>(
+    file: &SerializedFileReader<impl ChunkReader + 'static>,
+    labels: Labels,
+    sink: &mut impl FnMut(Record) -> Result<(), E>,
+) -> Result<(), E> {
+    let columns = columns_of(file, labels)?;
+    let mut run =
+        Run { rows: vec![Row::empty(0); RUN_ROWS], patients: Vec::new(), encounters: Vec::new(), first: 1 };
+    for index in 0..file.num_row_groups() {
+        let group = decode(|| file.get_row_group(index))?;
+        let mut readers: Vec<_> =
+            decode(|| (0..columns.len()).map(|at| group.get_column_reader(at)).collect())?;
+        let mut left = usize::try_from(group.metadata().num_rows()).map_err(|_| Error::Parquet)?;
+        while left > 0 {
+            let count = left.min(RUN_ROWS);
+            for (reader, &(column, meaning)) in readers.iter_mut().zip(&columns) {
+                run.fill(column, decode(|| cells::read(reader, meaning, count))?, labels)?;
+            }
+            run.drain(sink)?;
+            left -= count;
+        }
+    }
+    Ok(())
+}
+
+fn columns_of(file: &impl FileReader, labels: Labels) -> Result<Vec<(Column, Meaning)>, Error> {
+    let schema = file.metadata().file_metadata().schema_descr();
+    let fields = schema.root_schema().get_fields();
+    let columns = resolve(&fields.iter().map(|field| field.name()).collect::<Vec<_>>(), &KEY, labels)?;
+    let flat = |at: usize| fields[at].is_primitive() && schema.column(at).max_rep_level() == 0;
+    (columns.into_iter().enumerate())
+        .map(|(at, column)| match flat(at) {
+            true => Ok((column, Meaning::of(&schema.column(at)))),
+            false => Err(wrong_type(column).at(1, column)),
+        })
+        .collect()
+}
+
+fn wrong_type(column: Column) -> Fault {
+    if matches!(column, Column::Patient | Column::Encounter) { Fault::NotText } else { Fault::NotNumber }
+}
+
+/// Consecutive rows, filled column by column.
+struct Run {
+    rows: Vec<Row>,
+    patients: Vec<Cell>,
+    encounters: Vec<Cell>,
+    /// The number of the first row.
+    first: u64,
+}
+
+impl Run {
+    fn fill(&mut self, column: Column, cells: Vec<Cell>, labels: Labels) -> Result<(), Error> {
+        match column {
+            Column::Patient => self.patients = cells,
+            Column::Encounter => self.encounters = cells,
+            _ => {
+                for ((cell, row), number) in cells.iter().zip(&mut self.rows).zip(self.first..) {
+                    match *cell {
+                        Cell::Null => column.store(f64::NAN, labels, row),
+                        Cell::Number(value) => column.store(value, labels, row),
+                        Cell::Text(_) | Cell::Other => Err(Fault::NotNumber),
+                    }
+                    .map_err(|fault| fault.at(number, column))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn drain<E: From<Error>>(&mut self, sink: &mut impl FnMut(Record) -> Result<(), E>) -> Result<(), E> {
+        for ((patient, encounter), row) in self.patients.iter().zip(&self.encounters).zip(&self.rows) {
+            let patient = id(patient, Column::Patient, self.first)?;
+            let encounter = id(encounter, Column::Encounter, self.first)?;
+            sink(Record { patient, encounter, row })?;
+            self.first += 1;
+        }
+        Ok(())
+    }
+}
+
+fn id(cell: &Cell, column: Column, row: u64) -> Result<&str, Error> {
+    match cell {
+        Cell::Text(bytes) => column.id(bytes.data()),
+        Cell::Null => Err(Fault::Empty),
+        Cell::Number(_) | Cell::Other => Err(Fault::NotText),
+    }
+    .map_err(|fault| fault.at(row, column))
+}

@@ -1,0 +1,189 @@
+//! The body of one prediction: `{"hours": [{"hour": 1, "HR": 92.0}, ...]}`.
+//!
+//! Reading it costs more than the model does, so it goes straight into rows, with no tree and no strings.
+
+use std::cell::Cell;
+use std::fmt;
+
+use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+
+use crate::delimited::write_number;
+use crate::{Column, Error, Fault, Labels, MEASUREMENT_COUNT, MEASUREMENTS, Row};
+
+/// A request for one stay's risk at its last hour.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Question {
+    /// The stay so far: at least one row, in strictly increasing order of hour.
+    pub hours: Vec<Row>,
+    /// Whether the body has `"explain": true`.
+    pub explain: bool,
+}
+
+/// Reads the body of a prediction.
+pub fn parse_question(body: &[u8]) -> Result<Question, Error> {
+    // Checking the whole body at once is cheaper than checking each key.
+    let text =
+        str::from_utf8(body).map_err(|error| Error::Json { line: 1, character: error.valid_up_to() })?;
+    let blame = Blame::default();
+    let mut json = serde_json::Deserializer::from_str(text);
+    match json.deserialize_map(Body(&blame)).and_then(|question| json.end().map(|()| question)) {
+        Ok(question) if question.hours.is_empty() => Err(Error::NoHours),
+        Ok(question) => Ok(question),
+        Err(error) => {
+            Err(blame.0.take().unwrap_or(Error::Json { line: error.line(), character: error.column() }))
+        }
+    }
+}
+
+/// The body of a prediction for the last of `hours`.
+pub fn to_question(hours: &[Row]) -> Vec<u8> {
+    let mut json = b"{\"hours\":[".to_vec();
+    for (index, row) in hours.iter().enumerate() {
+        json.extend(format!("{}{{\"hour\":{}", if index == 0 { "" } else { "," }, row.hour).bytes());
+        for (name, value) in MEASUREMENTS.iter().zip(row.values).filter(|(_, value)| !value.is_nan()) {
+            json.extend([",\"", name, "\":"].into_iter().flat_map(str::bytes));
+            write_number(&mut json, value);
+        }
+        json.push(b'}');
+    }
+    json.extend(b"]}");
+    json
+}
+
+/// Carries our error past serde, whose own errors quote the input.
+#[derive(Default)]
+struct Blame(Cell<Option<Error>>);
+
+impl Blame {
+    #[cold]
+    fn on<E: de::Error>(&self, error: Error) -> E {
+        self.0.set(Some(error));
+        E::custom("refused")
+    }
+}
+
+/// Lets a visitor be its own seed.
+macro_rules! seed {
+    ($visitor:ident, $deserialize:ident) => {
+        impl<'de> DeserializeSeed<'de> for $visitor<'_> {
+            type Value = <Self as Visitor<'de>>::Value;
+
+            #[inline]
+            fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+                deserializer.$deserialize(self)
+            }
+        }
+    };
+}
+
+seed!(Hours, deserialize_seq);
+seed!(Hour, deserialize_map);
+seed!(Key, deserialize_str);
+
+struct Body<'a>(&'a Blame);
+
+#[derive(serde::Deserialize)]
+#[serde(field_identifier, rename_all = "lowercase")]
+enum Field {
+    Hours,
+    Explain,
+    #[serde(other)]
+    Other,
+}
+
+impl<'de> Visitor<'de> for Body<'_> {
+    type Value = Question;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Question, A::Error> {
+        let mut question = Question::default();
+        while let Some(field) = map.next_key()? {
+            match field {
+                Field::Hours => question.hours = map.next_value_seed(Hours(self.0))?,
+                Field::Explain => question.explain = map.next_value()?,
+                Field::Other => _ = map.next_value::<IgnoredAny>()?,
+            }
+        }
+        Ok(question)
+    }
+}
+
+struct Hours<'a>(&'a Blame);
+
+impl<'de> Visitor<'de> for Hours<'_> {
+    type Value = Vec<Row>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a list of hours")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Row>, A::Error> {
+        let mut rows: Vec<Row> = Vec::with_capacity(24);
+        while let Some(row) = list.next_element_seed(Hour { blame: self.0, number: rows.len() as u64 + 1 })? {
+            if rows.last().is_some_and(|last| last.hour >= row.hour) {
+                return Err(self.0.on(Fault::OutOfOrder.at(rows.len() as u64 + 1, Column::Hour)));
+            }
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Hour<'a> {
+    blame: &'a Blame,
+    number: u64,
+}
+
+impl<'de> Visitor<'de> for Hour<'_> {
+    type Value = Row;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an hour")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Row, A::Error> {
+        const HOUR_BIT: u64 = 1 << MEASUREMENT_COUNT;
+        let refuse = |fault: Fault, column| self.blame.on(fault.at(self.number, column));
+        let mut row = Row::empty(0);
+        let mut seen = 0;
+        while let Some(column) = map.next_key_seed(Key(self))? {
+            let bit = match column {
+                Column::Measurement(index) => 1 << index,
+                Column::Hour => HOUR_BIT,
+                // A client may pass whole records; a prediction needs nothing else of them.
+                Column::Patient | Column::Encounter | Column::Label => {
+                    map.next_value::<IgnoredAny>()?;
+                    continue;
+                }
+            };
+            if seen & bit != 0 {
+                return Err(refuse(Fault::Repeated, column));
+            }
+            seen |= bit;
+            let value: Option<f64> = map.next_value().map_err(|_| refuse(Fault::NotNumber, column))?;
+            column
+                .store(value.unwrap_or(f64::NAN), Labels::Optional, &mut row)
+                .map_err(|f| refuse(f, column))?;
+        }
+        if seen & HOUR_BIT == 0 { Err(refuse(Fault::Empty, Column::Hour)) } else { Ok(row) }
+    }
+}
+
+struct Key<'a>(Hour<'a>);
+
+impl Visitor<'_> for Key<'_> {
+    type Value = Column;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a column's name")
+    }
+
+    #[inline]
+    fn visit_str<E: de::Error>(self, name: &str) -> Result<Column, E> {
+        Column::named(name).ok_or_else(|| self.0.blame.on(Error::unknown_column(self.0.number, name)))
+    }
+}
