@@ -2,6 +2,7 @@
 
 mod commands;
 mod exit;
+mod progress;
 
 use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;

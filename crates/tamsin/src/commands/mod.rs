@@ -2,6 +2,7 @@
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their work.
 
 mod completions;
+mod synth;
 
 macro_rules! commands {
     ($($name:ident => $module:ident,)*) => {
@@ -23,5 +24,6 @@ macro_rules! commands {
 
 // In the order of `--help`.
 commands! {
+    Synth => synth,
     Completions => completions,
 }

@@ -1,0 +1,133 @@
+//! `tamsin synth`
+
+use std::fs::File;
+use std::io::{self, BufWriter};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use rayon::prelude::*;
+use tamsin_records::{CsvWriter, ParquetWriter, Record, Stay};
+use tamsin_testbed::synth::{Population, Settings};
+
+use crate::progress;
+
+/// Make synthetic intensive-care records, one file for each hospital
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tamsin synth records --sites 40 --records 12M --held-out 10000")]
+pub struct Args {
+    /// A new or empty folder for site-1.parquet, site-2.parquet, ...
+    out: PathBuf,
+    #[command(flatten)]
+    population: PopulationArgs,
+    /// Also write this many patients that no hospital has, to held-out.parquet
+    #[arg(long, default_value_t = 0, value_name = "PATIENTS")]
+    held_out: u32,
+    /// The files' format
+    #[arg(long, default_value = "parquet")]
+    format: Format,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// The flags that describe a synthetic population.
+#[derive(clap::Args)]
+pub struct PopulationArgs {
+    /// How many hospitals
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..))]
+    sites: u16,
+    /// How many hourly records in all, such as 50k or 12M
+    #[arg(long, default_value = "12M", value_parser = count)]
+    records: u64,
+    /// How many times larger the largest hospital is than the smallest
+    #[arg(long, default_value_t = Settings::new(1, 0).skew, value_parser = within::<1, 1000>)]
+    skew: f32,
+    /// The share of patients who are seen at two to six hospitals
+    #[arg(long, default_value_t = Settings::new(1, 0).shared, value_parser = within::<0, 1>)]
+    shared: f32,
+    /// The same seed gives the same records
+    #[arg(long, default_value_t = Settings::new(1, 0).seed)]
+    seed: u64,
+}
+
+impl PopulationArgs {
+    pub fn settings(&self) -> Settings {
+        let Self { sites, records, skew, shared, seed } = *self;
+        Settings { seed, hospitals: sites.into(), records, skew, shared }
+    }
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    Parquet,
+    Csv,
+}
+
+fn count(text: &str) -> Result<u64, &'static str> {
+    let (digits, scale) = [("k", 1e3), ("M", 1e6)]
+        .into_iter()
+        .find_map(|(suffix, scale)| Some((text.strip_suffix(suffix)?, scale)))
+        .unwrap_or((text, 1.0));
+    let count =
+        digits.parse::<f64>().ok().map(|number| number * scale).filter(|count| (0.0..1e11).contains(count));
+    count.map(|count| count.round() as u64).ok_or("expected a count such as 5000, 50k or 12M")
+}
+
+fn within<const LOW: u16, const HIGH: u16>(text: &str) -> Result<f32, String> {
+    let number = text.parse().ok().filter(|number| (f32::from(LOW)..=f32::from(HIGH)).contains(number));
+    number.ok_or_else(|| format!("expected a number from {LOW} to {HIGH}"))
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let out = args.out.display();
+    std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {out}"))?;
+    ensure!(args.out.read_dir()?.next().is_none(), "{out} is not empty; name a new folder");
+
+    let settings = args.population.settings();
+    let population = Population::new(settings);
+    let bar = progress::bar("records", Some(settings.records));
+    let save = |name: &str, stays: &mut dyn Iterator<Item = Stay>| {
+        write(&args.out.join(name), args.format, stays)
+            .with_context(|| format!("cannot write {name} in {out}"))
+    };
+    (0..settings.hospitals).into_par_iter().with_max_len(1).try_for_each(|hospital| {
+        let mut stays = population.stays_at(hospital).inspect(|stay| bar.inc(stay.rows.len() as u64));
+        save(&format!("site-{}", hospital + 1), &mut stays)
+    })?;
+    if args.held_out > 0 {
+        save("held-out", &mut (0..args.held_out).map(|number| population.held_out(number)))?;
+    }
+    bar.finish_and_clear();
+
+    let (sites, records, patients) = (settings.hospitals, settings.records, population.patients());
+    if args.json {
+        println!("{}", serde_json::json!({ "sites": sites, "records": records, "patients": patients }));
+    } else {
+        println!("Wrote {records} records of {patients} patients at {sites} hospitals to {out}.");
+    }
+    Ok(())
+}
+
+fn write(stem: &Path, format: Format, stays: impl Iterator<Item = Stay>) -> io::Result<()> {
+    let create = |extension| File::create(stem.with_extension(extension)).map(BufWriter::new);
+    match format {
+        Format::Csv => {
+            let mut writer = CsvWriter::new(create("csv")?)?;
+            each_record(stays, |record| writer.write(record))?;
+            writer.finish().map(drop)
+        }
+        Format::Parquet => {
+            let mut writer = ParquetWriter::new(create("parquet")?)?;
+            each_record(stays, |record| writer.write(record))?;
+            writer.finish().map(drop)
+        }
+    }
+}
+
+fn each_record(
+    mut stays: impl Iterator<Item = Stay>,
+    mut write: impl FnMut(Record) -> io::Result<()>,
+) -> io::Result<()> {
+    stays.try_for_each(|stay| stay.records().try_for_each(&mut write))
+}
