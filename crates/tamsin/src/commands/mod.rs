@@ -2,7 +2,10 @@
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their work.
 
 mod completions;
+mod init;
 mod synth;
+mod token;
+mod up;
 
 macro_rules! commands {
     ($($name:ident => $module:ident,)*) => {
@@ -25,5 +28,8 @@ macro_rules! commands {
 // In the order of `--help`.
 commands! {
     Synth => synth,
+    Init => init,
+    Up => up,
+    Token => token,
     Completions => completions,
 }

@@ -1,0 +1,219 @@
+//! Who may call a site: named bearer tokens with roles.
+//!
+//! The list lies beside the settings, not under `data/`, so restoring old data cannot undo a revocation.
+//! It holds only hashes. A fast hash is enough, because every token is 256 random bits.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use arc_swap::ArcSwap;
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::Digest;
+
+use crate::error::require;
+use crate::files::{self, Stamp};
+use crate::{Error, keys};
+
+/// A site trusts its copy of the list this long, and whoever changes the list waits as long.
+const FRESH_FOR: Duration = Duration::from_millis(100);
+
+/// What a token may be used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Ask for predictions.
+    Predict,
+    /// Send records.
+    Load,
+    /// Request erasures and follow them.
+    Erase,
+    /// Read erasures, certificates and lineages, and run audits.
+    Audit,
+    /// Everything.
+    Admin,
+}
+
+impl FromStr for Role {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(text.into_deserializer())
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// The bearer of a valid token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Caller {
+    /// The token's name, which logs show as who asked.
+    pub name: String,
+    /// The roles that it was given.
+    pub roles: BTreeSet<Role>,
+    /// When it was made.
+    #[serde(with = "humantime_serde")]
+    pub created_at: SystemTime,
+}
+
+impl Caller {
+    /// Whether the caller has `role`, or is an admin.
+    pub fn may(&self, role: Role) -> bool {
+        self.roles.contains(&role) || self.roles.contains(&Role::Admin)
+    }
+}
+
+/// A running site's view of its access list.
+pub struct Gate {
+    path: PathBuf,
+    view: ArcSwap<View>,
+    refreshing: Mutex<()>,
+}
+
+struct View {
+    callers: Arc<HashMap<Digest, Arc<Caller>>>,
+    /// Of the file that `callers` came from; none if it could not be read.
+    stamp: Option<Stamp>,
+    as_of: Instant,
+}
+
+impl View {
+    fn read(path: &Path) -> Result<Self, Error> {
+        let (as_of, stamp) = (Instant::now(), Stamp::of(path));
+        let list: List = files::read_toml(path)?;
+        let callers = list.callers().map(|(hash, caller)| (hash, Arc::new(caller))).collect();
+        Ok(Self { callers: Arc::new(callers), stamp: Some(stamp), as_of })
+    }
+}
+
+impl Gate {
+    pub(crate) fn open(folder: &Path) -> Result<Self, Error> {
+        let path = folder.join(files::ACCESS);
+        Ok(Self { view: ArcSwap::from_pointee(View::read(&path)?), path, refreshing: Mutex::default() })
+    }
+
+    /// Who bears `token`, if anybody. Costs one hash, and a `stat` at most ten times a second.
+    pub fn check(&self, token: &str) -> Option<Arc<Caller>> {
+        if self.view.load().as_of.elapsed() >= FRESH_FOR {
+            self.refresh();
+        }
+        self.view.load().callers.get(&hash(token)).cloned()
+    }
+
+    fn refresh(&self) {
+        let _alone = self.refreshing.lock().unwrap_or_else(PoisonError::into_inner);
+        let (old, as_of) = (self.view.load(), Instant::now());
+        if as_of - old.as_of < FRESH_FOR {
+            return;
+        }
+        let view = if old.stamp == Some(Stamp::of(&self.path)) {
+            View { callers: old.callers.clone(), stamp: old.stamp, as_of }
+        } else {
+            View::read(&self.path).unwrap_or_else(|error| {
+                // The change that cannot be read may be a revocation.
+                if old.stamp.is_some() {
+                    tracing::error!(%error, "refusing every token until the access list is repaired");
+                }
+                View { callers: Arc::default(), stamp: None, as_of }
+            })
+        };
+        self.view.store(Arc::new(view));
+    }
+}
+
+/// Makes a token at the site in `folder`. It works once this returns, and cannot be shown again.
+pub fn create(folder: &Path, name: &str, roles: &[Role]) -> Result<String, Error> {
+    change(folder, |list| list.add(name, roles))
+}
+
+/// Revokes a token. Once this returns, the site admits no further request that bears it.
+pub fn revoke(folder: &Path, name: &str) -> Result<(), Error> {
+    change(folder, |list| {
+        let known = list.tokens.remove(name).is_some();
+        require(known, format_args!("no token is named {name:?}; `tamsin token list` shows the names"))
+    })
+}
+
+/// The tokens in force at the site in `folder`, by name.
+pub fn list(folder: &Path) -> Result<Vec<Caller>, Error> {
+    let list: List = files::read_toml(&folder.join(files::ACCESS))?;
+    Ok(list.callers().map(|(_, caller)| caller).collect())
+}
+
+fn change<T>(folder: &Path, edit: impl FnOnce(&mut List) -> Result<T, Error>) -> Result<T, Error> {
+    // Without the lock, a concurrent `create` could write back a token that was just revoked.
+    let lock = File::open(folder).map_err(Error::file(folder))?;
+    lock.lock().map_err(Error::file(folder))?;
+    let path = folder.join(files::ACCESS);
+    let mut list = files::read_toml(&path)?;
+    let outcome = edit(&mut list)?;
+    files::replace(&path, &list.text())?;
+    std::thread::sleep(FRESH_FOR);
+    Ok(outcome)
+}
+
+fn hash(token: &str) -> Digest {
+    Digest::of("tamsin access token 1", &[token.as_bytes()])
+}
+
+/// The contents of `access.toml`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct List {
+    format: u32,
+    #[serde(default)]
+    tokens: BTreeMap<String, Grant>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Grant {
+    roles: BTreeSet<Role>,
+    #[serde(with = "humantime_serde")]
+    created_at: SystemTime,
+    hash: Digest,
+}
+
+impl List {
+    pub fn new() -> Self {
+        Self { format: files::FORMAT, tokens: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, name: &str, roles: &[Role]) -> Result<String, Error> {
+        let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+        require(
+            plain && (1..=64).contains(&name.len()),
+            "a token's name is 1 to 64 letters, digits or -_.@",
+        )?;
+        require(!roles.is_empty(), "a token needs at least one role")?;
+        let taken = self.tokens.contains_key(name);
+        require(
+            !taken,
+            format_args!("a token is already named {name:?}; revoke it, or choose another name"),
+        )?;
+        // The prefix lets secret scanners recognise a leaked token.
+        let token = format!("tamsin_{}", hex::encode(keys::random::<32>()));
+        let roles = roles.iter().copied().collect();
+        self.tokens.insert(name.into(), Grant { roles, created_at: SystemTime::now(), hash: hash(&token) });
+        Ok(token)
+    }
+
+    pub fn text(&self) -> String {
+        let body = toml::to_string(self).expect("the list is made of strings and tables");
+        format!("# Who may call this site. Change it with `tamsin token`; no restart is needed.\n{body}")
+    }
+
+    fn callers(self) -> impl Iterator<Item = (Digest, Caller)> {
+        let grants = self.tokens.into_iter();
+        grants.map(|(name, Grant { roles, created_at, hash })| (hash, Caller { name, roles, created_at }))
+    }
+}

@@ -1,0 +1,233 @@
+//! A node's folder, read and checked.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use rustls::ServerConfig;
+use tamsin_ledger::Backend;
+use tamsin_protocol::{Layout, Recipe, SiteId};
+
+use crate::access::Gate;
+use crate::settings::{self, Keep};
+use crate::{Error, TokenKey, Trust, files, keys, tls};
+
+/// Training shares the machine with predictions, so by default it takes only this many cores.
+const DEFAULT_MAX_THREADS: usize = 4;
+
+/// What a folder says its node is.
+#[allow(clippy::large_enum_variant, reason = "a process reads one")]
+pub enum Node {
+    /// A hospital's node.
+    Site(SiteConfig),
+    /// One of the hubs.
+    Hub(HubConfig),
+}
+
+impl Node {
+    /// Reads and checks the settings and keys in `folder`. Writes nothing.
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        if folder.join(files::SITE_SETTINGS).exists() {
+            SiteConfig::read(folder).map(Self::Site)
+        } else if folder.join(files::HUB_SETTINGS).exists() {
+            HubConfig::read(folder).map(Self::Hub)
+        } else {
+            Err(Error::Refused(format!(
+                "{} has no site.toml or hub.toml; name one node's folder, such as DIR/site-1 after `tamsin init DIR`",
+                folder.display()
+            )))
+        }
+    }
+}
+
+/// A site's settings and keys.
+#[derive(Clone)]
+pub struct SiteConfig {
+    /// Which site this is.
+    pub id: SiteId,
+    /// Its folder, as an absolute path.
+    pub folder: PathBuf,
+    /// The only place, besides `mirror`, where it may write. It may not exist yet.
+    pub data_dir: PathBuf,
+    /// A second folder for its records, on another disk.
+    pub mirror: Option<PathBuf>,
+    /// Its identity, for links and signatures.
+    pub signing_key: SigningKey,
+    /// The federation's founding keys.
+    pub trust: Trust,
+    /// Turns patient ids into tokens.
+    pub token_key: TokenKey,
+    /// Known to this site alone; keys its digests and noise.
+    pub secret: [u8; 32],
+    /// Each hub's `host:port`, in the order of [`Trust::hubs`].
+    pub hubs: Vec<String>,
+    /// How long it may serve after asking for a lease.
+    pub lease: Duration,
+    /// It refuses predictions when a smaller share of the federation's records is serving.
+    pub min_serving_share: f64,
+    /// How it divides its patients.
+    pub layout: Layout,
+    /// Which checkpoints it keeps; none leaves that to the learner.
+    pub checkpoints: Option<Keep>,
+    /// How many threads train.
+    pub threads: usize,
+    /// Where it listens for clients.
+    pub listen: SocketAddr,
+    /// Where clients find it.
+    pub url: String,
+    /// For its clients. Offers HTTP/1.1.
+    pub tls: Arc<ServerConfig>,
+    /// Says who bears an access token.
+    pub access: Arc<Gate>,
+}
+
+impl SiteConfig {
+    /// Like [`Node::open`], for a folder that has to be a site's.
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        match Node::open(folder)? {
+            Node::Site(site) => Ok(site),
+            Node::Hub(_) => {
+                Err(Error::Refused(format!("{} is a hub's folder; name a site's", folder.display())))
+            }
+        }
+    }
+
+    /// The PEM file of the authority that this site's clients trust.
+    pub fn ca_file(&self) -> PathBuf {
+        self.folder.join(files::CA)
+    }
+
+    /// The file with the first admin token.
+    pub fn admin_token_file(&self) -> PathBuf {
+        self.folder.join(files::ADMIN_TOKEN)
+    }
+
+    fn read(folder: &Path) -> Result<Self, Error> {
+        let (folder, signing_key, trust) = identity(folder)?;
+        let path = folder.join(files::SITE_SETTINGS);
+        let settings: settings::Site = files::read_toml(&path)?;
+        settings.check(trust.hubs.len()).map_err(|problem| Error::invalid(&path, problem))?;
+        let id = SiteId(settings.site.get());
+        // A site that joined later is in the ledger, not in the file.
+        if let Some(founder) = trust.sites.get(usize::from(id.0) - 1) {
+            check_identity(&folder, &signing_key, Some(founder), &id.to_string())?;
+        }
+        let default_threads = || available_parallelism().map_or(1, usize::from).min(DEFAULT_MAX_THREADS);
+        Ok(Self {
+            id,
+            data_dir: folder.join(files::DATA),
+            mirror: settings.mirror.as_ref().map(|mirror| folder.join(mirror)),
+            signing_key,
+            trust,
+            token_key: TokenKey(keys::read(&folder.join(files::TOKEN_KEY))?),
+            secret: keys::read(&folder.join(files::SITE_SECRET))?,
+            lease: settings.lease,
+            min_serving_share: settings.min_serving_share,
+            layout: settings.layout(),
+            checkpoints: settings.training.checkpoints,
+            threads: settings.training.threads.map_or_else(default_threads, |threads| threads.get().into()),
+            listen: settings.https.listen,
+            url: settings.https.host.url(settings.https.listen.port()),
+            tls: tls::server_config(&folder, &settings.https)?,
+            access: Arc::new(Gate::open(&folder)?),
+            hubs: settings.hubs,
+            folder,
+        })
+    }
+}
+
+/// A hub's settings and keys.
+#[derive(Clone)]
+pub struct HubConfig {
+    /// Which hub this is, from 1.
+    pub index: u8,
+    /// The only place where it may write. It may not exist yet.
+    pub data_dir: PathBuf,
+    /// Its identity, for links and signatures.
+    pub signing_key: SigningKey,
+    /// The federation's founding keys.
+    pub trust: Trust,
+    /// Where it listens for links from sites.
+    pub listen: SocketAddr,
+    /// How long the leases last.
+    pub lease: Duration,
+    /// What the federation learns until the ledger says otherwise.
+    pub recipe: Recipe,
+    /// The layout that the sites were founded with.
+    pub layout: Layout,
+    /// Where it keeps the ledger.
+    pub ledger: tamsin_ledger::Settings,
+    /// Where it serves metrics and health, over HTTPS.
+    pub https_listen: SocketAddr,
+    /// For those routes. Offers HTTP/1.1.
+    pub tls: Arc<ServerConfig>,
+}
+
+impl HubConfig {
+    fn read(folder: &Path) -> Result<Self, Error> {
+        let (folder, signing_key, trust) = identity(folder)?;
+        let path = folder.join(files::HUB_SETTINGS);
+        let settings: settings::Hub = files::read_toml(&path)?;
+        settings.check(trust.hubs.len()).map_err(|problem| Error::invalid(&path, problem))?;
+        let index = settings.hub.get();
+        check_identity(
+            &folder,
+            &signing_key,
+            trust.hubs.get(usize::from(index) - 1),
+            &format!("hub-{index}"),
+        )?;
+        Ok(Self {
+            index,
+            data_dir: folder.join(files::DATA),
+            signing_key,
+            trust,
+            listen: settings.listen,
+            lease: settings.lease,
+            layout: settings.layout(),
+            recipe: Recipe {
+                learner: settings.founding.learner,
+                seed: settings.founding.seed,
+                features: files::read(&folder.join(files::FEATURES))?,
+                settings: files::read(&folder.join(files::LEARNER_SETTINGS))?,
+            },
+            ledger: ledger(&folder, settings.ledger),
+            https_listen: settings.https.listen,
+            tls: tls::server_config(&folder, &settings.https)?,
+        })
+    }
+}
+
+fn ledger(folder: &Path, mut backend: Backend) -> tamsin_ledger::Settings {
+    let tls = match &mut backend {
+        Backend::Embedded => None,
+        Backend::Member(member) => Some(&mut member.tls),
+        Backend::External(external) => external.tls.as_mut(),
+    };
+    for path in tls.into_iter().flat_map(|tls| [&mut tls.ca, &mut tls.certificate, &mut tls.key]) {
+        *path = folder.join(&path);
+    }
+    tamsin_ledger::Settings { dir: folder.join(files::DATA).join("ledger"), backend }
+}
+
+fn identity(folder: &Path) -> Result<(PathBuf, SigningKey, Trust), Error> {
+    let folder = std::path::absolute(folder).map_err(Error::file(folder))?;
+    let signing_key = SigningKey::from_bytes(&keys::read(&folder.join(files::IDENTITY_KEY))?);
+    let trust = Trust::read(&folder.join(files::TRUST))?;
+    Ok((folder, signing_key, trust))
+}
+
+fn check_identity(
+    folder: &Path,
+    own: &SigningKey,
+    listed: Option<&VerifyingKey>,
+    node: &str,
+) -> Result<(), Error> {
+    if listed == Some(&own.verifying_key()) {
+        return Ok(());
+    }
+    let problem = format!("it is not the key that trust.json lists for {node}; were two folders mixed up?");
+    Err(Error::invalid(&folder.join(files::IDENTITY_KEY), problem))
+}

@@ -1,0 +1,50 @@
+//! What can be wrong with a node's folder.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// A failure to make, read or change a node's folder.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The request itself cannot be met. Nothing was changed.
+    #[error("{0}")]
+    Refused(String),
+    /// A file could not be read or written.
+    #[error("cannot use {}: {cause}", path.display())]
+    File {
+        /// Which file.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// A file does not hold what it should.
+    #[error("{} is not valid: {problem}", path.display())]
+    Invalid {
+        /// Which file.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// A certificate could not be made.
+    #[error("cannot make a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    /// A key or certificate is not usable for TLS.
+    #[error("cannot set up TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}
+
+impl Error {
+    pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::File { path: path.into(), cause }
+    }
+
+    pub(crate) fn invalid(path: &Path, problem: impl Display) -> Self {
+        Self::Invalid { path: path.into(), problem: problem.to_string() }
+    }
+}
+
+/// Refuses a request unless `condition` holds.
+pub(crate) fn require(condition: bool, refusal: impl Display) -> Result<(), Error> {
+    if condition { Ok(()) } else { Err(Error::Refused(refusal.to_string())) }
+}

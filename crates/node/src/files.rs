@@ -1,0 +1,160 @@
+//! The files of a node's folder, and how they are read and written.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+use crate::error::require;
+
+pub const SITE_SETTINGS: &str = "site.toml";
+pub const HUB_SETTINGS: &str = "hub.toml";
+pub const FEATURES: &str = "features.toml";
+pub const LEARNER_SETTINGS: &str = "learner.toml";
+pub const TRUST: &str = "trust.json";
+pub const DIRECTORY: &str = "cluster.json";
+pub const IDENTITY_KEY: &str = "identity.key";
+pub const TOKEN_KEY: &str = "token.key";
+pub const SITE_SECRET: &str = "secret.key";
+pub const ACCESS: &str = "access.toml";
+pub const ADMIN_TOKEN: &str = "admin.token";
+pub const CA: &str = "ca.pem";
+pub const ISSUER: &str = "issuer.pem";
+pub const ISSUER_KEY: &str = "issuer.key";
+pub const ETCD_CA: &str = "etcd-ca.pem";
+pub const ETCD_CERTIFICATE: &str = "etcd.pem";
+pub const ETCD_KEY: &str = "etcd.key";
+pub const DATA: &str = "data";
+
+/// The version of every settings file that this release reads and writes.
+pub const FORMAT: u32 = 1;
+
+pub fn read(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(Error::file(path))
+}
+
+/// Reads a file that only its owner should be able to.
+pub fn read_private(path: &Path) -> Result<String, Error> {
+    // Only a warning: some ways of copying a folder lose its modes, and an outage would not undo that.
+    if fs::metadata(path).is_ok_and(|metadata| metadata.mode() & 0o077 != 0) {
+        tracing::warn!(path = %path.display(), "other users can read this key; run chmod 600 on it");
+    }
+    read(path)
+}
+
+/// Reads the version alone first, so that a newer file is refused for being newer, not for a new field.
+#[derive(Deserialize)]
+pub struct Versioned {
+    format: u32,
+}
+
+impl Versioned {
+    pub fn check(self) -> Result<(), String> {
+        match self.format {
+            FORMAT => Ok(()),
+            other => Err(format!("it has format {other}, and this release of tamsin reads format {FORMAT}")),
+        }
+    }
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let text = read(path)?;
+    let invalid = |problem: toml::de::Error| Error::invalid(path, problem.to_string().trim_end());
+    let versioned: Versioned = toml::from_str(&text).map_err(invalid)?;
+    versioned.check().map_err(|problem| Error::invalid(path, problem))?;
+    toml::from_str(&text).map_err(invalid)
+}
+
+/// Durably replaces a private file, so that a reader sees all of the old one or all of the new.
+pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
+    let folder = path.parent().unwrap_or(path);
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        // When root runs the command, the node's own user must still be able to read the result.
+        let old = fs::metadata(path)?;
+        std::os::unix::fs::fchown(&file, Some(old.uid()), None)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().map_err(Error::file(path))
+}
+
+/// Enough of a file's metadata to notice that it was changed, replaced or removed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stamp(Option<(u64, u64, i64, i64)>);
+
+impl Stamp {
+    pub fn of(path: &Path) -> Self {
+        Self(fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec())))
+    }
+}
+
+/// A new folder's files, gathered in memory so that nothing is written until all of them could be made.
+#[derive(Default)]
+pub struct Draft {
+    files: Vec<(PathBuf, String, u32)>,
+}
+
+impl Draft {
+    pub fn public(&mut self, path: impl Into<PathBuf>, text: impl Into<String>) {
+        self.files.push((path.into(), text.into(), 0o644));
+    }
+
+    pub fn private(&mut self, path: impl Into<PathBuf>, text: impl Into<String>) {
+        self.files.push((path.into(), text.into(), 0o600));
+    }
+
+    /// Adds all of `other` as the subfolder `name`.
+    pub fn nest(&mut self, name: &str, other: Self) {
+        let nested = other.files.into_iter();
+        self.files.extend(nested.map(|(path, text, mode)| (Path::new(name).join(path), text, mode)));
+    }
+
+    /// Writes durably into `dir`, which must be missing or empty, and is left so on failure.
+    pub fn write(&self, dir: &Path) -> Result<(), Error> {
+        let existed = dir.exists();
+        fs::create_dir_all(dir).map_err(Error::file(dir))?;
+        let empty = fs::read_dir(dir).map_err(Error::file(dir))?.next().is_none();
+        require(empty, format_args!("{} is not empty; name a new or empty folder", dir.display()))?;
+        self.write_files(dir).inspect_err(|_| {
+            for top in self.files.iter().filter_map(|(path, ..)| path.iter().next()) {
+                let _ = fs::remove_dir_all(dir.join(top)).or_else(|_| fs::remove_file(dir.join(top)));
+            }
+            if !existed {
+                let _ = fs::remove_dir(dir);
+            }
+        })
+    }
+
+    fn write_files(&self, dir: &Path) -> Result<(), Error> {
+        /// Syncs that wait at the same time share one commit of the file system's journal.
+        const CONCURRENT_SYNCS: usize = 32;
+
+        let mut written = vec![dir.to_path_buf()];
+        for (path, text, mode) in &self.files {
+            let path = dir.join(path);
+            if let Some(folder) = path.parent().filter(|folder| !folder.exists()) {
+                fs::create_dir(folder).map_err(Error::file(folder))?;
+                written.push(folder.into());
+            }
+            let file = OpenOptions::new().write(true).create_new(true).mode(*mode).open(&path);
+            file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(Error::file(&path))?;
+            written.push(path);
+        }
+        let sync =
+            |path: &PathBuf| File::open(path).and_then(|file| file.sync_all()).map_err(Error::file(path));
+        thread::scope(|scope| {
+            let shares = written.chunks(written.len().div_ceil(CONCURRENT_SYNCS));
+            let syncs: Vec<_> =
+                shares.map(|share| scope.spawn(move || share.iter().try_for_each(sync))).collect();
+            syncs.into_iter().try_for_each(|sync| sync.join().expect("syncing a file does not panic"))
+        })
+    }
+}

@@ -1,0 +1,190 @@
+//! Founding a federation: a folder for each node.
+
+mod templates;
+
+use std::path::Path;
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use tamsin_protocol::{Layout, Recipe};
+
+use crate::access::{self, Role};
+use crate::error::require;
+use crate::files::{self, Draft};
+use crate::settings::{self, Keep};
+use crate::tls::authority::Authority;
+use crate::{Directory, Error, Host, Listing, NodeRole, Trust, keys};
+
+/// HTTPS comes first. A hub has links, etcd clients and etcd peers on the other three.
+const PORTS_PER_NODE: u16 = 4;
+
+/// What to found.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// How many hospitals.
+    pub sites: u16,
+    /// How many hubs: 1, 3 or 5.
+    pub hubs: u8,
+    /// Every site's layout, until it chooses another.
+    pub layout: Layout,
+    /// Which checkpoints the sites keep; none leaves that to the learner.
+    pub checkpoints: Option<Keep>,
+    /// What to learn. The caller has checked it.
+    pub recipe: Recipe,
+    /// How long a lease lasts.
+    pub lease: Duration,
+    /// The first site's port. Each node, sites before hubs, takes the next four.
+    pub base_port: u16,
+    /// The nodes that are not on 127.0.0.1, by name.
+    pub hosts: Vec<(String, Host)>,
+    /// The client URLs of an etcd cluster to keep the ledger in; if none, the hubs keep it themselves.
+    pub etcd: Vec<String>,
+}
+
+impl Plan {
+    /// One hub and `sites` sites on this machine, with the usual lease and ports.
+    pub fn new(sites: u16, recipe: Recipe, layout: Layout) -> Self {
+        let (hosts, etcd, lease) = (Vec::new(), Vec::new(), Duration::from_secs(5));
+        Self { sites, hubs: 1, layout, checkpoints: None, recipe, lease, base_port: 7100, hosts, etcd }
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        require(self.sites >= 1, "a federation needs at least one site")?;
+        require([1, 3, 5].contains(&self.hubs), "a federation has 1, 3 or 5 hubs")?;
+        let ports = u32::from(PORTS_PER_NODE) * (u32::from(self.sites) + u32::from(self.hubs));
+        require(
+            self.base_port >= 1 && u32::from(self.base_port) + ports <= 1 << 16,
+            format_args!("the nodes need {ports} ports between 1 and 65535; choose another base port"),
+        )?;
+        if !self.etcd.is_empty() {
+            settings::check_endpoints(&self.etcd)?;
+        }
+        settings::check_lease(self.lease).and(settings::check_layout(self.layout))
+    }
+
+    /// The sites, then the hubs.
+    fn seats(&self) -> Result<Vec<Seat>, Error> {
+        let sites = (1..=self.sites).map(|number| ("site", number));
+        let nodes = sites.chain((1..=self.hubs.into()).map(|number| ("hub", number)));
+        let seat = |((kind, number), index): ((&str, u16), u16)| {
+            Seat::new(kind, number, Host::LOOPBACK, self.base_port + PORTS_PER_NODE * index)
+        };
+        let mut seats: Vec<Seat> = nodes.zip(0..).map(seat).collect();
+        for (index, (name, host)) in self.hosts.iter().enumerate() {
+            let repeated = self.hosts[..index].iter().any(|(earlier, _)| earlier == name);
+            require(!repeated, format_args!("{name} is given two hosts"))?;
+            let Some(seat) = seats.iter_mut().find(|seat| seat.name == *name) else {
+                let (sites, hubs) = (self.sites, self.hubs);
+                let refusal = format!(
+                    "no node is named {name:?}; there are site-1 to site-{sites} and hub-1 to hub-{hubs}"
+                );
+                return Err(Error::Refused(refusal));
+            };
+            seat.host = host.clone();
+        }
+        Ok(seats)
+    }
+}
+
+/// A new node: who it is and where it will be.
+pub(crate) struct Seat {
+    pub name: String,
+    pub number: u16,
+    pub host: Host,
+    pub port: u16,
+    pub identity: SigningKey,
+}
+
+impl Seat {
+    pub fn new(kind: &str, number: u16, host: Host, port: u16) -> Self {
+        let identity = SigningKey::from_bytes(&keys::random());
+        Self { name: format!("{kind}-{number}"), number, host, port, identity }
+    }
+
+    /// The files that every node has.
+    fn draft(&self, trust_json: &str, root: &Authority) -> Result<Draft, Error> {
+        let issuer = root.delegate(&self.name, &self.host)?;
+        let mut draft = Draft::default();
+        draft.public(files::TRUST, trust_json);
+        draft.private(files::IDENTITY_KEY, keys::encode(self.identity.as_bytes()));
+        draft.public(files::CA, &root.certificate);
+        draft.public(files::ISSUER, issuer.certificate);
+        draft.private(files::ISSUER_KEY, issuer.key);
+        Ok(draft)
+    }
+}
+
+/// What every site of a federation starts with.
+pub(crate) struct Charter {
+    pub trust_json: String,
+    pub token_key: [u8; 32],
+    pub hubs: Vec<String>,
+    pub lease: Duration,
+    pub layout: Layout,
+    pub checkpoints: Option<Keep>,
+}
+
+impl Charter {
+    pub fn site(&self, seat: &Seat, root: &Authority) -> Result<Draft, Error> {
+        let mut draft = seat.draft(&self.trust_json, root)?;
+        draft.public(files::SITE_SETTINGS, templates::site(seat, self));
+        draft.private(files::TOKEN_KEY, keys::encode(&self.token_key));
+        draft.private(files::SITE_SECRET, keys::encode(&keys::random()));
+        let mut list = access::List::new();
+        draft.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin])?);
+        draft.private(files::ACCESS, list.text());
+        Ok(draft)
+    }
+}
+
+/// Makes a folder for each node in `dir`, which must be missing or empty. On failure nothing is left behind.
+pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
+    plan.check()?;
+    let seats = plan.seats()?;
+    let (sites, hubs) = seats.split_at(plan.sites.into());
+    let public_keys = |seats: &[Seat]| seats.iter().map(|seat| seat.identity.verifying_key()).collect();
+    let origin = format!("tamsin/{}", hex::encode(keys::random::<8>()));
+    let charter = Charter {
+        trust_json: Trust { origin, hubs: public_keys(hubs), sites: public_keys(sites) }.to_json(),
+        token_key: keys::random(),
+        hubs: hubs.iter().map(|hub| hub.host.with_port(hub.port + 1)).collect(),
+        lease: plan.lease,
+        layout: plan.layout,
+        checkpoints: plan.checkpoints,
+    };
+    // etcd admits whatever its authority signed, so that authority is not the one that sites have issuers from.
+    let (root, etcd_root) = (Authority::root("Tamsin root")?, Authority::root("Tamsin etcd root")?);
+
+    let mut draft = Draft::default();
+    for site in sites {
+        draft.nest(&site.name, charter.site(site, &root)?);
+    }
+    for hub in hubs {
+        let mut folder = hub.draft(&charter.trust_json, &root)?;
+        folder.public(files::HUB_SETTINGS, templates::hub(hub, hubs, plan));
+        folder.public(files::FEATURES, &plan.recipe.features);
+        folder.public(files::LEARNER_SETTINGS, &plan.recipe.settings);
+        if plan.hubs > 1 && plan.etcd.is_empty() {
+            let member = etcd_root.member(&hub.host)?;
+            folder.public(files::ETCD_CA, &etcd_root.certificate);
+            folder.public(files::ETCD_CERTIFICATE, member.certificate);
+            folder.private(files::ETCD_KEY, member.key);
+        }
+        draft.nest(&hub.name, folder);
+    }
+
+    let listing = |seat: &Seat, role| Listing {
+        name: seat.name.clone(),
+        role,
+        url: seat.host.url(seat.port),
+        token_file: (role == NodeRole::Site).then(|| Path::new(&seat.name).join(files::ADMIN_TOKEN)),
+    };
+    let nodes = sites.iter().map(|site| listing(site, NodeRole::Site));
+    let nodes = nodes.chain(hubs.iter().map(|hub| listing(hub, NodeRole::Hub))).collect();
+    let directory = Directory { ca: files::CA.into(), nodes };
+    draft.public(files::CA, root.certificate);
+    draft.public(files::TRUST, charter.trust_json);
+    draft.public(files::DIRECTORY, directory.to_json());
+    draft.write(dir)?;
+    Ok(directory)
+}

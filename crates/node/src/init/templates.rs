@@ -1,0 +1,136 @@
+//! The settings files of a new node. A setting that is commented out shows its default or an example.
+
+use humantime::format_duration;
+use tamsin_protocol::Layout;
+use toml::Value;
+
+use super::{Charter, Plan, Seat};
+use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
+
+pub fn site(seat: &Seat, charter: &Charter) -> String {
+    let Seat { name, number, .. } = seat;
+    let Layout { shards, slices } = charter.layout;
+    let (hubs, lease) = (Value::from(charter.hubs.clone()), format_duration(charter.lease));
+    let checkpoints = match charter.checkpoints.and_then(|keep| Value::try_from(keep).ok()) {
+        Some(keep) => format!("checkpoints = {keep}"),
+        None => r#"# checkpoints = "every-slice""#.into(),
+    };
+    let https = https(seat);
+    format!(
+        r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
+format = {FORMAT}
+site = {number}
+
+# Where it dials hub-1 onwards. Hubs never dial a site.
+hubs = {hubs}
+
+# How long it may serve without hearing from a hub. The same at every node.
+lease = "{lease}"
+
+# Predictions are refused while a smaller share of the federation's records is serving.
+# min_serving_share = 0.05
+
+# A folder on another disk. Records are then confirmed only once both hold them.
+# mirror = "/mnt/second-disk/tamsin"
+
+[training]
+# How this hospital divides its patients. After a change, the old layout serves until the new one is whole.
+shards = {shards}
+slices = {slices}
+
+# "every-slice" keeps a checkpoint after each slice. "head" keeps only each shard's last, which is enough
+# for a learner that can subtract a patient exactly. By default it is whichever suits the learner.
+{checkpoints}
+
+# By default one a core, up to 4. The model does not depend on it.
+# threads = 4
+
+{https}"#
+    )
+}
+
+pub fn hub(seat: &Seat, hubs: &[Seat], plan: &Plan) -> String {
+    let Seat { name, number, .. } = seat;
+    let Layout { shards, slices } = plan.layout;
+    let (learner, seed) = (Value::from(plan.recipe.learner.as_str()), plan.recipe.seed);
+    let (listen, lease) = (seat.host.listen(seat.port + 1), format_duration(plan.lease));
+    let (ledger, https) = (ledger(seat, hubs, plan), https(seat));
+    format!(
+        r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
+format = {FORMAT}
+hub = {number}
+
+# Where sites dial in.
+listen = "{listen}"
+
+# How long a site may serve without hearing from a hub. The same at every node.
+lease = "{lease}"
+
+[founding]
+# With features.toml and learner.toml, what the federation started out with. The same at every hub.
+learner = {learner}
+seed = {seed}
+shards = {shards}
+slices = {slices}
+
+[ledger]
+{ledger}
+{https}"#
+    )
+}
+
+fn ledger(Seat { number, .. }: &Seat, hubs: &[Seat], plan: &Plan) -> String {
+    let tls =
+        format!(r#"tls = {{ ca = "{ETCD_CA}", certificate = "{ETCD_CERTIFICATE}", key = "{ETCD_KEY}" }}"#);
+    if !plan.etcd.is_empty() {
+        let (endpoints, count) = (Value::from(plan.etcd.clone()), hubs.len());
+        return format!(
+            r#"# The ledger is in an etcd cluster that you run.
+kind = "external"
+hub = {number}
+hubs = {count}
+endpoints = {endpoints}
+
+# For https endpoints: etcd's authority, and this hub's client certificate.
+# {tls}
+"#
+        );
+    }
+    if let [_] = hubs {
+        return "# The ledger is under data/.\nkind = \"embedded\"\n".into();
+    }
+    let member = |Seat { host, port, .. }: &Seat| {
+        format!("    {{ host = \"{host}\", client_port = {}, peer_port = {} }},\n", port + 2, port + 3)
+    };
+    let members: String = hubs.iter().map(member).collect();
+    format!(
+        r#"# The ledger is in etcd, and this hub runs one member. Only hubs have certificates for it.
+kind = "member"
+hub = {number}
+program = "etcd"
+{tls}
+
+# The members of hub-1 onwards.
+members = [
+{members}]
+"#
+    )
+}
+
+fn https(Seat { host, port, .. }: &Seat) -> String {
+    let listen = host.listen(*port);
+    format!(
+        r#"[https]
+listen = "{listen}"
+
+# The name by which clients reach this node. issuer.pem can certify only this one and localhost.
+host = "{host}"
+
+# The node issues its own certificates, and renews them while two thirds of this time is left.
+# certificate_lifetime = "90days"
+
+# Or it uses yours, and picks up new files without a restart.
+# own_certificate = {{ chain = "tls.pem", key = "tls.key" }}
+"#
+    )
+}

@@ -1,0 +1,59 @@
+//! A node's secrets: 32 random bytes each, kept as hexadecimal in private files.
+
+use std::fmt;
+use std::path::Path;
+
+use tamsin_protocol::Token;
+use tamsin_records::PatientId;
+
+use crate::{Error, files};
+
+/// The key that turns patient ids into tokens. Every site holds it, and no hub.
+#[derive(Clone)]
+pub struct TokenKey(pub(crate) [u8; 32]);
+
+impl TokenKey {
+    /// The token by which the whole federation knows this patient.
+    pub fn token(&self, patient: &PatientId) -> Token {
+        let mut token = Token::default();
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(patient.expose().as_bytes()).finalize_xof().fill(&mut token.0);
+        token
+    }
+}
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TokenKey(..)")
+    }
+}
+
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the operating system provides randomness");
+    bytes
+}
+
+pub fn encode(secret: &[u8; 32]) -> String {
+    hex::encode(secret) + "\n"
+}
+
+pub fn read(path: &Path) -> Result<[u8; 32], Error> {
+    // The decoder's own message would quote part of the key.
+    hex::FromHex::from_hex(files::read_private(path)?.trim())
+        .map_err(|_| Error::invalid(path, "expected 64 hexadecimal digits; restore it from a backup"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Tokens are in every ledger for good, so the function may never change.
+    #[test]
+    fn token_is_blake3_keyed() {
+        let patient = PatientId::new("\0").unwrap();
+        let key = TokenKey(*b"whats the Elvish word for friend");
+        // From BLAKE3's published test vectors, for the one-byte input.
+        assert_eq!(key.token(&patient).to_string(), "6d7878dfff2f485635d39013278ae14f");
+    }
+}

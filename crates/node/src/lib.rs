@@ -1,0 +1,26 @@
+//! A node's folder, keys, TLS and links.
+//!
+//! [`init`] makes a folder for each node and [`Node::open`] reads one. Settings and keys lie directly in the
+//! folder and only an operator's commands change them. All that a running node writes lies under `data/`.
+
+pub mod access;
+mod config;
+mod directory;
+mod error;
+mod files;
+mod host;
+mod init;
+mod keys;
+pub mod link;
+mod settings;
+pub mod tls;
+mod trust;
+
+pub use config::{HubConfig, Node, SiteConfig};
+pub use directory::{Directory, Listing, NodeRole};
+pub use error::Error;
+pub use host::Host;
+pub use init::{Plan, init};
+pub use keys::TokenKey;
+pub use settings::Keep;
+pub use trust::Trust;

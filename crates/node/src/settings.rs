@@ -1,0 +1,173 @@
+//! `site.toml` and `hub.toml` as they are written. What each setting means is in `init/templates.rs`,
+//! whose comments go into the files.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use humantime::format_duration;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use tamsin_ledger::Backend;
+use tamsin_protocol::Layout;
+
+use crate::error::require;
+use crate::{Error, Host};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
+const CERTIFICATE_LIFETIMES: RangeInclusive<Duration> = Duration::from_secs(3)..=DAY.saturating_mul(397);
+const MAX_SLICES_IN_ALL: u64 = 1 << 20;
+
+/// Which checkpoints a site keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Keep {
+    /// Each shard's last.
+    Head,
+    /// One after every slice.
+    EverySlice,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    #[serde(rename = "format")]
+    _format: IgnoredAny,
+    pub site: NonZero<u16>,
+    pub hubs: Vec<String>,
+    #[serde(with = "humantime_serde")]
+    pub lease: Duration,
+    #[serde(default = "default_min_serving_share")]
+    pub min_serving_share: f64,
+    pub mirror: Option<PathBuf>,
+    pub training: Training,
+    pub https: Https,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Training {
+    pub shards: u32,
+    pub slices: u32,
+    pub checkpoints: Option<Keep>,
+    pub threads: Option<NonZero<u8>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Https {
+    pub listen: SocketAddr,
+    pub host: Host,
+    #[serde(default = "default_certificate_lifetime", with = "humantime_serde")]
+    pub certificate_lifetime: Duration,
+    pub own_certificate: Option<OwnCertificate>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OwnCertificate {
+    pub chain: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hub {
+    #[serde(rename = "format")]
+    _format: IgnoredAny,
+    pub hub: NonZero<u8>,
+    pub listen: SocketAddr,
+    #[serde(with = "humantime_serde")]
+    pub lease: Duration,
+    pub founding: Founding,
+    pub ledger: Backend,
+    pub https: Https,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founding {
+    pub learner: String,
+    pub seed: u64,
+    pub shards: u32,
+    pub slices: u32,
+}
+
+fn default_min_serving_share() -> f64 {
+    0.05
+}
+
+fn default_certificate_lifetime() -> Duration {
+    90 * DAY
+}
+
+impl Site {
+    pub fn layout(&self) -> Layout {
+        Layout { shards: self.training.shards, slices: self.training.slices }
+    }
+
+    pub fn check(&self, hubs: usize) -> Result<(), Error> {
+        require(self.hubs.len() == hubs, format_args!("`hubs` must list the {hubs} of trust.json"))?;
+        require((0.0..=1.0).contains(&self.min_serving_share), "min_serving_share must be from 0 to 1")?;
+        for hub in &self.hubs {
+            let has_port = hub.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+            require(has_port, format_args!("the hub address {hub:?} must have the form host:port"))?;
+        }
+        check_lease(self.lease).and(check_layout(self.layout())).and(self.https.check())
+    }
+}
+
+impl Hub {
+    pub fn layout(&self) -> Layout {
+        Layout { shards: self.founding.shards, slices: self.founding.slices }
+    }
+
+    pub fn check(&self, hubs: usize) -> Result<(), Error> {
+        let numbered = match &self.ledger {
+            Backend::Embedded => (1, 1),
+            Backend::Member(member) => (member.hub, member.members.len()),
+            Backend::External(external) => {
+                check_endpoints(&external.endpoints)?;
+                (external.hub, external.hubs.into())
+            }
+        };
+        let hub = self.hub.get();
+        require(numbered == (hub, hubs), format_args!("[ledger] must describe hub {hub} of {hubs}"))?;
+        check_lease(self.lease).and(check_layout(self.layout())).and(self.https.check())
+    }
+}
+
+impl Https {
+    fn check(&self) -> Result<(), Error> {
+        check_duration("certificate_lifetime", self.certificate_lifetime, CERTIFICATE_LIFETIMES)
+    }
+}
+
+pub fn check_lease(lease: Duration) -> Result<(), Error> {
+    check_duration("the lease", lease, LEASES)
+}
+
+pub fn check_layout(Layout { shards, slices }: Layout) -> Result<(), Error> {
+    require(
+        (1..=MAX_SLICES_IN_ALL).contains(&(u64::from(shards) * u64::from(slices))),
+        format_args!(
+            "shards and slices must each be at least 1, and their product at most {MAX_SLICES_IN_ALL}"
+        ),
+    )
+}
+
+pub fn check_endpoints(endpoints: &[String]) -> Result<(), Error> {
+    let is_url = |url: &String| ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
+    require(
+        !endpoints.is_empty() && endpoints.iter().all(is_url),
+        "name etcd by its client URLs, such as https://etcd-1.example.org:2379",
+    )
+}
+
+fn check_duration(what: &str, value: Duration, range: RangeInclusive<Duration>) -> Result<(), Error> {
+    let (least, most) = (format_duration(*range.start()), format_duration(*range.end()));
+    require(range.contains(&value), format_args!("{what} must be from {least} to {most}"))
+}
