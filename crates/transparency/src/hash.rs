@@ -61,12 +61,20 @@ impl Serialize for Hash {
 
 impl<'de> Deserialize<'de> for Hash {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if !deserializer.is_human_readable() {
-            return Deserialize::deserialize(deserializer).map(Self);
+        if deserializer.is_human_readable() {
+            from_base64(deserializer)
+        } else {
+            Deserialize::deserialize(deserializer)
         }
-        // The standard engine refuses stray bits and padding, so a hash has one spelling only.
-        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).ok();
-        let hash = bytes.and_then(|bytes| bytes.try_into().ok()).map(Self);
-        hash.ok_or_else(|| serde::de::Error::custom("expected 32 bytes in base64"))
+        .map(Self)
     }
+}
+
+/// The standard engine refuses stray bits and padding, so a value has one spelling only.
+pub(crate) fn from_base64<'de, D: Deserializer<'de>, const N: usize>(
+    deserializer: D,
+) -> Result<[u8; N], D::Error> {
+    let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).ok();
+    let array = bytes.and_then(|bytes| bytes.try_into().ok());
+    array.ok_or_else(|| serde::de::Error::custom(format!("expected {N} bytes in base64")))
 }

@@ -7,10 +7,11 @@ mod hash;
 mod head;
 mod note;
 mod roster;
+pub mod signature;
 mod tree;
 
 pub use hash::{Hash, leaf_hash};
 pub use head::Head;
 pub use note::{NoteKey, signed_note, tlog_proof};
 pub use roster::{Roster, RosterProof};
-pub use tree::{Tree, root_from_inclusion, verify_consistency, verify_inclusion};
+pub use tree::{Branch, Tree, verify_consistency, verify_inclusion};

@@ -1,16 +1,67 @@
 //! The append-only Merkle tree of RFC 9162, section 2.1.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::hash::{Hash, node_hash};
 
-/// A log's tree, in memory: 64 bytes a leaf, and any root or proof in logarithmic time.
+/// Clones of a tree share its hashes in pages of this many.
+const PAGE_HASHES: usize = 1_024;
+
+/// A log's tree, in memory: 64 bytes a leaf, any root or proof in logarithmic time, and cheap to clone.
 ///
 /// Asking about a size that the tree has not reached is the caller's bug, and panics.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tree {
     /// `levels[h][i]` is the root of the `i`th full subtree of 2^`h` leaves.
-    levels: Vec<Vec<Hash>>,
+    levels: Vec<Level>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Level {
+    full: Vec<Arc<[Hash]>>,
+    last: Vec<Hash>,
+}
+
+impl Level {
+    fn get(&self, index: u64) -> Hash {
+        let (page, offset) = (index as usize / PAGE_HASHES, index as usize % PAGE_HASHES);
+        self.full.get(page).map_or(&self.last[..], |page| page)[offset]
+    }
+
+    fn len(&self) -> u64 {
+        (self.full.len() * PAGE_HASHES + self.last.len()) as u64
+    }
+
+    fn push(&mut self, hash: Hash) {
+        self.last.push(hash);
+        if self.last.len() == PAGE_HASHES {
+            self.full.push(self.last.drain(..).collect());
+        }
+    }
+}
+
+/// The way from a leaf up to a root, for trees whose size nobody signs. An inclusion proof would have to
+/// state that size, and could state others just as well.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch(Vec<Sibling>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Sibling {
+    Left(Hash),
+    Right(Hash),
+}
+
+impl Branch {
+    /// The root that it leads to from `leaf`.
+    pub fn root(&self, leaf: Hash) -> Hash {
+        self.0.iter().fold(leaf, |hash, sibling| match *sibling {
+            Sibling::Left(left) => node_hash(left, hash),
+            Sibling::Right(right) => node_hash(hash, right),
+        })
+    }
 }
 
 impl Tree {
@@ -22,14 +73,14 @@ impl Tree {
             if level.len() % 2 == 1 {
                 return;
             }
-            hash = node_hash(level[level.len() - 2], hash);
+            hash = node_hash(level.get(level.len() - 2), hash);
         }
-        self.levels.push(vec![hash]);
+        self.levels.push(Level { full: Vec::new(), last: vec![hash] });
     }
 
     /// How many leaves.
     pub fn len(&self) -> u64 {
-        self.leaves().len() as u64
+        self.levels.first().map_or(0, Level::len)
     }
 
     /// Whether there are no leaves.
@@ -49,13 +100,15 @@ impl Tree {
 
     /// Proves that leaf `index`, counted from 0, is in the tree of `size` leaves.
     pub fn inclusion(&self, index: u64, size: u64) -> Vec<Hash> {
-        assert!(index < size, "leaf {index} is outside a tree of {size}");
-        let (mut start, mut end, mut proof) = (0, size, Vec::new());
-        while end - start > 1 {
-            proof.push(self.descend(&mut start, &mut end, index));
-        }
-        proof.reverse();
-        proof
+        self.siblings(index, size)
+            .into_iter()
+            .map(|(Sibling::Left(hash) | Sibling::Right(hash))| hash)
+            .collect()
+    }
+
+    /// Leads from leaf `index` to [`Tree::root`].
+    pub fn branch(&self, index: u64) -> Branch {
+        Branch(self.siblings(index, self.len()))
     }
 
     /// Proves that the tree of `new` leaves only appends to that of `old` leaves.
@@ -66,7 +119,8 @@ impl Tree {
         }
         let (mut start, mut end, mut proof) = (0, new, Vec::new());
         while end != old {
-            proof.push(self.descend(&mut start, &mut end, old - 1));
+            let (Sibling::Left(hash) | Sibling::Right(hash)) = self.descend(&mut start, &mut end, old - 1);
+            proof.push(hash);
         }
         // A subtree that starts at zero is the old tree itself, whose root the verifier has.
         if start > 0 {
@@ -76,24 +130,30 @@ impl Tree {
         proof
     }
 
-    fn leaves(&self) -> &[Hash] {
-        self.levels.first().map_or(&[], Vec::as_slice)
+    fn siblings(&self, index: u64, size: u64) -> Vec<Sibling> {
+        assert!(index < size, "leaf {index} is outside a tree of {size}");
+        let (mut start, mut end, mut siblings) = (0, size, Vec::new());
+        while end - start > 1 {
+            siblings.push(self.descend(&mut start, &mut end, index));
+        }
+        siblings.reverse();
+        siblings
     }
 
-    /// Narrows a subtree to its half that has leaf `index`, and returns the root of the other half.
-    fn descend(&self, start: &mut u64, end: &mut u64, index: u64) -> Hash {
+    /// Narrows a subtree to its half that has leaf `index`, and returns the other half.
+    fn descend(&self, start: &mut u64, end: &mut u64, index: u64) -> Sibling {
         let middle = *start + left_size(*end - *start);
         if index < middle {
-            self.subtree(middle, std::mem::replace(end, middle))
+            Sibling::Right(self.subtree(middle, std::mem::replace(end, middle)))
         } else {
-            self.subtree(std::mem::replace(start, middle), middle)
+            Sibling::Left(self.subtree(std::mem::replace(start, middle), middle))
         }
     }
 
     fn subtree(&self, start: u64, end: u64) -> Hash {
         let size = end - start;
         if size.is_power_of_two() {
-            return self.levels[size.ilog2() as usize][(start / size) as usize];
+            return self.levels[size.ilog2() as usize].get(start / size);
         }
         let middle = start + left_size(size);
         node_hash(self.subtree(start, middle), self.subtree(middle, end))
@@ -106,7 +166,7 @@ fn left_size(size: u64) -> u64 {
 }
 
 /// The root that `proof` leads to from leaf `index` of `size`, unless it has the wrong shape.
-pub fn root_from_inclusion(leaf: Hash, index: u64, size: u64, proof: &[Hash]) -> Option<Hash> {
+fn root_from_inclusion(leaf: Hash, index: u64, size: u64, proof: &[Hash]) -> Option<Hash> {
     let Some((&sibling, below)) = proof.split_last() else {
         return (index == 0 && size == 1).then_some(leaf);
     };
@@ -167,7 +227,8 @@ impl FromIterator<Hash> for Tree {
 
 impl Serialize for Tree {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.leaves().serialize(serializer)
+        let leaves = 0..self.len() as usize;
+        serializer.collect_seq(leaves.map(|index| self.levels[0].get(index as u64)))
     }
 }
 
@@ -224,7 +285,8 @@ mod tests {
         let tree = numbered(35);
         for (size, index) in (1..=35).flat_map(|size| (0..size).map(move |index| (size, index))) {
             let (leaf, root, proof) =
-                (tree.leaves()[index as usize], tree.root_at(size), tree.inclusion(index, size));
+                (leaf_hash(&index.to_le_bytes()), tree.root_at(size), tree.inclusion(index, size));
+            assert_eq!(numbered(size).branch(index).root(leaf), root);
             for claimed in 0..size + 2 {
                 assert_eq!(verify_inclusion(leaf, claimed, size, root, &proof), claimed == index);
             }
@@ -246,7 +308,7 @@ mod tests {
 
     #[test]
     fn a_tree_survives_storage() {
-        let tree = numbered(13);
+        let tree = numbered(2_500);
         assert_eq!(postcard::from_bytes::<Tree>(&postcard::to_stdvec(&tree).unwrap()).unwrap(), tree);
     }
 }

@@ -54,8 +54,8 @@ fn referee(cases: &[Value]) -> Vec<String> {
 
 #[test]
 fn go_accepts_our_proofs_and_signatures() {
-    let tree: Tree = (0..1000).map(|index| leaf_hash(&leaf(index))).collect();
-    let places = (1..=33).chain([1000]).flat_map(|size| (0..size).map(move |index| (index, size)));
+    let tree: Tree = (0..2_500).map(|index| leaf_hash(&leaf(index))).collect();
+    let places = (1..=33).chain([2_500]).flat_map(|size| (0..size).map(move |index| (index, size)));
     let cases: Vec<_> = places.map(|(index, size)| case(&tree, index, size)).collect();
     assert_eq!(referee(&cases), vec!["ok"; cases.len()]);
 }
