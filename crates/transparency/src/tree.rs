@@ -283,7 +283,7 @@ mod tests {
     #[test]
     fn inclusion_holds_for_the_true_leaf_and_place_only() {
         let tree = numbered(35);
-        for (size, index) in (1..=35).flat_map(|size| (0..size).map(move |index| (size, index))) {
+        for (size, index) in (1..=35_u64).flat_map(|size| (0..size).map(move |index| (size, index))) {
             let (leaf, root, proof) =
                 (leaf_hash(&index.to_le_bytes()), tree.root_at(size), tree.inclusion(index, size));
             assert_eq!(numbered(size).branch(index).root(leaf), root);
