@@ -1,7 +1,29 @@
 //! The erasure rules, as state machines without I/O or clocks.
+//!
+//! The ledger is a log of [`Entry`]s, and [`State`] is what they add up to. A [`hub::Hub`] decides what
+//! to write next; a [`site::Site`] decides what a hospital may train and serve. Both take messages and
+//! the time as arguments, and hand back things to send and to save, so the daemons and the simulator
+//! run the very same rules.
 
+mod entry;
+pub mod hub;
+mod message;
 mod model;
 mod names;
+mod query;
+pub mod site;
+mod state;
+mod statement;
 
-pub use model::{Contribution, Layout, Manifest, Part, Purge, Recipe, Retirement, ShardHead};
-pub use names::{Digest, Holding, MalformedName, Position, SiteId, Token};
+pub use entry::{
+    Charter, Decree, Departure, Entry, Event, Fact, Header, Lessee, Publication, Request, SeatChange,
+    UnreadableEntry,
+};
+pub use message::{Call, CallId, Hello, Listing, Reply, ToHub, ToSite, Version, Welcome};
+pub use model::{
+    Contribution, Course, Courses, Layout, Manifest, Part, Purge, Recipe, Retirement, ShardHead,
+};
+pub use names::{Digest, Holding, MalformedName, Millis, Position, Seal, SiteId, Token};
+pub use query::{Answer, ErasureStatus, Query, Stage};
+pub use state::{Erasure, Erasures, Member, Seat, State, Tenure};
+pub use statement::{Attestation, Commitment, SignedHead, Signer};

@@ -36,6 +36,24 @@ pub struct Layout {
     pub slices: u32,
 }
 
+/// A recipe that the federation trains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Course {
+    /// What to learn.
+    pub recipe: Recipe,
+    /// The layout for sites that have not chosen their own.
+    pub layout: Layout,
+}
+
+/// What every site trains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Courses {
+    /// The one whose contributions are merged and served.
+    pub serving: Course,
+    /// One that trains beside it, under the same erasures, until an operator switches to it.
+    pub candidate: Option<Course>,
+}
+
 /// A piece of a contribution or of a served model. Links send only the parts that changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {
@@ -84,11 +102,12 @@ pub struct Manifest {
 }
 
 /// What a site makes of its shards' checkpoints. Confidential, and never written to a disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contribution {
     /// What it was made from.
     pub manifest: Manifest,
-    /// What the hub merges.
+    /// What the hub merges. A link sends these apart from the rest.
+    #[serde(skip)]
     pub parts: Vec<Part>,
 }
 

@@ -97,6 +97,9 @@ impl fmt::Display for SiteId {
 /// An entry's place in the ledger, counted from 1. Zero comes before everything.
 pub type Position = u64;
 
+/// A reading of a node's own steady clock. Readings of different nodes are never compared.
+pub type Millis = u64;
+
 /// What a site holds of one patient, enough to tell later whether its disk still has it all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
@@ -112,5 +115,33 @@ impl Holding {
     /// Whether a disk with this holding has everything that was `confirmed` to a client.
     pub fn covers(&self, confirmed: &Self) -> bool {
         self.digest == confirmed.digest || self.revision > confirmed.revision
+    }
+
+    /// Hides the counts, which would tell a hub how long the patient stayed.
+    pub fn seal(&self, secret: &[u8; 32]) -> Seal {
+        let counts = u64::from(self.revision) << 32 | u64::from(self.rows);
+        Seal { digest: self.digest, counts: counts ^ Seal::pad(secret, self.digest) }
+    }
+}
+
+/// A [`Holding`] that only its own site can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    digest: u64,
+    counts: u64,
+}
+
+impl Seal {
+    /// The inverse of [`Holding::seal`].
+    pub fn open(&self, secret: &[u8; 32]) -> Holding {
+        let counts = self.counts ^ Self::pad(secret, self.digest);
+        Holding { revision: (counts >> 32) as u32, rows: counts as u32, digest: self.digest }
+    }
+
+    fn pad(secret: &[u8; 32], digest: u64) -> u64 {
+        let mut pad = [0; 8];
+        let mut hasher = blake3::Hasher::new_keyed(secret);
+        hasher.update(b"seal").update(&digest.to_le_bytes()).finalize_xof().fill(&mut pad);
+        u64::from_le_bytes(pad)
     }
 }

@@ -1,0 +1,230 @@
+//! What the ledger holds.
+
+use ed25519_dalek::{Signature, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use tamsin_transparency::{Hash, Tree, leaf_hash};
+
+use crate::{
+    Attestation, Commitment, Course, Digest, Manifest, Millis, Position, Seal, SignedHead, SiteId, Token,
+};
+
+/// The first byte of every entry.
+const FORMAT: u8 = 1;
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("protocol types have no sequence of unknown length")
+}
+
+/// One write to the ledger: all that the leading hub decided since its last.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The hub's wall clock, since 1970. It is shown to people, and no decision depends on it.
+    pub time_ms: u64,
+    /// What happened, in order.
+    pub events: Vec<Event>,
+}
+
+/// Why bytes from the ledger are not an entry.
+#[derive(Debug, thiserror::Error)]
+pub enum UnreadableEntry {
+    /// A newer release wrote it.
+    #[error(
+        "the ledger has an entry of format {0}, and this release reads format {FORMAT}; upgrade this hub"
+    )]
+    Format(u8),
+    /// It is not what its format says.
+    #[error("the ledger has a malformed entry")]
+    Malformed,
+}
+
+impl Entry {
+    /// The bytes to append.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(FORMAT, self))
+    }
+
+    /// The inverse of [`Entry::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, UnreadableEntry> {
+        match bytes {
+            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map_err(|_| UnreadableEntry::Malformed),
+            [format, ..] => Err(UnreadableEntry::Format(*format)),
+            [] => Err(UnreadableEntry::Malformed),
+        }
+    }
+
+    /// The entry as statements that can each be shown without the others.
+    pub fn facts(&self) -> Vec<Fact> {
+        let mut facts = Vec::new();
+        for event in &self.events {
+            match event {
+                Event::Erase { site, requests } => {
+                    facts.extend(requests.iter().map(|&request| Fact::Request { site: *site, request }));
+                }
+                Event::Publish(publication) => {
+                    facts.push(Fact::Version { name: publication.name, seats: digest(&publication.changes) });
+                }
+                Event::Fence { floor, departures } => {
+                    facts.push(Fact::Fence { floor: *floor, departures: departures.clone() });
+                }
+                Event::Attest { site, attestation } => {
+                    let Attestation { root, signature, .. } = *attestation;
+                    facts.push(Fact::Attestation { site: *site, root, signature });
+                }
+                other => facts.push(Fact::Other(digest(other))),
+            }
+        }
+        facts
+    }
+
+    /// The Merkle tree of [`Entry::facts`].
+    pub fn fact_tree(&self) -> Tree {
+        self.facts().iter().map(Fact::leaf).collect()
+    }
+}
+
+fn digest(value: &impl Serialize) -> Digest {
+    Digest::of("tamsin event 1", &[&encode(value)])
+}
+
+/// One change to the [`State`](crate::State).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Event {
+    /// The first event of all.
+    Found(Charter),
+    /// A hub takes over. Every write is a compare-and-swap, so its predecessor can write no more.
+    Lead { hub: u8, run: u64 },
+    /// A site's process may be granted leases, and must be waited for.
+    Join(Lessee),
+    /// Its last lease has run out, and no later hub need wait for it.
+    Lapse(Lessee),
+    /// Tokens enter a site's roster.
+    Enrol { site: SiteId, tokens: Vec<Token>, commitment: Commitment },
+    /// What a site now holds of some patients.
+    Confirm { site: SiteId, seals: Vec<(Token, Seal)> },
+    /// Requests that `site` took are *accepted*.
+    Erase { site: SiteId, requests: Vec<Request> },
+    /// A new version.
+    Publish(Publication),
+    /// No site serves a version from before `floor`: each signed so, or its lease ran out.
+    Fence { floor: Position, departures: Vec<Departure> },
+    /// A holder has purged some patients.
+    Attest { site: SiteId, attestation: Attestation },
+    /// An operator's order, given at `site`.
+    Govern { site: SiteId, decree: Decree },
+    /// `site` holds a signed head that is not in this log. All stops until every site has vouched.
+    Halt { site: SiteId },
+    /// All that `site` remembers is in this log again.
+    Vouch { site: SiteId },
+}
+
+/// The terms on which a federation starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    /// The federation's name, which every signature covers.
+    pub origin: String,
+    /// The founding sites' keys, in order.
+    pub sites: Vec<VerifyingKey>,
+    /// What they train.
+    pub course: Course,
+    /// The length of a lease. It lives here so that no two hubs can disagree on it.
+    pub lease_ms: Millis,
+}
+
+/// One run of one site's process. A second copy of a site cannot speak for the first one's lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lessee {
+    /// The site.
+    pub site: SiteId,
+    /// Drawn at random when the process starts.
+    pub run: u64,
+}
+
+/// A request to erase one patient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The patient.
+    pub token: Token,
+    /// When it was first accepted, since 1970.
+    pub accepted_ms: u64,
+}
+
+/// A version, as the difference from the one before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    /// The hash of the contributions in it.
+    pub name: Digest,
+    /// The seats that differ.
+    pub changes: Vec<SeatChange>,
+}
+
+/// A site's new place in a version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeatChange {
+    /// Whose seat.
+    pub site: SiteId,
+    /// The seat owes nothing to any erasure up to this position.
+    pub clean_through: Position,
+    /// The contribution's name and description, or nothing if it is withdrawn.
+    pub contribution: Option<(Digest, Manifest)>,
+}
+
+/// A site's signature on a head, by which it has left every version before that head's floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    /// Who signed.
+    pub site: SiteId,
+    /// What it signed.
+    pub cosigned: SignedHead,
+}
+
+/// What an operator can order for the whole federation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Decree {
+    /// Withdraws a hospital for good. It may still attest, and its erasures stay open until it does.
+    Remove(SiteId),
+    /// Starts to train a candidate.
+    Propose(Course),
+    /// Drops the candidate.
+    Abandon,
+    /// Serves the candidate, and drops what served before.
+    Switch,
+}
+
+/// A leaf of an entry's own Merkle tree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant mirrors an event")]
+pub enum Fact {
+    Request { site: SiteId, request: Request },
+    Version { name: Digest, seats: Digest },
+    Fence { floor: Position, departures: Vec<Departure> },
+    Attestation { site: SiteId, root: Hash, signature: Signature },
+    Other(Digest),
+}
+
+impl Fact {
+    /// Its leaf hash.
+    pub fn leaf(&self) -> Hash {
+        leaf_hash(&encode(self))
+    }
+}
+
+/// A leaf of the ledger's Merkle tree: one for each entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The entry's position.
+    pub position: Position,
+    /// The entry's time.
+    pub time_ms: u64,
+    /// The root of the entry's facts.
+    pub facts: Hash,
+    /// The root of all sites' roster roots after the entry, in order of site.
+    pub rosters: Hash,
+}
+
+impl Header {
+    /// Its leaf hash.
+    pub fn leaf(&self) -> Hash {
+        leaf_hash(&encode(self))
+    }
+}

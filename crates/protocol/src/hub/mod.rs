@@ -1,0 +1,258 @@
+//! A hub's rules: who leads, what to write next, and what to tell the sites once it is written.
+//!
+//! One rule carries most of the weight: **nothing is said to a site except after a ledger write that
+//! followed its asking**. A hub that was deposed, paused or cut off cannot write, so it cannot
+//! grant a lease, acknowledge a request or answer from a stale state.
+//!
+//! The driver loops: feed it what arrives, call [`Hub::draft`], perform the [`Write`], report the outcome,
+//! and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work batches itself.
+
+mod draft;
+mod leases;
+mod seats;
+mod term;
+
+use std::collections::BTreeMap;
+
+pub use draft::CALL_TOKENS_MAX;
+use ed25519_dalek::VerifyingKey;
+pub use seats::Merge;
+use term::Term;
+
+use crate::{
+    CallId, Charter, Entry, Event, Millis, Part, Position, Query, Signer, SiteId, State, ToHub, ToSite,
+};
+
+/// How long silence lasts before it is acted on: a holder's by the hub, the leader's by other hubs.
+const GRACE_MS: Millis = 1_000;
+/// Hubs take over one after another, this far apart, so that they seldom race.
+const STAGGER_MS: Millis = 150;
+
+/// Names one connection from a site. Never reused.
+pub type LinkId = u64;
+
+/// What a hub is told when it starts.
+pub struct Settings {
+    /// Which hub this is, from 1.
+    pub index: u8,
+    /// How many hubs there are.
+    pub hubs: u8,
+    /// Drawn at random when the process starts.
+    pub run: u64,
+    /// What it writes if the ledger is empty.
+    pub charter: Charter,
+    /// The hub's identity key.
+    pub signer: Signer,
+}
+
+/// A write to perform. Both kinds succeed only if the ledger has not grown meanwhile.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Write {
+    /// Appends an entry at this position.
+    Append(Position, Entry),
+    /// Adds nothing, but proves that the ledger still has this many entries.
+    Touch(Position),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Sends a message.
+    Send(LinkId, ToSite),
+    /// Closes a link, after what was sent on it.
+    Close(LinkId),
+    /// Merges contributions and reports to [`Hub::merged`].
+    Merge(Merge),
+    /// Answers a query from [`Hub::state`], now or later.
+    Answer(LinkId, SiteId, CallId, Query),
+}
+
+enum Role {
+    Following { quiet_since: Millis, pulse: Option<u64> },
+    Claiming,
+    Leading(Box<Term>),
+}
+
+/// One hub.
+pub struct Hub {
+    settings: Settings,
+    state: State,
+    role: Role,
+    /// Whether this process has seen the ledger alive, and so knows that it was not just restored.
+    witnessed: bool,
+    links: BTreeMap<LinkId, VerifyingKey>,
+    in_flight: Option<Write>,
+    hubs_voting: u32,
+    outputs: Vec<Output>,
+}
+
+impl Hub {
+    /// A follower that has read the ledger as far as `state`.
+    pub fn new(settings: Settings, state: State, now: Millis) -> Self {
+        Self {
+            settings,
+            state,
+            role: Role::Following { quiet_since: now, pulse: None },
+            witnessed: false,
+            links: BTreeMap::new(),
+            in_flight: None,
+            hubs_voting: 0,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// What the ledger adds up to, as far as this hub has read.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Whether this hub believes that it leads.
+    pub fn is_leading(&self) -> bool {
+        matches!(self.role, Role::Leading(_))
+    }
+
+    /// Whether the driver should read the ledger and call [`Hub::observe`].
+    pub fn is_following(&self) -> bool {
+        matches!(self.role, Role::Following { .. })
+    }
+
+    /// How long `site` has been silent, if this hub leads.
+    pub fn silence_ms(&self, now: Millis, site: SiteId) -> Option<Millis> {
+        let Role::Leading(term) = &self.role else { return None };
+        Some(term.seats.silence_ms(now, site))
+    }
+
+    /// Takes what there is to do, in order.
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Notes how many hubs are up, caught up and voting.
+    pub fn set_hubs_voting(&mut self, hubs_voting: u32) {
+        self.hubs_voting = hubs_voting;
+    }
+
+    /// A follower has read the entries after [`State::position`], and the ledger's pulse.
+    pub fn observe(&mut self, now: Millis, entries: &[Entry], latest_pulse: u64) {
+        let Role::Following { quiet_since, pulse } = &mut self.role else { return };
+        entries.iter().for_each(|entry| self.state.apply(entry));
+        if *pulse != Some(latest_pulse) || !entries.is_empty() {
+            self.witnessed |= pulse.is_some_and(|pulse| pulse != latest_pulse);
+            (*quiet_since, *pulse) = (now, Some(latest_pulse));
+        }
+    }
+
+    /// A peer has connected, and proven that it owns `key`.
+    pub fn connect(&mut self, link: LinkId, key: VerifyingKey) {
+        self.links.insert(link, key);
+        if let Role::Leading(term) = &mut self.role {
+            term.ungreeted.push(link);
+        }
+    }
+
+    /// A link has broken.
+    pub fn disconnect(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        if let Role::Leading(term) = &mut self.role {
+            term.forget(link);
+        }
+    }
+
+    /// An authentic message has arrived. An offer must have passed the learner's check.
+    pub fn receive(&mut self, now: Millis, link: LinkId, message: ToHub) {
+        if let (Role::Leading(term), Some(key)) = (&mut self.role, self.links.get(&link)) {
+            term.receive(&self.state, &mut self.outputs, now, link, key, message);
+        }
+    }
+
+    /// An offer has arrived that failed the learner's check.
+    pub fn reject(&mut self, link: LinkId, reason: String) {
+        if let Role::Leading(term) = &mut self.role
+            && let Some(site) = term.site_at(link)
+        {
+            term.seats.reject(site);
+            self.outputs.push(Output::Send(link, ToSite::Rejected(reason)));
+        }
+    }
+
+    /// The merge with this id has finished; with no parts if it failed, and then nothing is served.
+    pub fn merged(&mut self, id: Position, parts: Vec<Part>) {
+        if let Role::Leading(term) = &mut self.role {
+            term.seats.merged(id, parts);
+        }
+    }
+
+    /// Lets time pass, and returns the next write if one is due. Call it after every batch of input.
+    pub fn draft(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
+        if let Role::Leading(term) = &mut self.role {
+            term.tick(&self.state, &mut self.outputs, now);
+        }
+        if self.in_flight.is_some() {
+            return None;
+        }
+        let events = match &mut self.role {
+            Role::Following { quiet_since, pulse } => {
+                let Settings { index, hubs, run, .. } = self.settings;
+                let wait_ms = if hubs == 1 { 0 } else { GRACE_MS + STAGGER_MS * Millis::from(index - 1) };
+                if pulse.is_none() || now < *quiet_since + wait_ms {
+                    return None;
+                }
+                self.role = Role::Claiming;
+                let found = (self.state.position() == 0).then(|| Event::Found(self.settings.charter.clone()));
+                found.into_iter().chain([Event::Lead { hub: index, run }]).collect()
+            }
+            Role::Claiming => return None,
+            // A leader that can reach the ledger but no site gives another hub the chance.
+            Role::Leading(term) if self.settings.hubs > 1 && term.is_isolated(&self.state, now) => {
+                self.follow(now + GRACE_MS);
+                return None;
+            }
+            Role::Leading(term) => term.draft(&self.state, now, wall_ms)?,
+        };
+        self.in_flight = Some(if events.is_empty() {
+            Write::Touch(self.state.position())
+        } else {
+            Write::Append(self.state.position() + 1, Entry { time_ms: wall_ms, events })
+        });
+        self.in_flight.clone()
+    }
+
+    /// The write in flight is durable.
+    pub fn written(&mut self, now: Millis) {
+        let entry = match self.in_flight.take() {
+            Some(Write::Append(_, entry)) => Some(entry),
+            Some(Write::Touch(_)) => None,
+            None => return,
+        };
+        let was_halted = self.state.is_halted();
+        entry.iter().for_each(|entry| self.state.apply(entry));
+        if let Role::Leading(term) = &mut self.role {
+            let written = term::Written {
+                state: &self.state,
+                events: entry.as_ref().map_or(&[], |entry| &entry.events),
+                was_halted,
+                signer: &self.settings.signer,
+                hubs_voting: self.hubs_voting,
+                now,
+            };
+            term.announce(&written, &mut self.outputs);
+            self.witnessed |= !term.is_canvassing();
+        } else {
+            let term = Term::new(&self.state, now, !self.witnessed, self.links.keys().copied().collect());
+            self.role = Role::Leading(Box::new(term));
+        }
+    }
+
+    /// The write in flight lost to another hub's, or the driver gave up on learning its outcome.
+    pub fn overtaken(&mut self, now: Millis) {
+        self.in_flight = None;
+        self.follow(now);
+    }
+
+    fn follow(&mut self, quiet_since: Millis) {
+        if self.is_leading() {
+            self.outputs.extend(std::mem::take(&mut self.links).into_keys().map(Output::Close));
+        }
+        self.role = Role::Following { quiet_since, pulse: None };
+    }
+}

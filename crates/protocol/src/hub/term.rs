@@ -1,0 +1,352 @@
+//! One hub's time as leader: its sessions, and what it tells them after each write.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use ed25519_dalek::VerifyingKey;
+
+use super::draft::Promise;
+use super::leases::Leases;
+use super::seats::Seats;
+use super::{GRACE_MS, LinkId, Output};
+use crate::{
+    Call, CallId, Decree, Event, Hello, Lessee, Millis, Position, Reply, SignedHead, Signer, SiteId, State,
+    ToHub, ToSite, Welcome,
+};
+
+/// Calls beyond this many, from one site, are turned away.
+const CALLS_MAX: usize = 1_024;
+
+/// A site's one conversation with the leader.
+pub(super) struct Session {
+    pub(super) link: LinkId,
+    pub(super) lessee: Lessee,
+    /// Until it is answered.
+    pub(super) hello: Option<Hello>,
+    /// The newest asking for a lease that no write has followed yet.
+    pub(super) asked_at: Option<Millis>,
+    pub(super) calls: VecDeque<(CallId, Call)>,
+    /// The size of the last head sent; zero before the welcome.
+    told: Position,
+}
+
+impl Session {
+    pub(super) fn is_welcome(&self) -> bool {
+        self.told > 0
+    }
+}
+
+/// A write that has just succeeded.
+pub(super) struct Written<'a> {
+    pub(super) state: &'a State,
+    pub(super) events: &'a [Event],
+    pub(super) was_halted: bool,
+    pub(super) signer: &'a Signer,
+    pub(super) hubs_voting: u32,
+    pub(super) now: Millis,
+}
+
+pub(super) struct Term {
+    pub(super) sessions: BTreeMap<SiteId, Session>,
+    sites: BTreeMap<LinkId, SiteId>,
+    pub(super) ungreeted: Vec<LinkId>,
+    pub(super) leases: Leases,
+    pub(super) seats: Seats,
+    /// What to say once the write in flight succeeds.
+    pub(super) promises: Vec<(LinkId, Promise)>,
+    pub(super) drafted_at: Millis,
+    /// A hub that starts cold cannot tell whether the ledger was restored from an old copy. Until this
+    /// time, or until all sites have shown their heads, it acts on nothing.
+    canvass_until: Option<Millis>,
+    head: Option<SignedHead>,
+    heard_at: Millis,
+    ticked_at: Millis,
+}
+
+impl Term {
+    pub(super) fn new(state: &State, now: Millis, cold: bool, links: Vec<LinkId>) -> Self {
+        Self {
+            sessions: BTreeMap::new(),
+            sites: BTreeMap::new(),
+            ungreeted: links,
+            leases: Leases::inherit(state, now),
+            seats: Seats::new(state, now),
+            promises: Vec::new(),
+            drafted_at: now,
+            canvass_until: cold.then_some(now + state.lease_ms().max(GRACE_MS)),
+            head: None,
+            heard_at: now,
+            ticked_at: now,
+        }
+    }
+
+    pub(super) fn is_canvassing(&self) -> bool {
+        self.canvass_until.is_some()
+    }
+
+    pub(super) fn is_isolated(&self, state: &State, now: Millis) -> bool {
+        !self.is_canvassing()
+            && !state.is_halted()
+            && !state.lessees().is_empty()
+            && self.is_deserted(now, 2 * GRACE_MS)
+    }
+
+    fn is_deserted(&self, now: Millis, for_ms: Millis) -> bool {
+        now >= self.heard_at + for_ms
+    }
+
+    /// Whether the ledger may be acted on, as far as this hub can tell.
+    pub(super) fn is_trusted(&self, state: &State) -> bool {
+        let diverged =
+            |session: &Session| session.hello.as_ref().is_some_and(|hello| hello.diverges_from(state));
+        !self.is_canvassing() && !state.is_halted() && !self.sessions.values().any(diverged)
+    }
+
+    pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
+        self.sites.get(&link).copied()
+    }
+
+    pub(super) fn forget(&mut self, link: LinkId) {
+        if let Some(site) = self.sites.remove(&link) {
+            self.sessions.remove(&site);
+        }
+    }
+
+    fn close(&mut self, outputs: &mut Vec<Output>, link: LinkId) {
+        self.forget(link);
+        outputs.push(Output::Close(link));
+    }
+
+    fn dismiss(&mut self, outputs: &mut Vec<Output>, site: SiteId) {
+        if let Some(session) = self.sessions.get(&site) {
+            self.close(outputs, session.link);
+        }
+    }
+
+    pub(super) fn receive(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        link: LinkId,
+        key: &VerifyingKey,
+        message: ToHub,
+    ) {
+        let site = match (&message, self.site_at(link)) {
+            (ToHub::Hello(hello), None) => hello.lessee.site,
+            (ToHub::Hello(_), Some(_)) | (_, None) => return self.close(outputs, link),
+            (_, Some(site)) => site,
+        };
+        // A site speaks only for itself.
+        if state.member(site).is_none_or(|member| member.key != *key) {
+            return self.close(outputs, link);
+        }
+        self.heard_at = now;
+        self.seats.hear(now, site);
+        if let ToHub::Hello(hello) = message {
+            self.dismiss(outputs, site);
+            self.sites.insert(link, site);
+            let (lessee, hello) = (hello.lessee, Some(hello));
+            self.sessions.insert(
+                site,
+                Session { link, lessee, hello, asked_at: None, calls: VecDeque::new(), told: 0 },
+            );
+            return;
+        }
+        let session = self.sessions.get_mut(&site).expect("`sites` lists only live sessions");
+        let in_order = match message {
+            ToHub::Hello(_) | ToHub::Ping => true,
+            _ if !session.is_welcome() => false,
+            ToHub::Ask { asked_at } => {
+                session.asked_at = Some(asked_at);
+                true
+            }
+            ToHub::Offer { .. } if state.member(site).is_some_and(|member| member.removed) => true,
+            ToHub::Offer { applied, contribution } => {
+                let possible = applied <= state.erasures().last_duty(site);
+                if possible {
+                    self.seats.offer(site, applied, contribution);
+                }
+                possible
+            }
+            ToHub::Cosign(cosigned) => {
+                let possible = state.contains(&cosigned.head) && cosigned.head.floor <= state.floor();
+                if possible {
+                    self.leases.cosign(session.lessee, cosigned);
+                }
+                possible
+            }
+            ToHub::Attest(attestation) => {
+                state.contains(&attestation.head) && self.seats.attest(site, attestation)
+            }
+            ToHub::Call(id, _) if session.calls.len() >= CALLS_MAX => {
+                let busy = Reply::Unavailable("the hub is overloaded".into());
+                outputs.push(Output::Send(link, ToSite::Reply(id, busy)));
+                true
+            }
+            ToHub::Call(id, call) => {
+                session.calls.push_back((id, call));
+                true
+            }
+        };
+        if !in_order {
+            self.close(outputs, link);
+        }
+    }
+
+    pub(super) fn tick(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+        let deaf_ms = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
+        if deaf_ms >= GRACE_MS / 2 {
+            self.seats.excuse(deaf_ms);
+            self.heard_at += deaf_ms;
+        }
+        if let Some(until) = self.canvass_until {
+            let mut members = state.members().filter(|(_, member)| !member.removed);
+            if now >= until || members.all(|(site, _)| self.sessions.contains_key(&site)) {
+                self.canvass_until = None;
+                self.seats.call_for_offers(now);
+            }
+        }
+        // When all sites fall silent at once, the fault is more likely here, and withdrawing helps nobody.
+        if self.is_trusted(state)
+            && !self.is_deserted(now, GRACE_MS / 2)
+            && let Some((merge, unseated)) = self.seats.plan(state, now)
+        {
+            // A new session makes the site catch up and offer again.
+            unseated.into_iter().for_each(|site| self.dismiss(outputs, site));
+            outputs.push(Output::Merge(merge));
+        }
+    }
+
+    /// Tells the sites what a write has changed, and then keeps the promises that waited for it.
+    pub(super) fn announce(&mut self, written: &Written, outputs: &mut Vec<Output>) {
+        let Written { state, now, .. } = *written;
+        if self.head.is_none_or(|signed| signed.head.size != state.position()) {
+            self.head = Some(SignedHead::sign(state.head(), state.origin(), written.signer));
+        }
+        self.leases.follow(state, now);
+        if !written.events.is_empty() {
+            // Duties go first: they start the longest work.
+            for (site, requests) in state.erasures().duties_at(state.position()) {
+                self.seats.assign(now, site, state.position());
+                self.tell(state, outputs, site, ToSite::Duty { position: state.position(), requests });
+            }
+        }
+        for event in written.events {
+            self.announce_event(written, outputs, event);
+        }
+        // Sessions from either side of a halt know the wrong things.
+        let resumed = written.was_halted && !state.is_halted();
+        let halted = !written.was_halted && state.is_halted();
+        let stale: Vec<LinkId> = (self.sessions.values())
+            .filter(|session| (resumed || halted) && session.is_welcome())
+            .map(|session| session.link)
+            .collect();
+        if halted {
+            stale.iter().for_each(|&link| self.close(outputs, link));
+        }
+        for (link, promise) in std::mem::take(&mut self.promises) {
+            self.keep(written, outputs, link, promise);
+        }
+        if resumed {
+            stale.iter().for_each(|&link| self.close(outputs, link));
+            self.seats.call_for_offers(now);
+        }
+    }
+
+    fn announce_event(&mut self, written: &Written, outputs: &mut Vec<Output>, event: &Event) {
+        let Written { state, now, .. } = *written;
+        let everyone =
+            |sessions: &BTreeMap<SiteId, Session>| sessions.keys().copied().collect::<BTreeSet<_>>();
+        match event {
+            Event::Join(lessee) => self.leases.grant(*lessee, now),
+            Event::Lapse(lessee) => self.leases.lapse(*lessee),
+            Event::Publish(_) => {
+                self.seats.published(state);
+                everyone(&self.sessions).into_iter().for_each(|site| self.tell_version(state, outputs, site));
+            }
+            Event::Attest { site, attestation } => {
+                self.tell(state, outputs, *site, ToSite::Attested(attestation.tokens().collect()));
+            }
+            Event::Govern { decree: Decree::Propose(_) | Decree::Abandon | Decree::Switch, .. } => {
+                self.seats.call_for_offers(now);
+                for site in everyone(&self.sessions) {
+                    self.tell(state, outputs, site, ToSite::Courses(state.courses().clone()));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn keep(&mut self, written: &Written, outputs: &mut Vec<Output>, link: LinkId, promise: Promise) {
+        let Written { state, now, hubs_voting, .. } = *written;
+        let Some(site) = self.site_at(link) else {
+            if matches!(promise, Promise::Greet) {
+                outputs.push(Output::Send(link, ToSite::Greeting));
+            }
+            return;
+        };
+        let message = match promise {
+            Promise::Greet => return,
+            Promise::Welcome(hello) => return self.welcome(state, outputs, link, &hello),
+            Promise::Answer(id, query) => return outputs.push(Output::Answer(link, site, id, query)),
+            Promise::Grant(lessee, asked_at) => {
+                self.leases.grant(lessee, now);
+                ToSite::Grant { asked_at, floor: state.floor(), hubs_voting }
+            }
+            Promise::Reply(id, reply) => ToSite::Reply(id, reply),
+            Promise::Statuses(id, tokens) => ToSite::Reply(
+                id,
+                Reply::Accepted(tokens.into_iter().filter_map(|token| state.status(token)).collect()),
+            ),
+        };
+        self.tell(state, outputs, site, message);
+    }
+
+    fn welcome(&mut self, state: &State, outputs: &mut Vec<Output>, link: LinkId, hello: &Hello) {
+        let site = hello.lessee.site;
+        let diverged = hello.diverges_from(state);
+        if diverged && !hello.recovering {
+            outputs.push(Output::Send(link, ToSite::Diverged));
+            return self.close(outputs, link);
+        }
+        let (Some(head), Some(session)) = (self.head, self.sessions.get_mut(&site)) else { return };
+        session.told = head.head.size;
+        let known = hello.head.filter(|_| !diverged).map_or(0, |known| known.head.size);
+        let welcome = Welcome {
+            head,
+            proof: state.tree().consistency(known, head.head.size),
+            halted: state.is_halted(),
+            lease_ms: state.lease_ms(),
+            courses: state.courses().clone(),
+            last_duty: state.erasures().last_duty(site),
+            roster: state.listings(site),
+        };
+        outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
+        self.tell_version(state, outputs, site);
+    }
+
+    fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
+        let member = state.member(site).filter(|member| !member.removed && !state.is_halted());
+        if let (Some(version), Some(member)) = (self.seats.current().cloned(), member) {
+            self.tell(state, outputs, site, ToSite::Version { version, yours: member.seat.contribution });
+        }
+    }
+
+    /// Sends a message, after the head that it rests on. A site not yet welcomed learns all from its welcome.
+    fn tell(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId, message: ToSite) {
+        let session = self.sessions.get_mut(&site).filter(|session| session.is_welcome());
+        let (Some(head), Some(session)) = (self.head, session) else { return };
+        if session.told < head.head.size {
+            let proof = state.tree().consistency(session.told, head.head.size);
+            outputs.push(Output::Send(session.link, ToSite::Head { head, proof }));
+            session.told = head.head.size;
+        }
+        outputs.push(Output::Send(session.link, message));
+    }
+}
+
+impl Hello {
+    pub(super) fn diverges_from(&self, state: &State) -> bool {
+        self.head.is_some_and(|known| !state.contains(&known.head))
+    }
+}

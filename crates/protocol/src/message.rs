@@ -1,0 +1,184 @@
+//! What sites and hubs say to each other, over a link that keeps order but may break at any time.
+
+use std::sync::Arc;
+
+use ed25519_dalek::VerifyingKey;
+use serde::{Deserialize, Serialize};
+use tamsin_transparency::Hash;
+
+use crate::{
+    Answer, Attestation, Commitment, Contribution, Courses, Decree, Digest, ErasureStatus, Lessee, Millis,
+    Part, Position, Query, Request, Seal, SignedHead, SiteId, Token,
+};
+
+/// Matches a reply to its call.
+pub type CallId = u64;
+
+/// From a site to the hub that greeted it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ToHub {
+    /// The first message of a session.
+    Hello(Hello),
+    /// A sign of life from a site that may not serve yet.
+    Ping,
+    /// Asks for a lease, at this time on the site's clock.
+    Ask { asked_at: Millis },
+    /// A contribution that owes nothing to the site's duties up to `applied`.
+    Offer { applied: Position, contribution: Arc<Contribution> },
+    /// The site has checked this head, and left every version before its floor.
+    Cosign(SignedHead),
+    /// Duties done.
+    Attest(Attestation),
+    /// Something that wants a [`Reply`].
+    Call(CallId, Call),
+}
+
+impl ToHub {
+    /// Whether every signature in it is by whom it should be.
+    pub fn is_authentic(
+        &self,
+        site: SiteId,
+        key: &VerifyingKey,
+        hubs: &[VerifyingKey],
+        origin: &str,
+    ) -> bool {
+        match self {
+            Self::Hello(hello) => {
+                hello.head.is_none_or(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
+            }
+            Self::Cosign(head) => head.is_by(key, origin),
+            Self::Attest(attestation) => attestation.is_by(site, key, origin),
+            Self::Call(_, Call::Enrol { commitment, .. }) => commitment.is_by(site, key, origin),
+            Self::Ping | Self::Ask { .. } | Self::Offer { .. } | Self::Call(..) => true,
+        }
+    }
+}
+
+/// A site introduces itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Who it is.
+    pub lessee: Lessee,
+    /// The newest head that it remembers. If the ledger lacks that head, the ledger was rolled back.
+    pub head: Option<SignedHead>,
+    /// Whether an operator has told it to accept a ledger that was rolled back.
+    pub recovering: bool,
+}
+
+/// What a site can ask of the ledger.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Call {
+    /// Accepts requests.
+    Erase(Vec<Token>),
+    /// Adds all of `tokens` to the roster, whose root then is the committed one, or adds none.
+    Enrol { tokens: Vec<Token>, commitment: Commitment },
+    /// Records what the site holds.
+    Confirm(Vec<(Token, Seal)>),
+    /// Asks a question.
+    Query(Query),
+    /// Gives an operator's order.
+    Govern(Decree),
+    /// Puts back requests that a halted ledger may have lost.
+    Restore(Vec<Request>),
+    /// Ends the site's part in a recovery, and excuses sites that an operator has given up on.
+    Vouch { excused: Vec<SiteId> },
+}
+
+/// The outcome of a [`Call`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It is in the ledger.
+    Done,
+    /// The requests are in the ledger, in the order asked.
+    Accepted(Vec<ErasureStatus>),
+    /// Nothing was enrolled, because these patients are erased.
+    Erased(Vec<Token>),
+    /// The answer to a query.
+    Answer(Answer),
+    /// It may or may not be done, for this reason, and is safe to try again.
+    Unavailable(String),
+    /// It is against the rules, for this reason.
+    Forbidden(String),
+}
+
+/// From a hub to a site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ToSite {
+    /// This hub leads. Sites stay linked to every hub, so that a takeover costs them no dialling.
+    Greeting,
+    /// The session begins.
+    Welcome(Box<Welcome>),
+    /// The ledger lacks the site's head, and has halted.
+    Diverged,
+    /// The ledger has grown; `proof` shows that it extends the head last sent.
+    Head { head: SignedHead, proof: Vec<Hash> },
+    /// Versions from `floor` on may be served for one lease, counted from the asking.
+    Grant { asked_at: Millis, floor: Position, hubs_voting: u32 },
+    /// Erasures at this position name the site as a holder.
+    Duty { position: Position, requests: Vec<Request> },
+    /// The ledger has the site's attestation for these.
+    Attested(Vec<Token>),
+    /// The newest version, and the name of this site's contribution to it.
+    Version { version: Version, yours: Option<Digest> },
+    /// An operator has changed what is trained.
+    Courses(Courses),
+    /// The site's contribution was refused, for this reason.
+    Rejected(String),
+    /// The outcome of a call.
+    Reply(CallId, Reply),
+}
+
+/// All that a site needs to catch up, whatever its disk remembers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The ledger's head.
+    pub head: SignedHead,
+    /// Shows that it extends the head in the site's hello.
+    pub proof: Vec<Hash>,
+    /// Whether the ledger is halted for a recovery.
+    pub halted: bool,
+    /// The length of a lease.
+    pub lease_ms: Millis,
+    /// What to train.
+    pub courses: Courses,
+    /// The position of the site's last duty.
+    pub last_duty: Position,
+    /// Every token that the site has ever enrolled.
+    pub roster: Vec<(Token, Listing)>,
+}
+
+/// Where one token of a roster stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listing {
+    /// The site may hold the patient, and last confirmed this.
+    Held(Option<Seal>),
+    /// The patient is erased, and the site has yet to attest.
+    Owed,
+    /// The site has attested. If it has the patient, its disk is an old copy.
+    Attested,
+}
+
+/// A merged model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    /// Where it was published. Names can recur, so only positions are ever compared.
+    pub position: Position,
+    /// The hash of the contributions in it.
+    pub name: Digest,
+    /// The name of their recipe.
+    pub recipe: Digest,
+    /// Shards in service.
+    pub shards_serving: u32,
+    /// Shards of all sites, withdrawn ones too.
+    pub shards_total: u32,
+    /// Records behind the model.
+    pub rows_serving: u64,
+    /// Records of all sites, as last heard.
+    pub rows_held: u64,
+    /// The model itself. A link sends these apart from the rest.
+    #[serde(skip)]
+    pub parts: Vec<Part>,
+}

@@ -1,0 +1,62 @@
+//! Questions that the leading hub answers from its state.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Manifest, Millis, SiteId, Token};
+
+/// How far an erasure has come. It only moves forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// The request is durable.
+    Accepted,
+    /// No prediction that starts from now on, at any site, owes anything to the patient.
+    Fenced,
+    /// Every holder has also purged and retrained.
+    Complete,
+}
+
+/// What a client is told of an erasure. Times are since 1970.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasureStatus {
+    /// The patient, and the erasure's id.
+    pub token: Token,
+    /// How far it has come.
+    pub stage: Stage,
+    /// The holders that have not attested.
+    pub waiting_for: Vec<SiteId>,
+    /// When it was accepted.
+    pub accepted_ms: u64,
+    /// When it was fenced.
+    pub fenced_ms: Option<u64>,
+    /// When it was complete.
+    pub completed_ms: Option<u64>,
+}
+
+/// A question. Like every call, it is answered only after a ledger write that followed it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    /// The status of some erasures.
+    Erasures {
+        /// Which ones.
+        tokens: Vec<Token>,
+        /// Holds the answer until all have reached this stage, or for this long.
+        wait: Option<(Stage, Millis)>,
+    },
+    /// The contributions in a version.
+    Version(Digest),
+    /// The manifest of one of the asking site's contributions.
+    Contribution(Digest),
+}
+
+/// The answer to the [`Query`] of the same name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// In the order asked; nothing for a token that nobody asked to erase.
+    Erasures(Vec<Option<ErasureStatus>>),
+    /// In order of site.
+    Version(Vec<(SiteId, Digest)>),
+    /// What the contribution was made from.
+    Contribution(Manifest),
+    /// The ledger has no such thing.
+    NotFound,
+}

@@ -1,0 +1,146 @@
+//! A site's roster as the ledger has it, set against what its disk has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tamsin_transparency::{Hash, Roster};
+
+use crate::{Holding, Listing, Seal, SiteId, Token};
+
+/// Built afresh from each welcome, because the disk may have been swapped since the last.
+pub(super) struct Holdings {
+    secret: [u8; 32],
+    roster: Roster,
+    /// Tokens that the ledger has told this site are erased.
+    erased: BTreeSet<Token>,
+    /// Duties whose attestation is not in the ledger yet.
+    owed: BTreeSet<Token>,
+    confirmed: BTreeMap<Token, Holding>,
+    /// Patients of whom the disk has less than was confirmed.
+    missing: BTreeSet<Token>,
+    /// Patients on the disk but not on the roster, which only a rolled-back ledger can cause.
+    strays: BTreeMap<Token, Holding>,
+}
+
+/// What a welcome leaves to be done.
+#[derive(Default)]
+pub(super) struct Arrears {
+    /// Duties, and erased patients that came back with an old disk.
+    pub(super) to_erase: Vec<Token>,
+    /// Those of them that are on the disk.
+    pub(super) on_disk: Vec<Token>,
+    /// Patients long gone, of whom the disk need keep no note.
+    pub(super) attested: Vec<Token>,
+    /// Loads that reached the disk but not the ledger.
+    pub(super) unconfirmed: Vec<(Token, Holding)>,
+}
+
+impl Holdings {
+    pub(super) fn reconcile(
+        site: SiteId,
+        secret: [u8; 32],
+        listings: &[(Token, Listing)],
+        disk: Vec<(Token, Holding)>,
+    ) -> (Self, Arrears) {
+        let mut disk: BTreeMap<Token, Holding> = disk.into_iter().collect();
+        let mut roster = Roster::new(site.0);
+        roster.extend(&listings.iter().map(|(token, _)| token.0).collect::<Vec<_>>());
+        let (erased, owed, confirmed, missing, strays) = Default::default();
+        let mut this = Self { secret, roster, erased, owed, confirmed, missing, strays };
+        let mut arrears = Arrears::default();
+        for &(token, listing) in listings {
+            let held = disk.remove(&token);
+            if let Listing::Held(seal) = listing {
+                let confirmed = seal.map(|seal| seal.open(&secret));
+                this.confirmed.extend(confirmed.map(|confirmed| (token, confirmed)));
+                if confirmed.is_some_and(|confirmed| !held.is_some_and(|held| held.covers(&confirmed))) {
+                    this.missing.insert(token);
+                }
+                arrears.unconfirmed.extend(held.map(|held| (token, held)));
+                continue;
+            }
+            this.erased.insert(token);
+            this.owed.extend((listing == Listing::Owed).then_some(token));
+            arrears.on_disk.extend(held.map(|_| token));
+            let list = if listing == Listing::Owed || held.is_some() {
+                &mut arrears.to_erase
+            } else {
+                &mut arrears.attested
+            };
+            list.push(token);
+        }
+        this.strays = disk;
+        (this, arrears)
+    }
+
+    pub(super) fn strays(&self) -> impl ExactSizeIterator<Item = Token> {
+        self.strays.keys().copied()
+    }
+
+    /// Whether the ledger has told this site nothing about `token`.
+    pub(super) fn is_unknown(&self, token: Token) -> bool {
+        !self.roster.contains(&token.0) && !self.erased.contains(&token)
+    }
+
+    pub(super) fn root_with(&self, tokens: &[Token]) -> Hash {
+        self.roster.root_with(&tokens.iter().map(|token| token.0).collect::<Vec<_>>())
+    }
+
+    /// Returns the strays among `tokens`, which can now be confirmed.
+    pub(super) fn enrol(&mut self, tokens: &[Token]) -> Vec<(Token, Holding)> {
+        self.roster.extend(&tokens.iter().map(|token| token.0).collect::<Vec<_>>());
+        tokens.iter().filter_map(|token| self.strays.remove_entry(token)).collect()
+    }
+
+    /// The ledger would not enrol `tokens`. Returns the strays among them, which must be erased.
+    pub(super) fn refuse(&mut self, tokens: &[Token]) -> Vec<Token> {
+        self.erased.extend(tokens);
+        tokens.iter().copied().filter(|token| self.strays.remove(token).is_some()).collect()
+    }
+
+    /// Those of `tokens` whose records may be written, each with what was last confirmed.
+    pub(super) fn admitted(&self, tokens: &[Token]) -> Vec<(Token, Option<Holding>)> {
+        let allowed =
+            tokens.iter().filter(|token| self.roster.contains(&token.0) && !self.erased.contains(token));
+        allowed.map(|&token| (token, self.confirmed.get(&token).copied())).collect()
+    }
+
+    /// Notes what the disk now holds, and returns the part that is news to the ledger.
+    pub(super) fn confirm(&mut self, holdings: &[(Token, Holding)]) -> Vec<(Token, Seal)> {
+        let mut seals = Vec::new();
+        for &(token, holding) in holdings.iter().filter(|(token, _)| !self.erased.contains(token)) {
+            let confirmed = self.confirmed.get(&token).copied().unwrap_or_default();
+            if holding.covers(&confirmed) {
+                self.missing.remove(&token);
+            }
+            if holding.revision > confirmed.revision {
+                self.confirmed.insert(token, holding);
+                seals.push((token, holding.seal(&self.secret)));
+            }
+        }
+        seals
+    }
+
+    pub(super) fn owe(&mut self, token: Token) {
+        self.erased.insert(token);
+        self.owed.insert(token);
+        self.confirmed.remove(&token);
+        self.missing.remove(&token);
+    }
+
+    pub(super) fn is_owed(&self, token: Token) -> bool {
+        self.owed.contains(&token)
+    }
+
+    pub(super) fn discharge(&mut self, token: Token) {
+        self.owed.remove(&token);
+    }
+
+    pub(super) fn owes_nothing(&self) -> bool {
+        self.owed.is_empty()
+    }
+
+    /// `patients` is how many the disk has now; fewer than were confirmed means damage since the welcome.
+    pub(super) fn lacks_records(&self, patients: u64) -> bool {
+        !self.missing.is_empty() || patients < self.confirmed.len() as u64
+    }
+}

@@ -1,0 +1,291 @@
+//! A site's rules: what it may write, contribute and serve, and what it must save before it answers.
+//!
+//! A site trusts its disk for nothing but records and one signed head. At the start of every session
+//! the hub tells it its whole roster, and it sets the disk against that; a restart, a wiped disk and an
+//! old backup are therefore one and the same case.
+
+mod errands;
+mod holdings;
+mod serving;
+mod session;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use errands::Pending;
+pub use errands::{Errand, Outcome};
+use serving::Serving;
+use session::Session;
+
+use crate::{
+    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Request, SignedHead,
+    Signer, SiteId, ToHub, ToSite, Token, Version,
+};
+
+/// How often a site asks for a lease, which is also how the hub knows that it lives.
+const ASK_MS: Millis = 200;
+
+/// What a site is told when it starts.
+pub struct Settings {
+    /// Which site this is, and which run of it.
+    pub lessee: Lessee,
+    /// The federation's name.
+    pub origin: String,
+    /// The site's identity key.
+    pub signer: Signer,
+    /// The site's own secret.
+    pub secret: [u8; 32],
+    /// The longest lease that the site accepts, whatever a hub says.
+    pub lease_ms: Millis,
+}
+
+/// What the rules need to read from the site's disk.
+pub trait Disk {
+    /// Every patient whose records are intact.
+    fn holdings(&self) -> Vec<(Token, Holding)>;
+    /// Whether one patient is among them.
+    fn holds(&self, token: Token) -> bool;
+    /// Every request ever saved with [`Output::Save`].
+    fn requests(&self) -> Vec<Request>;
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Output {
+    /// Sends a message on the link that last greeted.
+    Send(ToHub),
+    /// Closes that link.
+    Hangup,
+    /// Ends an errand.
+    Finish(CallId, Outcome),
+    /// Saves the head and adds to the saved requests. Once that is durable, ends the errand, if any.
+    Save { head: SignedHead, requests: Vec<Request>, then: Option<(CallId, Outcome)> },
+    /// Trains these courses.
+    Follow(Courses),
+    /// Erases patients. Each order is answered by [`Site::contributed`], and each token by [`Site::purged`].
+    Erase { order: u64, tokens: Vec<Token> },
+    /// The purges of these patients need not be remembered any more.
+    Forget(Vec<Token>),
+    /// Serves new predictions from this version, leased until then. Once nothing can answer from it
+    /// any more, the driver calls [`Site::released`].
+    Install { version: Version, until: Millis },
+    /// Extends the lease of every installed version from `floor` on.
+    Extend { floor: Position, until: Millis },
+    /// Ends every lease at once.
+    Withdraw,
+}
+
+/// Something that an operator should know.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// The ledger lacks a head that a hub signed.
+    #[error("the ledger has lost entries that this site saw; find out why, then run `tamsin recover`")]
+    Diverged,
+    /// A hub sent a head that does not extend the last.
+    #[error("a hub showed a history that contradicts the one this site has checked")]
+    Forked,
+    /// Another site found the ledger rolled back.
+    #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
+    Halted,
+    /// The hub's check refused the contribution.
+    #[error("the hub rejected this site's contribution: {0}")]
+    Rejected(String),
+}
+
+enum Link {
+    Down,
+    Greeted,
+    Open(Box<Session>),
+}
+
+/// What outlives a session.
+struct Core {
+    settings: Settings,
+    /// The newest head that the site has accepted.
+    head: Option<SignedHead>,
+    serving: Serving,
+    errands: BTreeMap<CallId, Pending>,
+    last_call: CallId,
+    last_order: u64,
+    /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
+    recovery: Option<Vec<SiteId>>,
+    /// Whether the disk that the process started with has been purged of everyone erased since.
+    caught_up: bool,
+    records_missing: bool,
+    hubs_voting: u32,
+    trouble: Option<Trouble>,
+    outputs: Vec<Output>,
+}
+
+/// One site.
+pub struct Site {
+    core: Core,
+    link: Link,
+    asked_at: Option<Millis>,
+}
+
+impl Site {
+    /// A site that has just started, with the head that its disk remembers.
+    pub fn new(settings: Settings, head: Option<SignedHead>) -> Self {
+        let core = Core {
+            settings,
+            head,
+            serving: Serving::default(),
+            errands: BTreeMap::new(),
+            last_call: 0,
+            last_order: 0,
+            recovery: None,
+            caught_up: false,
+            records_missing: false,
+            hubs_voting: 0,
+            trouble: None,
+            outputs: Vec::new(),
+        };
+        Self { core, link: Link::Down, asked_at: None }
+    }
+
+    /// Takes what there is to do, in order.
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.core.outputs)
+    }
+
+    /// A hub has said that it leads. The driver has closed the link to any hub that said so before.
+    pub fn greeted(&mut self) {
+        self.link = Link::Greeted;
+        let core = &mut self.core;
+        let hello =
+            Hello { lessee: core.settings.lessee, head: core.head, recovering: core.recovery.is_some() };
+        core.send(ToHub::Hello(hello));
+    }
+
+    /// The link to the leading hub has broken. The lease runs on, and errands wait for the next session.
+    pub fn disconnected(&mut self) {
+        self.link = Link::Down;
+    }
+
+    /// A message has arrived from the hub that last greeted, and any head in it is signed by a hub.
+    pub fn receive(&mut self, now: Millis, message: ToSite, disk: &dyn Disk) {
+        let verdict = match (&mut self.link, message) {
+            (Link::Down, _) => return,
+            (Link::Greeted, ToSite::Welcome(welcome)) => {
+                Session::open(&mut self.core, *welcome, disk).map(|session| {
+                    (self.link, self.asked_at) = (Link::Open(Box::new(session)), None);
+                })
+            }
+            (Link::Greeted, ToSite::Diverged) => Err(Some(Trouble::Diverged)),
+            (Link::Greeted, _) => Err(None),
+            (Link::Open(session), message) => session.receive(&mut self.core, now, message),
+        };
+        if let Err(trouble) = verdict {
+            if trouble.is_some() {
+                self.core.serving.withdraw(&mut self.core.outputs);
+                self.core.trouble = trouble;
+            }
+            self.hang_up();
+        }
+    }
+
+    /// Starts an errand, which ends with [`Output::Finish`] or [`Output::Save`].
+    pub fn submit(&mut self, now: Millis, errand: Errand) -> CallId {
+        self.core.submit(now, errand)
+    }
+
+    /// Training has a contribution that owes nothing to the patients of orders up to `order`.
+    pub fn contributed(&mut self, order: u64, contribution: Arc<Contribution>) {
+        if let Link::Open(session) = &mut self.link {
+            session.contributed(&self.core, order, contribution);
+        }
+    }
+
+    /// Patients are gone from the disk. Without a session this is dropped, as the next one asks again.
+    pub fn purged(&mut self, purges: Vec<Purge>) {
+        if let Link::Open(session) = &mut self.link {
+            session.purged(purges);
+        }
+    }
+
+    /// No prediction can answer from the version installed at `position` any more.
+    pub fn released(&mut self, position: Position) {
+        self.core.serving.release(position);
+    }
+
+    /// An operator consents to going on with a ledger that was rolled back, without the `excused` sites.
+    pub fn recover(&mut self, excused: Vec<SiteId>) {
+        self.core.recovery = Some(excused);
+        self.hang_up();
+    }
+
+    /// Does all that has become possible. Call it after every batch of input, and as time passes.
+    pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
+        let core = &mut self.core;
+        core.expire_errands(now);
+        let may_serve = match &mut self.link {
+            Link::Down => return,
+            Link::Greeted => false,
+            Link::Open(session) => match session.advance(core, disk) {
+                Ok(may_serve) => may_serve,
+                Err(_) => return self.hang_up(),
+            },
+        };
+        if self.asked_at.is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8)) {
+            self.asked_at = Some(now);
+            core.send(if may_serve { ToHub::Ask { asked_at: now } } else { ToHub::Ping });
+        }
+    }
+
+    fn hang_up(&mut self) {
+        self.link = Link::Down;
+        self.core.outputs.push(Output::Hangup);
+    }
+
+    /// The newest head that the site has accepted.
+    pub fn head(&self) -> Option<SignedHead> {
+        self.core.head
+    }
+
+    /// What an operator should know, if anything.
+    pub fn trouble(&self) -> Option<&Trouble> {
+        self.core.trouble.as_ref()
+    }
+
+    /// Whether an operator's consent to a recovery has yet to be acted on.
+    pub fn is_recovering(&self) -> bool {
+        self.core.recovery.is_some()
+    }
+
+    /// Whether the site is in session with a leading hub.
+    pub fn is_connected(&self) -> bool {
+        matches!(self.link, Link::Open(_))
+    }
+
+    /// How many hubs were voting, as last heard.
+    pub fn hubs_voting(&self) -> u32 {
+        self.core.hubs_voting
+    }
+
+    /// Whether the disk, which has `patients` patients, lacks records that were once confirmed.
+    pub fn records_missing(&mut self, patients: u64) -> bool {
+        if let Link::Open(session) = &self.link {
+            self.core.records_missing = session.holdings.lacks_records(patients);
+        }
+        self.core.records_missing
+    }
+
+    /// The position of the newest version, if it holds the site's latest contribution and nothing is owed.
+    pub fn settled_at(&self) -> Option<Position> {
+        let Link::Open(session) = &self.link else { return None };
+        self.core.serving.newest().filter(|_| session.is_settled(&self.core))
+    }
+}
+
+impl Core {
+    fn send(&mut self, message: ToHub) {
+        self.outputs.push(Output::Send(message));
+    }
+
+    fn next_call(&mut self) -> CallId {
+        self.last_call += 1;
+        self.last_call
+    }
+}

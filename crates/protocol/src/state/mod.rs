@@ -1,0 +1,338 @@
+//! What the ledger adds up to. Every hub computes the same state from the same entries.
+
+mod erasures;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ed25519_dalek::VerifyingKey;
+pub use erasures::{Erasure, Erasures, Tenure};
+use serde::{Deserialize, Serialize};
+use tamsin_transparency::{Hash, Head, Roster, Tree, leaf_hash};
+
+use crate::{
+    Charter, Commitment, Courses, Decree, Digest, Entry, ErasureStatus, Event, Header, Lessee, Listing,
+    Millis, Position, Publication, SiteId, Token,
+};
+
+/// A site's place in the newest version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The name of its contribution, unless that is withdrawn.
+    pub contribution: Option<Digest>,
+    /// No version from now on owes anything to the site's duties up to here. It never goes back.
+    pub clean_through: Position,
+    /// How many shards the site had, as last heard.
+    pub shards: u32,
+    /// How many records it had, as last heard.
+    pub rows_held: u64,
+}
+
+/// What the ledger knows of one site.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    /// Its identity.
+    pub key: VerifyingKey,
+    /// Whether an operator has removed it.
+    pub removed: bool,
+    /// Every token that it has ever enrolled. None can be enrolled after its erasure, so this
+    /// proves for all time whether the site was a holder.
+    pub roster: Roster,
+    /// Its signature on that roster, unless it has never enrolled anyone.
+    pub commitment: Option<Commitment>,
+    /// Its place in the newest version.
+    pub seat: Seat,
+    /// Each position at which its contribution changed, and to what.
+    pub contributions: Vec<(Position, Option<Digest>)>,
+}
+
+/// The fold of the ledger.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct State {
+    origin: String,
+    lease_ms: Millis,
+    courses: Courses,
+    members: Vec<Member>,
+    lessees: BTreeSet<Lessee>,
+    erasures: Erasures,
+    versions: BTreeMap<Digest, Position>,
+    floor: Position,
+    fenced_floor: Position,
+    awaiting_vouch: BTreeSet<SiteId>,
+    tree: Tree,
+    times_ms: Vec<u64>,
+    header: Option<Header>,
+}
+
+impl State {
+    /// The state before any entry.
+    pub fn new(charter: &Charter) -> Self {
+        let mut state = Self {
+            origin: charter.origin.clone(),
+            lease_ms: charter.lease_ms,
+            courses: Courses { serving: charter.course.clone(), candidate: None },
+            members: Vec::new(),
+            lessees: BTreeSet::new(),
+            erasures: Erasures::default(),
+            versions: BTreeMap::new(),
+            floor: 0,
+            fenced_floor: 0,
+            awaiting_vouch: BTreeSet::new(),
+            tree: Tree::default(),
+            times_ms: Vec::new(),
+            header: None,
+        };
+        charter.sites.iter().for_each(|&key| state.admit(key));
+        state
+    }
+
+    /// Applies the next entry.
+    pub fn apply(&mut self, entry: &Entry) {
+        let position = self.position() + 1;
+        let mut rosters = self.header.map(|header| header.rosters);
+        for event in &entry.events {
+            if matches!(event, Event::Enrol { .. }) {
+                rosters = None;
+            }
+            self.apply_event(position, event);
+        }
+        let header = Header {
+            position,
+            time_ms: entry.time_ms,
+            facts: entry.fact_tree().root(),
+            rosters: rosters.unwrap_or_else(|| self.rosters_root()),
+        };
+        self.tree.push(header.leaf());
+        self.times_ms.push(entry.time_ms);
+        self.header = Some(header);
+    }
+
+    fn apply_event(&mut self, position: Position, event: &Event) {
+        match event {
+            // The ledger's charter overrules this hub's own settings.
+            Event::Found(charter) => *self = Self::new(charter),
+            Event::Lead { .. } => {}
+            Event::Join(lessee) => _ = self.lessees.insert(*lessee),
+            Event::Lapse(lessee) => _ = self.lessees.remove(lessee),
+            Event::Enrol { site, tokens, commitment } => {
+                let member = self.member_mut(*site);
+                member.roster.extend(&tokens.iter().map(|token| token.0).collect::<Vec<_>>());
+                member.commitment = Some(*commitment);
+                tokens.iter().for_each(|&token| self.erasures.enrol(*site, token));
+            }
+            Event::Confirm { site, seals } => {
+                seals.iter().for_each(|&(token, seal)| self.erasures.confirm(*site, token, seal));
+            }
+            Event::Erase { site, requests } => {
+                requests.iter().for_each(|&request| self.erasures.accept(position, *site, request));
+                // In a halt the rosters are still being put back, so holders are not yet known.
+                if !self.is_halted() {
+                    self.erasures.assign(position);
+                }
+            }
+            Event::Publish(publication) => self.publish(position, publication),
+            Event::Fence { floor, .. } => {
+                self.fenced_floor = *floor;
+                self.erasures.fence(position, *floor);
+            }
+            Event::Attest { site, attestation } => {
+                attestation.tokens().for_each(|token| self.erasures.attest(position, *site, token));
+            }
+            Event::Govern { decree, .. } => self.govern(decree),
+            Event::Halt { site } => {
+                if !self.is_halted() {
+                    let members = self.members().filter(|(_, member)| !member.removed);
+                    self.awaiting_vouch = members.map(|(site, _)| site).collect();
+                }
+                self.awaiting_vouch.insert(*site);
+            }
+            Event::Vouch { site } => {
+                self.awaiting_vouch.remove(site);
+                if !self.is_halted() {
+                    self.erasures.assign(position);
+                }
+            }
+        }
+    }
+
+    fn admit(&mut self, key: VerifyingKey) {
+        let seat = Seat { shards: self.courses.serving.layout.shards, ..Seat::default() };
+        let roster = Roster::new(self.members.len() as u16 + 1);
+        self.members.push(Member {
+            key,
+            removed: false,
+            roster,
+            commitment: None,
+            seat,
+            contributions: Vec::new(),
+        });
+    }
+
+    fn publish(&mut self, position: Position, publication: &Publication) {
+        self.versions.insert(publication.name, position);
+        for change in &publication.changes {
+            let member = self.member_mut(change.site);
+            let name = change.contribution.as_ref().map(|(name, _)| *name);
+            if name != member.seat.contribution {
+                member.contributions.push((position, name));
+            }
+            let before = member.seat;
+            member.seat = before.after(change);
+            if change.clean_through > before.clean_through {
+                self.floor = position;
+                self.erasures.clear(position, change.site, change.clean_through);
+            }
+        }
+    }
+
+    fn govern(&mut self, decree: &Decree) {
+        match decree {
+            Decree::Remove(site) => self.member_mut(*site).removed = true,
+            Decree::Propose(course) => self.courses.candidate = Some(course.clone()),
+            Decree::Abandon => self.courses.candidate = None,
+            Decree::Switch => {
+                if let Some(candidate) = self.courses.candidate.take() {
+                    self.courses.serving = candidate;
+                }
+            }
+        }
+    }
+
+    fn rosters_root(&self) -> Hash {
+        self.members.iter().map(|member| leaf_hash(&member.roster.root().0)).collect::<Tree>().root()
+    }
+
+    fn member_mut(&mut self, site: SiteId) -> &mut Member {
+        &mut self.members[usize::from(site.0) - 1]
+    }
+
+    /// The position of the last entry.
+    pub fn position(&self) -> Position {
+        self.tree.len()
+    }
+
+    /// The federation's name.
+    pub fn origin(&self) -> &str {
+        &self.origin
+    }
+
+    /// The length of a lease.
+    pub fn lease_ms(&self) -> Millis {
+        self.lease_ms
+    }
+
+    /// What sites train.
+    pub fn courses(&self) -> &Courses {
+        &self.courses
+    }
+
+    /// One site, if it was ever admitted.
+    pub fn member(&self, site: SiteId) -> Option<&Member> {
+        self.members.get(usize::from(site.0).checked_sub(1)?)
+    }
+
+    /// Every site ever admitted, in order.
+    pub fn members(&self) -> impl Iterator<Item = (SiteId, &Member)> {
+        (1..).map(SiteId).zip(&self.members)
+    }
+
+    /// The processes that may hold a lease.
+    pub fn lessees(&self) -> &BTreeSet<Lessee> {
+        &self.lessees
+    }
+
+    /// Every erasure ever accepted.
+    pub fn erasures(&self) -> &Erasures {
+        &self.erasures
+    }
+
+    /// The position of the oldest version that may be granted a lease.
+    pub fn floor(&self) -> Position {
+        self.floor
+    }
+
+    /// The highest floor that every site is known to have reached.
+    pub fn fenced_floor(&self) -> Position {
+        self.fenced_floor
+    }
+
+    /// Whether the ledger was found rolled back and is not yet recovered.
+    pub fn is_halted(&self) -> bool {
+        !self.awaiting_vouch.is_empty()
+    }
+
+    /// The sites that a recovery waits for.
+    pub fn awaiting_vouch(&self) -> &BTreeSet<SiteId> {
+        &self.awaiting_vouch
+    }
+
+    /// The Merkle tree of all entries' headers.
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    /// The last entry's header.
+    pub fn header(&self) -> Option<Header> {
+        self.header
+    }
+
+    /// The ledger's head.
+    pub fn head(&self) -> Head {
+        Head { size: self.tree.len(), root: self.tree.root(), floor: self.floor }
+    }
+
+    /// Whether this ledger extends `head`.
+    pub fn contains(&self, head: &Head) -> bool {
+        head.size <= self.tree.len() && self.tree.root_at(head.size) == head.root
+    }
+
+    /// The wall time of the entry at `position`; nothing for position zero.
+    pub fn time_ms(&self, position: Position) -> Option<u64> {
+        self.times_ms.get(position.checked_sub(1)? as usize).copied()
+    }
+
+    /// What a client is told of the erasure of `token`.
+    pub fn status(&self, token: Token) -> Option<ErasureStatus> {
+        let erasure = self.erasures.get(token)?;
+        // Wall clocks jump, but an erasure's times should still read in order.
+        let fenced_ms = self.time_ms(erasure.fenced).map(|time_ms| time_ms.max(erasure.accepted_ms));
+        Some(ErasureStatus {
+            token,
+            stage: erasure.stage(),
+            waiting_for: self.erasures.waiting_for(token).collect(),
+            accepted_ms: erasure.accepted_ms,
+            fenced_ms,
+            completed_ms: self.time_ms(erasure.completed).and_then(|time_ms| fenced_ms.max(Some(time_ms))),
+        })
+    }
+
+    /// The contributions in any version ever published.
+    pub fn version(&self, name: Digest) -> Option<Vec<(SiteId, Digest)>> {
+        let position = *self.versions.get(&name)?;
+        let seats = self.members().filter_map(|(site, member)| {
+            let changes = member.contributions.partition_point(|&(changed, _)| changed <= position);
+            Some((site, member.contributions[..changes].last()?.1?))
+        });
+        Some(seats.collect())
+    }
+
+    /// Where each token of a site's roster stands.
+    pub fn listings(&self, site: SiteId) -> Vec<(Token, Listing)> {
+        let tokens = self.member(site).into_iter().flat_map(|member| member.roster.iter());
+        tokens.map(|bytes| Token(*bytes)).map(|token| (token, self.erasures.listing(site, token))).collect()
+    }
+}
+
+impl Seat {
+    pub(crate) fn after(self, change: &crate::SeatChange) -> Self {
+        let clean_through = change.clean_through;
+        match &change.contribution {
+            None => Self { contribution: None, clean_through, ..self },
+            Some((name, manifest)) => Self {
+                contribution: Some(*name),
+                clean_through,
+                shards: manifest.shards.len() as u32,
+                rows_held: manifest.rows_held,
+            },
+        }
+    }
+}

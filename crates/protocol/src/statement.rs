@@ -1,0 +1,115 @@
+//! What nodes sign. The state machines make signatures; links check them, in parallel, on arrival.
+
+use ed25519_dalek::{Signature, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
+
+use crate::entry::encode;
+use crate::{Digest, Purge, Retirement, SiteId, Token};
+
+/// A node's identity key.
+pub type Signer = Box<dyn ed25519_dalek::Signer<Signature> + Send + Sync>;
+
+/// A head of the ledger, signed by a hub that wrote it or by a site that accepts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHead {
+    /// What is signed.
+    pub head: Head,
+    /// A signed-note signature over the head's text.
+    pub signature: Signature,
+}
+
+impl SignedHead {
+    pub(crate) fn sign(head: Head, origin: &str, signer: &Signer) -> Self {
+        Self { head, signature: signer.sign(head.text(origin).as_bytes()) }
+    }
+
+    /// Whether `key` signed it.
+    pub fn is_by(&self, key: &VerifyingKey, origin: &str) -> bool {
+        key.verify_strict(self.head.text(origin).as_bytes(), &self.signature).is_ok()
+    }
+}
+
+/// A site's word on every token that it has ever enrolled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commitment {
+    /// The root of its roster.
+    pub root: Hash,
+    /// The site's signature.
+    pub signature: Signature,
+}
+
+impl Commitment {
+    pub(crate) fn sign(root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
+        Self { root, signature: signer.sign(&Self::statement(root, site, origin)) }
+    }
+
+    /// Whether `site`, whose key is `key`, signed it.
+    pub fn is_by(&self, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
+        key.verify_strict(&Self::statement(self.root, site, origin), &self.signature).is_ok()
+    }
+
+    fn statement(root: Hash, site: SiteId, origin: &str) -> Vec<u8> {
+        encode(&("tamsin roster 1", origin, site, root))
+    }
+}
+
+/// A holder's word that patients are gone. One signature covers a Merkle tree with a leaf for each
+/// patient, so a storm costs one signature and a certificate shows nothing of the others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The newest head that the site had checked, which ties its word to one history.
+    pub head: Head,
+    /// What was done.
+    pub purges: Vec<Purge>,
+    /// The root of [`Attestation::tree`].
+    pub root: Hash,
+    /// The site's signature over [`Attestation::statement`].
+    pub signature: Signature,
+}
+
+impl Attestation {
+    pub(crate) fn sign(purges: Vec<Purge>, head: Head, site: SiteId, origin: &str, signer: &Signer) -> Self {
+        let root = Self::tree(&purges).root();
+        Self { head, purges, root, signature: signer.sign(&Self::statement(root, head, site, origin)) }
+    }
+
+    /// Whether `site`, whose key is `key`, signed it and all that it lists.
+    pub fn is_by(&self, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
+        Self::tree(&self.purges).root() == self.root
+            && key
+                .verify_strict(&Self::statement(self.root, self.head, site, origin), &self.signature)
+                .is_ok()
+    }
+
+    /// The patients, in the order of the tree's leaves.
+    pub fn tokens(&self) -> impl Iterator<Item = Token> {
+        self.purges.iter().flat_map(|purge| purge.tokens.iter().copied())
+    }
+
+    /// One leaf for each patient.
+    pub fn tree(purges: &[Purge]) -> Tree {
+        purges
+            .iter()
+            .flat_map(|purge| {
+                let work = Self::work(&purge.retirements);
+                purge.tokens.iter().map(move |&token| Self::leaf(token, work))
+            })
+            .collect()
+    }
+
+    /// Names the checkpoints retired and their replacements.
+    pub fn work(retirements: &[Retirement]) -> Digest {
+        Digest::of("tamsin retirements 1", &[&encode(&retirements)])
+    }
+
+    /// The leaf that ties a patient to that work.
+    pub fn leaf(token: Token, work: Digest) -> Hash {
+        leaf_hash(&encode(&(token, work)))
+    }
+
+    /// The bytes that the site signs.
+    pub fn statement(root: Hash, head: Head, site: SiteId, origin: &str) -> Vec<u8> {
+        encode(&("tamsin attestation 1", origin, site, head, root))
+    }
+}
