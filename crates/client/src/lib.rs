@@ -1,4 +1,10 @@
 //! The shapes of a site's HTTP interface, and a client for it.
 
+mod client;
+mod error;
 pub mod shapes;
 mod timestamp;
+
+pub use client::Client;
+pub use error::{Error, retry};
+pub use reqwest::Method;

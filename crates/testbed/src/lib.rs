@@ -1,6 +1,10 @@
 //! Synthetic hospitals, clusters of real processes, and the benchmark.
 
+mod cluster;
 mod dice;
+mod drive;
 pub mod synth;
 
+pub use cluster::{Cluster, Spec, Usage};
 pub use dice::Dice;
+pub use drive::{PATIENCE, complete, erase, eventually, load, load_population, settle};

@@ -1,0 +1,256 @@
+//! A typed call for each of a site's routes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use reqwest::{Certificate, Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tamsin_node::{Directory, Listing, NodeRole};
+use tamsin_protocol::{Digest, Token};
+use tamsin_records::{Format, PatientId, Row, Stay, to_csv, to_question};
+
+use crate::Error;
+use crate::shapes::*;
+
+/// Long enough for the largest load at a busy site.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A client of one node. Clones share its connections. No call is repeated unless you [`retry`](crate::retry) it.
+#[derive(Clone, Debug)]
+pub struct Client {
+    name: Arc<str>,
+    url: Arc<str>,
+    http: reqwest::Client,
+    authorization: Option<HeaderValue>,
+    timeout: Duration,
+}
+
+fn read(path: &Path) -> Result<String, Error> {
+    std::fs::read_to_string(path).map_err(|error| Error::Read(path.to_owned(), error))
+}
+
+fn directory(dir: &Path) -> Result<Directory, Error> {
+    Directory::read(dir).map_err(|error| Error::Setup(error.to_string()))
+}
+
+/// Making a client.
+impl Client {
+    /// A client of the node at `url`, which trusts only the authority in the PEM file `ca`.
+    pub fn new(url: &str, ca: &Path) -> Result<Self, Error> {
+        if !reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "https") {
+            return Err(Error::Setup(format!("expected a URL like https://127.0.0.1:7100, not {url:?}")));
+        }
+        let malformed = |_| Error::Setup(format!("{} is not a PEM certificate", ca.display()));
+        let authority = Certificate::from_pem(read(ca)?.as_bytes()).map_err(malformed)?;
+        // A proxy named in the environment is for the internet, not for a hospital's own site.
+        let builder = reqwest::Client::builder().no_proxy().add_root_certificate(authority);
+        let http = builder.connect_timeout(Duration::from_secs(10)).build().map_err(malformed)?;
+        let url: Arc<str> = url.trim_end_matches('/').into();
+        Ok(Self { name: url.clone(), url, http, authorization: None, timeout: TIMEOUT })
+    }
+
+    /// The node of this name in `dir/cluster.json`, with its admin token if it has one.
+    pub fn named(dir: &Path, name: &str) -> Result<Self, Error> {
+        let directory = directory(dir)?;
+        let listing = directory.nodes.iter().find(|node| node.name == name).ok_or_else(|| {
+            Error::Setup(format!("{} lists no node named {name:?}", dir.join("cluster.json").display()))
+        })?;
+        Self::listed(dir, &directory, listing)
+    }
+
+    /// Every site in `dir/cluster.json`, in order, with its admin token.
+    pub fn sites(dir: &Path) -> Result<Vec<Self>, Error> {
+        let directory = directory(dir)?;
+        let sites = directory.nodes.iter().filter(|node| node.role == NodeRole::Site);
+        sites.map(|listing| Self::listed(dir, &directory, listing)).collect()
+    }
+
+    fn listed(dir: &Path, directory: &Directory, listing: &Listing) -> Result<Self, Error> {
+        let client =
+            Self { name: listing.name.as_str().into(), ..Self::new(&listing.url, &dir.join(&directory.ca))? };
+        match &listing.token_file {
+            Some(path) => client.with_token_file(&dir.join(path)),
+            None => Ok(client),
+        }
+    }
+
+    /// The same client, calling as the holder of `token`.
+    pub fn with_token(&self, token: &str) -> Result<Self, Error> {
+        let mut header = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| Error::Setup("an access token is one line of plain text".into()))?;
+        header.set_sensitive(true);
+        Ok(Self { authorization: Some(header), ..self.clone() })
+    }
+
+    /// The same client, calling as the holder of the token in this file.
+    pub fn with_token_file(&self, path: &Path) -> Result<Self, Error> {
+        self.with_token(&read(path)?)
+    }
+
+    /// The same client, giving up on each call after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Such as `site-3`, or else the URL.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Such as `https://127.0.0.1:7100`.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+}
+
+/// The routes.
+impl Client {
+    /// Stores records, and returns once they are durable.
+    pub async fn load(&self, format: Format, body: impl Into<Bytes>) -> Result<Loaded, Error> {
+        self.post_bytes("/v1/records", format.media_type(), body.into()).await
+    }
+
+    /// Stores stays that fit in one request.
+    pub async fn load_stays(&self, stays: &[Stay]) -> Result<Loaded, Error> {
+        self.load(Format::Csv, to_csv(stays)).await
+    }
+
+    /// The risk at the last of `hours`.
+    pub async fn predict(&self, hours: &[Row]) -> Result<Prediction, Error> {
+        self.predict_json(to_question(hours).into()).await
+    }
+
+    /// The same, with the measurements that drove it.
+    pub async fn explain(&self, hours: &[Row]) -> Result<Prediction, Error> {
+        self.post_bytes("/v1/predict?explain=true", "application/json", to_question(hours).into()).await
+    }
+
+    /// The risk for a body that is already JSON.
+    pub async fn predict_json(&self, body: Bytes) -> Result<Prediction, Error> {
+        self.post_bytes("/v1/predict", "application/json", body).await
+    }
+
+    /// A risk for each row of a table.
+    pub async fn predict_batch(
+        &self,
+        format: Format,
+        body: impl Into<Bytes>,
+    ) -> Result<BatchPrediction, Error> {
+        self.post_bytes("/v1/predict/batch", format.media_type(), body.into()).await
+    }
+
+    /// A risk for each row of each stay, in order.
+    pub async fn predict_stays(&self, stays: &[Stay]) -> Result<BatchPrediction, Error> {
+        self.predict_batch(Format::Csv, to_csv(stays)).await
+    }
+
+    /// Asks for up to [`MAX_IDS`] erasures. The site replies when all have reached `wait`, or after 30 s.
+    pub async fn erase(&self, patients: &[PatientId], wait: State) -> Result<Vec<Receipt>, Error> {
+        let query = if wait == State::Accepted { String::new() } else { format!("?wait={wait}") };
+        Ok(self.post::<Receipts>(&format!("/v1/erasures{query}"), &exposed(patients)).await?.erasures)
+    }
+
+    /// One erasure's progress.
+    pub async fn erasure(&self, id: Token) -> Result<Erasure, Error> {
+        self.get(&format!("/v1/erasures/{id}")).await
+    }
+
+    /// The progress of up to [`MAX_IDS`] erasures, in order.
+    pub async fn lookup(&self, ids: &[Token]) -> Result<Vec<Option<Erasure>>, Error> {
+        let lookup = Lookup { ids: ids.iter().map(Token::to_string).collect() };
+        Ok(self.post::<Erasures>("/v1/erasures/lookup", &lookup).await?.erasures)
+    }
+
+    /// A complete erasure's certificate, as a file for `tamsin verify`.
+    pub async fn certificate(&self, id: Token) -> Result<Bytes, Error> {
+        self.send(self.request(Method::GET, &format!("/v1/erasures/{id}/certificate"))).await
+    }
+
+    /// Where this site keeps each of up to [`MAX_IDS`] patients.
+    pub async fn placements(&self, patients: &[PatientId]) -> Result<Vec<Vec<Placement>>, Error> {
+        Ok(self.post::<Placements>("/v1/placements", &exposed(patients)).await?.placements)
+    }
+
+    /// What a version was merged from.
+    pub async fn version(&self, model_version: Digest) -> Result<Version, Error> {
+        self.get(&format!("/v1/versions/{model_version}")).await
+    }
+
+    /// The checkpoints behind one of this site's contributions.
+    pub async fn contribution(&self, contribution: Digest) -> Result<Contribution, Error> {
+        self.get(&format!("/v1/contributions/{contribution}")).await
+    }
+
+    /// The site's view of itself.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("/v1/status").await
+    }
+}
+
+fn exposed(patients: &[PatientId]) -> PatientIds {
+    PatientIds { patient_ids: patients.iter().map(|patient| patient.expose().to_owned()).collect() }
+}
+
+/// Any other route.
+impl Client {
+    /// Gets JSON.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.json(self.request(Method::GET, path)).await
+    }
+
+    /// Posts JSON, and reads JSON.
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        self.json(self.request(Method::POST, path).json(body)).await
+    }
+
+    /// A request with this client's token and timeout.
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{}{path}", self.url)).timeout(self.timeout);
+        self.authorization.iter().fold(request, |request, token| request.header(AUTHORIZATION, token))
+    }
+
+    /// The body of a successful reply.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Bytes, Error> {
+        let reply = request.send().await.map_err(|error| self.unreachable(&error))?;
+        let status = reply.status();
+        let body = reply.bytes().await.map_err(|error| self.unreachable(&error))?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        // A gateway in front of the site has errors of its own.
+        let problem = serde_json::from_slice(&body).unwrap_or_else(|_| Problem {
+            kind: "about:blank".into(),
+            title: status.to_string(),
+            status: status.as_u16(),
+            detail: status.canonical_reason().unwrap_or_default().into(),
+            row: None,
+            column: None,
+        });
+        Err(Error::Refused { site: self.name.to_string(), problem: Box::new(problem) })
+    }
+
+    async fn post_bytes<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        kind: &'static str,
+        body: Bytes,
+    ) -> Result<T, Error> {
+        self.json(self.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body)).await
+    }
+
+    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        serde_json::from_slice(&self.send(request).await?)
+            .map_err(|error| Error::Garbled { site: self.name.to_string(), reason: error.to_string() })
+    }
+
+    fn unreachable(&self, error: &dyn std::error::Error) -> Error {
+        match error.source() {
+            Some(cause) => self.unreachable(cause),
+            None => Error::Unreachable { site: self.name.to_string(), reason: error.to_string() },
+        }
+    }
+}

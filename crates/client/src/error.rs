@@ -1,0 +1,77 @@
+//! Why a call failed, and trying again when that is safe.
+
+use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use crate::shapes::Problem;
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The site answered with an error.
+    #[error("{site} answered {}: {}", problem.status, problem.detail)]
+    Refused {
+        /// The site's name.
+        site: String,
+        /// What it said.
+        problem: Box<Problem>,
+    },
+    /// No whole answer came. The request may or may not have been carried out; every route is safe to repeat.
+    #[error("no answer from {site} ({reason}); is it running, and is this its address?")]
+    Unreachable {
+        /// The site's name.
+        site: String,
+        /// The innermost cause.
+        reason: String,
+    },
+    /// The answer is not what this release expects.
+    #[error("cannot understand the answer of {site}: {reason}")]
+    Garbled {
+        /// The site's name.
+        site: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A certificate or token cannot be read.
+    #[error("cannot read {0}: {1}")]
+    Read(PathBuf, std::io::Error),
+    /// An address, certificate or token is malformed.
+    #[error("{0}")]
+    Setup(String),
+}
+
+impl Error {
+    /// The HTTP status, if the site answered with an error.
+    pub fn status(&self) -> Option<u16> {
+        match self {
+            Self::Refused { problem, .. } => Some(problem.status),
+            _ => None,
+        }
+    }
+
+    /// Whether the same call may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. }) || self.status() == Some(503)
+    }
+}
+
+/// Repeats `call` while it fails transiently, for up to `patience`.
+///
+/// Pauses grow and are random, so that clients who were refused together do not come back together.
+pub async fn retry<T, F>(patience: Duration, mut call: impl FnMut() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let started = Instant::now();
+    loop {
+        match call().await {
+            Err(error) if error.is_transient() && started.elapsed() < patience => {
+                let pause = (started.elapsed() / 4).clamp(Duration::from_millis(20), Duration::from_secs(2));
+                let percent = 50 + RandomState::new().hash_one(()) as u32 % 100;
+                tokio::time::sleep(pause * percent / 100).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What can happen to a node's folder.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use super::ports::{Ports, renumber};
+use super::{Cluster, scratch_folder};
+
+impl Cluster {
+    /// Where a node keeps all that it writes.
+    pub fn data(&self, node: &str) -> PathBuf {
+        self.dir.join(node).join("data")
+    }
+
+    /// Every file in the nodes' folders and every log, but no backup.
+    pub fn files(&self) -> Vec<PathBuf> {
+        [files_below(&self.dir), files_below(&self.scratch.path().join("logs"))].concat()
+    }
+
+    /// Rewrites a file of a node's folder, such as `site.toml`. The node reads it when it next starts.
+    pub fn edit(&self, node: &str, file: &str, change: impl FnOnce(String) -> String) -> Result<()> {
+        let path = self.dir.join(node).join(file);
+        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(fs::write(path, change(text))?)
+    }
+
+    /// Deletes all that a stopped node has written.
+    pub fn wipe(&self, node: &str) -> Result<()> {
+        ensure!(self.pid(node).is_none(), "{node} is running");
+        match fs::remove_dir_all(self.data(node)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Copies all that a stopped or paused node has written, and says where to.
+    pub fn backup(&self, node: &str) -> Result<PathBuf> {
+        let backup = tempfile::Builder::new().prefix("backup-").tempdir_in(self.scratch.path())?.keep();
+        copy(&self.data(node), &backup)?;
+        Ok(backup)
+    }
+
+    /// Replaces all that a stopped node has written by a [backup](Self::backup).
+    pub fn restore(&self, node: &str, backup: &Path) -> Result<()> {
+        self.wipe(node)?;
+        Ok(copy(backup, &self.data(node))?)
+    }
+
+    /// A copy of this federation as `init` made it, with the same keys, on ports of its own. Nothing runs yet.
+    pub fn twin(&self) -> Result<Self> {
+        let (scratch, ports) = (scratch_folder()?, Ports::claim(self.ports.range.len())?);
+        let dir = scratch.path().join(super::FEDERATION);
+        for file in files_below(&self.dir) {
+            let relative = file.strip_prefix(&self.dir)?;
+            if relative.iter().nth(1).is_some_and(|folder| folder == "data") {
+                continue;
+            }
+            let target = dir.join(relative);
+            copy_file(&file, &target)?;
+            if ["cluster.json", "site.toml", "hub.toml"].iter().any(|name| file.ends_with(name)) {
+                fs::write(
+                    &target,
+                    renumber(&fs::read_to_string(&file)?, &self.ports.range, ports.range.start),
+                )?;
+            }
+        }
+        Self::open(self.program.clone(), self.spec.clone(), scratch, ports)
+    }
+}
+
+/// Leaves out what vanishes while we look, as the files of a running node do.
+pub(crate) fn files_below(folder: &Path) -> Vec<PathBuf> {
+    let entries = folder.read_dir().into_iter().flatten().flatten();
+    entries
+        .map(|entry| entry.path())
+        .flat_map(|path| if path.is_dir() { files_below(&path) } else { vec![path] })
+        .collect()
+}
+
+fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to).or_else(|error| if to.is_dir() { Ok(()) } else { Err(error) })?;
+    fs::set_permissions(to, from.metadata()?.permissions())?;
+    for entry in from.read_dir()? {
+        let entry = entry?;
+        let (source, target) = (entry.path(), to.join(entry.file_name()));
+        if source.is_dir() { copy(&source, &target)? } else { _ = fs::copy(source, target)? }
+    }
+    Ok(())
+}
+
+fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    to.parent().map_or(Ok(()), fs::create_dir_all)?;
+    fs::copy(from, to).map(drop)
+}
