@@ -28,7 +28,9 @@ impl Ledger for Embedded {
         check_size(&entry)?;
         let archive = self.archive.clone();
         blocking(move || {
-            let written = archive.append(position, &entry)?.is_some() || archive.holds(position, &entry)?;
+            let tip = archive.tip();
+            let appended = tip.length + 1 == position && archive.append(tip, &entry)?;
+            let written = appended || archive.holds(position, &entry)?;
             Ok(if written { Outcome::Written } else { Outcome::Overtaken })
         })
         .await

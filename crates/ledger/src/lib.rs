@@ -7,6 +7,8 @@
 mod archive;
 mod embedded;
 mod error;
+mod etcd;
+mod member;
 mod settings;
 
 use std::sync::Arc;
@@ -14,7 +16,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use embedded::Embedded;
 pub use error::Error;
+use etcd::Etcd;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
 
 /// The longest entry that a ledger accepts.
@@ -67,12 +71,12 @@ pub trait Ledger: Send + Sync {
 /// Opens the ledger, without waiting for other hubs: until it has caught up with them, its calls fail
 /// with [`Error::Unavailable`]. Dropping it stops whatever it started.
 pub async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
-    match settings.backend {
-        Backend::Embedded => Ok(Arc::new(embedded::Embedded::open(settings.dir).await?)),
-        Backend::Member(_) | Backend::External(_) => {
-            Err(Error::Settings("this build has only the embedded ledger; use one hub".into()))
-        }
-    }
+    let Settings { dir, backend } = settings;
+    Ok(match backend {
+        Backend::Embedded => Arc::new(Embedded::open(dir).await?),
+        Backend::Member(member) => Arc::new(Etcd::with_member(dir, member).await?),
+        Backend::External(external) => Arc::new(Etcd::external(dir, external).await?),
+    })
 }
 
 /// Runs file work off the async threads.
@@ -84,4 +88,9 @@ async fn blocking<T: Send + 'static>(
 
 fn check_size(entry: &[u8]) -> Result<(), Error> {
     if entry.len() > MAX_ENTRY_BYTES { Err(Error::TooLarge { bytes: entry.len() }) } else { Ok(()) }
+}
+
+/// The fewest of `hubs` that make a quorum.
+fn majority(hubs: usize) -> usize {
+    hubs / 2 + 1
 }

@@ -4,6 +4,9 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+use crate::error::At;
+
 /// Everything needed to [open](crate::open) a ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -51,6 +54,20 @@ pub struct Address {
     pub peer_port: u16,
 }
 
+impl Address {
+    pub(crate) fn client_url(&self) -> String {
+        url(&self.host, self.client_port)
+    }
+
+    pub(crate) fn peer_url(&self) -> String {
+        url(&self.host, self.peer_port)
+    }
+}
+
+pub(crate) fn url(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("https://[{host}]:{port}") } else { format!("https://{host}:{port}") }
+}
+
 /// An etcd cluster that the operator runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,4 +93,18 @@ pub struct Tls {
     pub certificate: PathBuf,
     /// The certificate's private key.
     pub key: PathBuf,
+}
+
+/// The contents of the [`Tls`] files.
+pub(crate) struct Pem {
+    pub ca: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+impl Tls {
+    pub(crate) fn read(&self) -> Result<Pem, Error> {
+        let read = |path| std::fs::read(path).at(path);
+        Ok(Pem { ca: read(&self.ca)?, certificate: read(&self.certificate)?, key: read(&self.key)? })
+    }
 }

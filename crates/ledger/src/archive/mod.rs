@@ -51,6 +51,8 @@ impl Tip {
 pub(crate) enum Role {
     /// Nobody does: each entry is synced before it counts, and damage is an error.
     Original,
+    /// Other hubs do: entries are synced on request, and damaged ones are dropped to be fetched again.
+    Replica,
 }
 
 pub(crate) struct Archive {
@@ -96,15 +98,24 @@ impl Archive {
         locked(&self.catalog).tip
     }
 
-    /// Adds `entry` and returns the new tip, unless `position` is not the next one.
-    pub fn append(&self, position: u64, entry: &[u8]) -> Result<Option<Tip>, Error> {
+    /// The tip that the log had at `length` entries.
+    pub fn tip_at(&self, length: u64) -> Result<Tip, Error> {
+        match self.tip() {
+            tip if tip.length == length => Ok(tip),
+            _ if length == 0 => Ok(Tip::default()),
+            _ => Ok(self.records(length, length)?[0].1),
+        }
+    }
+
+    /// Adds `entry` if the log ends at `after`, and says whether it did.
+    pub fn append(&self, after: Tip, entry: &[u8]) -> Result<bool, Error> {
         let mut file = locked(&self.writer);
         let (tip, mut end) = {
             let catalog = locked(&self.catalog);
             (catalog.tip, catalog.end())
         };
-        if position != tip.length + 1 {
-            return Ok(None);
+        if tip != after {
+            return Ok(false);
         }
         if end >= SEGMENT_BYTES {
             file.sync_data().at(&self.dir)?;
@@ -129,7 +140,31 @@ impl Archive {
         let mut catalog = locked(&self.catalog);
         catalog.tip = tip;
         catalog.newest.push(end + record.len() as u64);
-        Ok(Some(tip))
+        Ok(true)
+    }
+
+    /// Makes the entries so far durable, without holding up appends.
+    pub fn sync(&self) -> Result<(), Error> {
+        let file = locked(&self.writer).try_clone();
+        file.and_then(|file| file.sync_data()).at(&self.dir)
+    }
+
+    /// Shortens the log to `length` entries or fewer, by whole segments if it must. What is cut is
+    /// renamed and not deleted, in case no other hub turns out to have it.
+    pub fn cut(&self, length: u64) -> Result<(), Error> {
+        let mut file = locked(&self.writer);
+        let mut catalog = locked(&self.catalog);
+        for segment in Segment::list(&self.dir)?.iter().rev() {
+            if segment.first > length {
+                segment.set_aside()?;
+            } else {
+                segment.keep_through(length)?;
+                break;
+            }
+        }
+        sync(&self.dir)?;
+        (*catalog, *file) = recover(&self.dir, self.role)?;
+        Ok(())
     }
 
     pub fn entry(&self, position: u64) -> Result<Bytes, Error> {
@@ -189,15 +224,18 @@ impl Catalog {
 /// Finds the end of the log, and cuts off what a crash left beyond it.
 fn recover(dir: &Path, role: Role) -> Result<(Catalog, File), Error> {
     let mut segments = Segment::list(dir)?;
-    if segments.is_empty() {
-        segments.push(Segment::create(dir, Tip::default())?);
-    }
-    let newest = &segments[segments.len() - 1];
-    let scan = newest.scan()?;
-    if scan.damaged && role == Role::Original {
-        return Err(newest.damaged(scan.tip.length + 1));
-    }
-    let path = newest.path.clone();
+    let (path, scan) = loop {
+        let Some(newest) = segments.last() else {
+            segments.push(Segment::create(dir, Tip::default())?);
+            continue;
+        };
+        match (newest.scan(), role) {
+            (Ok(scan), Role::Original) if scan.damaged => return Err(newest.damaged(scan.tip.length + 1)),
+            (Err(Error::Damaged { .. }), Role::Replica) => newest.set_aside()?,
+            (scan, _) => break (newest.path.clone(), scan?),
+        }
+        segments.pop();
+    };
     let catalog = Catalog { tip: scan.tip, segments, newest: scan.offsets, older: BTreeMap::new() };
     let file = File::options().write(true).open(&path).at(&path)?;
     // The sync also covers an entry that the last process wrote but did not live to sync.

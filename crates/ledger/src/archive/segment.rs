@@ -115,6 +115,18 @@ impl Segment {
         Ok(entries)
     }
 
+    /// Takes the whole segment out of the archive.
+    pub fn set_aside(&self) -> Result<(), Error> {
+        fs::rename(&self.path, self.path.with_extension("cut")).at(&self.path)
+    }
+
+    /// Takes the entries after `position` out of the archive.
+    pub fn keep_through(&self, position: u64) -> Result<(), Error> {
+        let Some(&end) = self.index()?.get((position + 1 - self.first) as usize) else { return Ok(()) };
+        fs::copy(&self.path, self.path.with_extension("cut")).at(&self.path)?;
+        File::options().write(true).open(&self.path).and_then(|file| file.set_len(end)).at(&self.path)
+    }
+
     pub fn damaged(&self, position: u64) -> Error {
         Error::Damaged { path: self.path.clone(), position }
     }

@@ -11,7 +11,7 @@ fn written(length: u64) -> (TempDir, PathBuf) {
     let dir = tempfile::tempdir().unwrap();
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
     for position in 1..=length {
-        archive.append(position, &entry(position)).unwrap().unwrap();
+        assert!(archive.append(archive.tip(), &entry(position)).unwrap());
     }
     let newest = Segment::list(&archive.dir).unwrap().pop().unwrap().path;
     (dir, newest)
@@ -46,7 +46,7 @@ fn a_write_cut_short_at_any_byte_is_dropped() {
             fs::write(&path, bytes).unwrap();
             let archive = Archive::open(dir.path(), Role::Original).unwrap();
             assert_eq!(archive.tip().length, 2, "cut at {cut}");
-            assert!(archive.append(3, b"another").unwrap().is_some());
+            assert!(archive.append(archive.tip(), b"another").unwrap());
         }
     }
 }
@@ -88,4 +88,20 @@ fn a_folder_is_opened_by_one_at_a_time() {
     let (dir, _) = written(0);
     let _first = Archive::open(dir.path(), Role::Original).unwrap();
     assert!(matches!(Archive::open(dir.path(), Role::Original), Err(Error::Locked(_))));
+}
+
+#[test]
+fn a_cut_archive_grows_again_from_where_it_was_cut() {
+    for length in [0, 1, 41, 42, 43, 199] {
+        let (dir, _) = written(200);
+        let archive = Archive::open(dir.path(), Role::Replica).unwrap();
+        let (whole, kept) = (archive.tip(), archive.tip_at(length).unwrap());
+        archive.cut(length).unwrap();
+        assert_eq!(archive.tip(), kept);
+        for position in length + 1..=200 {
+            assert!(archive.append(archive.tip(), &entry(position)).unwrap());
+        }
+        assert_eq!(archive.tip(), whole);
+        assert_eq!(read_all(&archive).unwrap().len(), 200);
+    }
 }

@@ -1,0 +1,167 @@
+//! Bringing an archive into line with etcd, whatever state it is in.
+//!
+//! Entries that etcd has trimmed come from a peer's archive, a page at a time, through etcd itself:
+//! hubs need no other way to reach each other. They count only once the chain reaches a tip in etcd.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use super::store::{Mark, Relay, Survey, Want};
+use super::{Pulled, Replica};
+use crate::Error;
+use crate::archive::Tip;
+
+/// How long a peer has to answer before the next is asked.
+const RELAY_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// The request that this hub's mark carries, and since when.
+    asking: Option<(Want, Instant)>,
+    attempts: u64,
+    /// How many peers have been passed over for not answering.
+    silences: usize,
+    /// The last request of each peer that this hub has answered.
+    answered: BTreeMap<u8, Want>,
+    /// How many entries the last cut took. It doubles until the archive fits the ledger again.
+    step_back: u64,
+}
+
+impl CatchUp {
+    pub fn want(&self) -> Option<Want> {
+        self.asking.map(|(want, _)| want)
+    }
+
+    /// Takes one step towards `target`, and says whether the archive has reached it.
+    ///
+    /// `before` is the archive's tip from before the survey, so it is ahead of the head only if the
+    /// ledger has lost entries.
+    pub async fn step(
+        &mut self,
+        replica: &Replica,
+        before: Tip,
+        target: Tip,
+        survey: &mut Survey,
+    ) -> Result<bool, Error> {
+        if self.repair(replica, survey).await? {
+            return Ok(false);
+        }
+        if before.length > target.length {
+            abandon(replica, target.length).await?;
+        }
+        if replica.archive.tip().length < target.length {
+            let pulled = if survey.head.is_some() { replica.pull().await? } else { Pulled::Trimmed };
+            match pulled {
+                Pulled::Progress => self.asking = None,
+                Pulled::Diverged => self.back_off(replica).await?,
+                Pulled::Trimmed => self.fetch(replica, survey).await?,
+            }
+            if replica.archive.tip().length < target.length {
+                return Ok(false);
+            }
+        }
+        let reached = replica.tip_at(target.length).await? == target;
+        if reached {
+            (self.asking, self.step_back) = (None, 0);
+        } else {
+            self.back_off(replica).await?;
+        }
+        Ok(reached)
+    }
+
+    /// Answers the peers that want entries from this hub, and says whether there are any.
+    pub async fn serve(&mut self, replica: &Replica, survey: &Survey) -> Result<bool, Error> {
+        // Before the ledger is founded nothing can be verified, and the longest archive is the truth.
+        let length =
+            if survey.head.is_some() { replica.view().verified } else { replica.archive.tip().length };
+        let mut any = false;
+        for (&hub, (mark, _)) in &survey.marks {
+            let Some(want) = mark.want.filter(|want| want.from_hub == replica.hub) else { continue };
+            if want.after.length >= length || self.answered.insert(hub, want) == Some(want) {
+                continue;
+            }
+            let page = if replica.tip_at(want.after.length).await? == want.after {
+                Some(replica.on_disk(move |archive| archive.page(want.after.length + 1, length)).await?)
+            } else {
+                None
+            };
+            replica.store.send_relay(hub, want.after, page).await?;
+            any = true;
+        }
+        Ok(any)
+    }
+
+    /// Takes the page that a peer has sent, if any, and asks for the next.
+    async fn fetch(&mut self, replica: &Replica, survey: &mut Survey) -> Result<(), Error> {
+        let tip = replica.archive.tip();
+        match survey.relay.take().filter(|relay| relay.after == tip) {
+            Some(Relay { page: Some(page), .. }) => {
+                let entries = replica.store.open_relay(page).await;
+                replica.store.clear_relay(replica.hub).await?;
+                replica.extend(tip, entries?).await?;
+            }
+            Some(Relay { page: None, .. }) => {
+                replica.store.clear_relay(replica.hub).await?;
+                self.back_off(replica).await?;
+            }
+            None => match self.asking {
+                Some((_, since)) if since.elapsed() < RELAY_PATIENCE => return Ok(()),
+                Some(_) => self.silences += 1,
+                None => tracing::info!(after = tip.length, "fetching ledger entries from another hub"),
+            },
+        }
+        let after = replica.archive.tip();
+        let longest = survey.marks.values().map(|(mark, _)| mark.tip).max().filter(|_| survey.head.is_none());
+        let has_more = |mark: &Mark| longest.map_or(mark.safe > after.length, |longest| mark.tip == longest);
+        let peers: Vec<u8> = peers(replica, survey, has_more).collect();
+        self.attempts += 1;
+        self.asking = self
+            .silences
+            .checked_rem(peers.len())
+            .map(|turn| (Want { from_hub: peers[turn], after, attempt: self.attempts }, Instant::now()));
+        Ok(())
+    }
+
+    /// Drops entries from the end of an archive that has left the ledger's history somewhere.
+    async fn back_off(&mut self, replica: &Replica) -> Result<(), Error> {
+        self.step_back = self.step_back.saturating_mul(2).max(1);
+        abandon(replica, replica.archive.tip().length.saturating_sub(self.step_back)).await
+    }
+
+    /// Drops a damaged entry and all after it, once a peer is known to have them.
+    async fn repair(&mut self, replica: &Replica, survey: &Survey) -> Result<bool, Error> {
+        let Some(position) = replica.view().damaged else { return Ok(false) };
+        if peers(replica, survey, |mark| mark.safe >= position).next().is_none() {
+            return Ok(false);
+        }
+        tracing::warn!(position, "a ledger entry is damaged on this hub's disk; fetching it again");
+        cut(replica, position - 1).await?;
+        replica.view().damaged = None;
+        Ok(true)
+    }
+}
+
+/// The other hubs whose marks pass `test`.
+fn peers(replica: &Replica, survey: &Survey, test: impl Fn(&Mark) -> bool) -> impl Iterator<Item = u8> {
+    let passing = survey.marks.iter().filter(move |(_, (mark, _))| test(mark));
+    passing.map(|(&hub, _)| hub).filter(|&hub| hub != replica.hub)
+}
+
+/// Drops the entries after `length`, which the ledger does not have.
+async fn abandon(replica: &Replica, length: u64) -> Result<(), Error> {
+    tracing::warn!(length, "this hub's archive goes beyond or against the ledger; setting its end aside");
+    {
+        let mut view = replica.view();
+        view.rewound |= view.handed_out > length;
+        // The chain has just been shown wrong, and nobody knows yet from where.
+        (view.caught_up, view.verified) = (false, 0);
+    }
+    cut(replica, length).await
+}
+
+async fn cut(replica: &Replica, length: u64) -> Result<(), Error> {
+    replica.on_disk(move |archive| archive.cut(length)).await?;
+    let mut view = replica.view();
+    view.verified = view.verified.min(replica.archive.tip().length);
+    Ok(())
+}

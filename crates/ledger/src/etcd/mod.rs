@@ -1,0 +1,279 @@
+//! The ledger of several hubs. etcd decides each next entry and holds the recent ones; the hubs'
+//! archives hold them all.
+//!
+//! An archive may be empty, old, or from a history that the other hubs have abandoned. So an entry is
+//! handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd.
+
+mod catch_up;
+pub(crate) mod client;
+mod store;
+mod upkeep;
+pub(crate) mod wire;
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::task::JoinSet;
+
+use crate::archive::{Archive, Role, Tip, locked};
+use crate::member::{Signals, Supervisor};
+use crate::{Address, Error, External, Ledger, Member, Outcome, Page, Tls, blocking, check_size};
+use client::Client;
+use store::{Head, Store, Swap};
+
+pub(crate) struct Etcd {
+    replica: Arc<Replica>,
+    /// Upkeep, and the member's supervisor if there is one. Dropping the set stops them.
+    workers: JoinSet<()>,
+}
+
+/// One hub's copy of the log, and its way to etcd.
+struct Replica {
+    hub: u8,
+    hubs: u8,
+    store: Store,
+    archive: Arc<Archive>,
+    member: Option<Arc<Signals>>,
+    view: Mutex<View>,
+}
+
+#[derive(Default)]
+struct View {
+    /// Whether the archive has reached a head that was not stale. Nothing is handed out before.
+    caught_up: bool,
+    /// How many archived entries the hash chain has verified.
+    verified: u64,
+    /// The most that `verified` has been since catching up: the caller may have built on these.
+    handed_out: u64,
+    rewound: bool,
+    /// The first entry found damaged, which upkeep will fetch again.
+    damaged: Option<u64>,
+    pulse: u64,
+    voting: u32,
+}
+
+/// What an attempt to extend the archive from etcd came to.
+enum Pulled {
+    /// The archive is as long as the member's log, or at least longer than it was.
+    Progress,
+    /// etcd no longer has the next entry.
+    Trimmed,
+    /// etcd's next entry does not follow from the archive's last.
+    Diverged,
+}
+
+impl Etcd {
+    pub(crate) async fn with_member(dir: PathBuf, member: Member) -> Result<Self, Error> {
+        let (hub, hubs, pem) = (member.hub, member.members.len() as u8, member.tls.read()?);
+        let client = Client::new(member.members.iter().map(Address::client_url), Some(&pem))?;
+        let archive = open_archive(dir.clone(), hub, hubs).await?;
+        let supervisor = Supervisor::new(dir, member, &pem, client.clone()).await?;
+        let mut ledger = Self::start(hub, hubs, client, archive, Some(supervisor.signals()));
+        ledger.workers.spawn(supervisor.run());
+        Ok(ledger)
+    }
+
+    pub(crate) async fn external(dir: PathBuf, external: External) -> Result<Self, Error> {
+        let External { hub, hubs, endpoints, tls } = external;
+        let client = Client::new(endpoints, tls.as_ref().map(Tls::read).transpose()?.as_ref())?;
+        Ok(Self::start(hub, hubs, client, open_archive(dir, hub, hubs).await?, None))
+    }
+
+    fn start(hub: u8, hubs: u8, client: Client, archive: Archive, member: Option<Arc<Signals>>) -> Self {
+        let (store, archive) = (Store(client), Arc::new(archive));
+        let replica = Arc::new(Replica { hub, hubs, store, archive, member, view: Mutex::default() });
+        let mut workers = JoinSet::new();
+        workers.spawn(upkeep::run(replica.clone()));
+        Self { replica, workers }
+    }
+}
+
+async fn open_archive(dir: PathBuf, hub: u8, hubs: u8) -> Result<Archive, Error> {
+    if !(1..=hubs).contains(&hub) {
+        return Err(Error::Settings(format!(
+            "the ledger's settings name hub {hub}, but there are {hubs} hubs"
+        )));
+    }
+    blocking(move || Archive::open(&dir, Role::Replica)).await
+}
+
+#[async_trait]
+impl Ledger for Etcd {
+    async fn append(&self, position: u64, entry: Bytes) -> Result<Outcome, Error> {
+        check_size(&entry)?;
+        let Some(length) = position.checked_sub(1) else { return Ok(Outcome::Overtaken) };
+        self.replica.write(length, Some(entry)).await
+    }
+
+    async fn touch(&self, length: u64) -> Result<Outcome, Error> {
+        self.replica.write(length, None).await
+    }
+
+    async fn read(&self, from: u64) -> Result<Page, Error> {
+        let replica = &self.replica;
+        if from > replica.verified()? && !matches!(replica.pull().await?, Pulled::Progress) {
+            return Err(catching_up());
+        }
+        let (length, pulse) = (replica.verified()?, replica.view().pulse);
+        let entries = replica.on_disk(move |archive| archive.page(from, length)).await?;
+        Ok(Page { entries, length, pulse })
+    }
+
+    fn archived(&self, position: u64) -> Result<Bytes, Error> {
+        if position > self.replica.verified()? {
+            return Err(Error::NotArchived { position });
+        }
+        self.replica.note_damage(self.replica.archive.entry(position))
+    }
+
+    fn voting(&self) -> u32 {
+        self.replica.view().voting
+    }
+}
+
+impl Replica {
+    /// Appends `entry`, or with none just touches, if the log has `length` entries.
+    async fn write(&self, length: u64, entry: Option<Bytes>) -> Result<Outcome, Error> {
+        if length > self.verified()? {
+            self.pull().await?;
+        }
+        // Where the archive falls short, a swap that cannot succeed still reads the true head.
+        let from = self.verified_tip(length).await?.unwrap_or(Tip { length, link: [0xff; 32] });
+        let to = entry.as_ref().map_or(from, |entry| from.after(entry));
+        let head = match self.store.swap(from, to, entry.clone()).await? {
+            Swap::Done(head) => {
+                self.wrote(from, head, entry).await?;
+                return Ok(Outcome::Written);
+            }
+            Swap::Refused(head) => head.ok_or_else(catching_up)?,
+        };
+        if head.tip.length < length || (entry.is_none() && head.tip.length > length) {
+            return Ok(Outcome::Overtaken);
+        }
+        // The winner may be an earlier attempt at this very write. Only the entry itself can tell.
+        self.pull().await?;
+        match (entry, head.tip.length > length && self.verified()? > length) {
+            (Some(entry), true) => {
+                let same = self.on_disk(move |archive| archive.holds(length + 1, &entry)).await?;
+                Ok(if same { Outcome::Written } else { Outcome::Overtaken })
+            }
+            _ => Err(catching_up()),
+        }
+    }
+
+    /// Archives this hub's own write.
+    async fn wrote(&self, from: Tip, head: Head, entry: Option<Bytes>) -> Result<(), Error> {
+        if let Some(entry) = entry {
+            self.extend(from, vec![entry]).await?;
+        }
+        self.verify(head.tip).await?;
+        self.view().pulse = head.pulse;
+        if let Some(member) = &self.member {
+            member.writing.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Extends the archive with some of what a member has beyond it.
+    async fn pull(&self) -> Result<Pulled, Error> {
+        let from = self.archive.tip();
+        let (head, recent) = self.store.recent(from.length + 1).await?;
+        let head = head.ok_or_else(catching_up)?;
+        self.view().pulse = head.pulse;
+        let (mut tip, mut entries) = (from, Vec::new());
+        if head.tip.length > from.length && recent.first().is_none_or(|(to, _)| to.length != from.length + 1)
+        {
+            return Ok(Pulled::Trimmed);
+        }
+        for (to, parcel) in recent {
+            let entry = self.store.unwrap(parcel).await?;
+            if tip.after(&entry) != to {
+                return Ok(Pulled::Diverged);
+            }
+            tip = to;
+            let large = entry.len() > store::PART_BYTES;
+            entries.push(entry);
+            if large {
+                break;
+            }
+        }
+        if tip != from {
+            self.extend(from, entries).await?;
+            self.verify(tip).await?;
+        }
+        Ok(Pulled::Progress)
+    }
+
+    /// Archives the entries that follow `tip`, but for any that another task archived first.
+    async fn extend(&self, mut tip: Tip, entries: Vec<Bytes>) -> Result<(), Error> {
+        self.on_disk(move |archive| {
+            for entry in entries {
+                archive.append(tip, &entry)?;
+                tip = tip.after(&entry);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Says whether the archive passes through `tip`, which etcd vouches for, and if so notes it.
+    async fn verify(&self, tip: Tip) -> Result<bool, Error> {
+        let matches = tip.length <= self.archive.tip().length && self.tip_at(tip.length).await? == tip;
+        if matches {
+            let mut view = self.view();
+            view.verified = view.verified.max(tip.length);
+        }
+        Ok(matches)
+    }
+
+    /// How many entries may be handed out.
+    fn verified(&self) -> Result<u64, Error> {
+        let mut view = self.view();
+        match (view.rewound, view.caught_up) {
+            (true, _) => Err(Error::Rewound),
+            (_, false) => Err(catching_up()),
+            _ => {
+                view.handed_out = view.handed_out.max(view.verified);
+                Ok(view.verified)
+            }
+        }
+    }
+
+    async fn verified_tip(&self, length: u64) -> Result<Option<Tip>, Error> {
+        if length > self.verified()? { Ok(None) } else { self.tip_at(length).await.map(Some) }
+    }
+
+    async fn tip_at(&self, length: u64) -> Result<Tip, Error> {
+        match self.archive.tip() {
+            tip if tip.length == length => Ok(tip),
+            _ => self.on_disk(move |archive| archive.tip_at(length)).await,
+        }
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let archive = self.archive.clone();
+        self.note_damage(blocking(move || work(&archive)).await)
+    }
+
+    fn note_damage<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        if let Err(Error::Damaged { position, .. }) = result {
+            let mut view = self.view();
+            view.damaged = Some(view.damaged.map_or(position, |earlier| earlier.min(position)));
+        }
+        result
+    }
+
+    fn view(&self) -> MutexGuard<'_, View> {
+        locked(&self.view)
+    }
+}
+
+fn catching_up() -> Error {
+    Error::Unavailable("this hub is catching up with the others".into())
+}

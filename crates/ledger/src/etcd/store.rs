@@ -1,0 +1,235 @@
+//! What the ledger keeps in etcd, and the transactions that change it.
+//!
+//! | key under `tamsin/`          | value                                                    |
+//! |------------------------------|----------------------------------------------------------|
+//! | `head`                       | the log's [`Tip`]; every write compares it               |
+//! | `entry/POSITION`             | the tip after a recent entry, and the entry              |
+//! | `mark/HUB`                   | that hub's [`Mark`]                                      |
+//! | `relay/HUB/`                 | a [`Relay`] of old entries for that hub                  |
+//! | `part/POSITION/DIGEST/N`     | a piece of an entry too large for one request            |
+//! | `relay/HUB/DIGEST/N`         | the same for a relay                                     |
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::client::Client;
+use super::wire::{Compact, Compare, KeyValue, Op, Txn};
+use crate::Error;
+use crate::archive::Tip;
+
+/// The first byte of every value but a part.
+const FORMAT: u8 = 1;
+/// etcd refuses requests over 1.5 MiB unless told otherwise.
+pub(super) const PART_BYTES: usize = 1 << 20;
+const ENTRIES_PER_READ: u64 = 64;
+
+/// The log's end, as one member had it.
+#[derive(Clone, Copy)]
+pub(super) struct Head {
+    pub tip: Tip,
+    /// etcd's revision at the last append or touch.
+    pub pulse: u64,
+}
+
+/// What a hub tells the others about itself, several times a second.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Mark {
+    /// The end of its archive, which may not have been checked against etcd yet.
+    pub tip: Tip,
+    /// How many of those entries are both checked and synced to disk.
+    pub safe: u64,
+    /// Whether it has caught up and its member votes.
+    pub voting: bool,
+    pub want: Option<Want>,
+}
+
+/// A request for entries that etcd no longer has.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Want {
+    pub from_hub: u8,
+    pub after: Tip,
+    /// Tells a repeated request from the one already answered.
+    pub attempt: u64,
+}
+
+/// The answer to a [`Want`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Relay {
+    pub after: Tip,
+    /// A page of entries; `None` if the log never had that tip.
+    pub page: Option<Parcel>,
+}
+
+/// Bytes of any size.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Parcel {
+    Inline(Bytes),
+    /// In parts, which were stored beforehand under this prefix.
+    Parts(String),
+}
+
+/// All that a hub learns from etcd in a round of upkeep. None of it is stale.
+pub(super) struct Survey {
+    pub head: Option<Head>,
+    /// By hub, each with the revision at which it was written.
+    pub marks: BTreeMap<u8, (Mark, i64)>,
+    pub relay: Option<Relay>,
+    pub revision: i64,
+}
+
+/// How a compare-and-swap of the head ended.
+pub(super) enum Swap {
+    Done(Head),
+    Refused(Option<Head>),
+}
+
+#[derive(Clone)]
+pub(super) struct Store(pub Client);
+
+impl Store {
+    /// Moves the head from `from` to `to`, adding the entry between them if there is one.
+    pub async fn swap(&self, from: Tip, to: Tip, entry: Option<Bytes>) -> Result<Swap, Error> {
+        let mut success = vec![Op::put(head_key(), encode(&to))];
+        if let Some(entry) = entry {
+            let parcel = self.wrap(part_key(to.length), entry).await?;
+            success.push(Op::put(entry_key(to.length), encode(&(to, parcel))));
+        }
+        let compare = vec![Compare::equal(head_key(), encode(&from))];
+        let reply = self.0.call(Txn { compare, success, failure: vec![Op::get(head_key())] }).await?;
+        Ok(if reply.succeeded {
+            Swap::Done(Head { tip: to, pulse: reply.header.revision as u64 })
+        } else {
+            Swap::Refused(head(reply.found(0))?)
+        })
+    }
+
+    /// Creates the head, unless there is one.
+    pub async fn found(&self, tip: Tip) -> Result<(), Error> {
+        let create = Txn::of([Op::put(head_key(), encode(&tip))]);
+        self.0.call(Txn { compare: vec![Compare::absent(head_key())], ..create }).await.map(drop)
+    }
+
+    /// The head and some of the entries from position `from` on, possibly stale.
+    pub async fn recent(&self, from: u64) -> Result<(Option<Head>, Vec<(Tip, Parcel)>), Error> {
+        let entries = entry_key(from)..entry_key(from + ENTRIES_PER_READ);
+        let reply = self.0.call(Txn::of([Op::get(head_key()), Op::range(entries)])).await?;
+        Ok((head(reply.found(0))?, reply.found(1).iter().map(decode).collect::<Result<_, _>>()?))
+    }
+
+    /// Publishes this hub's mark and reads the rest. One transaction does both, because etcd 3.4 can
+    /// answer even a linearizable read from the past after a pause, but never a write.
+    pub async fn survey(&self, hub: u8, mark: Mark) -> Result<Survey, Error> {
+        let ops = [
+            Op::put(format!("tamsin/mark/{hub}"), encode(&mark)),
+            Op::get(head_key()),
+            Op::range(under("tamsin/mark/")),
+            Op::get(relay_key(hub)),
+        ];
+        let reply = self.0.call(Txn::of(ops)).await?;
+        let mut marks = BTreeMap::new();
+        for found in reply.found(2) {
+            if let Some(hub) = found.key.rsplit('/').next().and_then(|hub| hub.parse().ok()) {
+                marks.insert(hub, (decode(found)?, found.mod_revision));
+            }
+        }
+        let relay = reply.found(3).first().map(decode).transpose()?;
+        Ok(Survey { head: head(reply.found(1))?, marks, relay, revision: reply.header.revision })
+    }
+
+    pub async fn send_relay(&self, hub: u8, after: Tip, page: Option<Vec<Bytes>>) -> Result<(), Error> {
+        let page = match page {
+            Some(entries) => Some(self.wrap(relay_key(hub), encode(&entries)).await?),
+            None => None,
+        };
+        self.0.call(Txn::of([Op::put(relay_key(hub), encode(&Relay { after, page }))])).await.map(drop)
+    }
+
+    pub async fn open_relay(&self, page: Parcel) -> Result<Vec<Bytes>, Error> {
+        decode(&KeyValue { key: "a relay".into(), value: self.unwrap(page).await?, mod_revision: 0 })
+    }
+
+    pub async fn clear_relay(&self, hub: u8) -> Result<(), Error> {
+        self.0.call(Txn::of([Op::delete(under(&relay_key(hub)))])).await.map(drop)
+    }
+
+    /// Deletes the entries up to `position`, and the parts of appends there that won or lost.
+    pub async fn trim(&self, position: u64) -> Result<(), Error> {
+        let deletions = [entry_key, part_key].map(|key| Op::delete(key(0)..key(position + 1)));
+        self.0.call(Txn::of(deletions)).await.map(drop)
+    }
+
+    /// Frees the space of everything deleted or overwritten before `revision`.
+    pub async fn compact(&self, revision: i64) -> Result<(), Error> {
+        self.0.ask_preferred(Compact { revision }).await
+    }
+
+    /// Parts are named by the whole's digest, so two hubs racing for a position cannot mix theirs.
+    async fn wrap(&self, prefix: String, bytes: Bytes) -> Result<Parcel, Error> {
+        if bytes.len() <= PART_BYTES {
+            return Ok(Parcel::Inline(bytes));
+        }
+        let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
+        let mut puts = tokio::task::JoinSet::new();
+        for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
+            let (client, put) =
+                (self.0.clone(), Op::put(format!("{prefix}{number:04}"), bytes.slice_ref(part)));
+            puts.spawn(async move { client.call_patiently(Txn::of([put])).await });
+        }
+        puts.join_all().await.into_iter().try_for_each(|put| put.map(drop))?;
+        Ok(Parcel::Parts(prefix))
+    }
+
+    pub async fn unwrap(&self, parcel: Parcel) -> Result<Bytes, Error> {
+        let prefix = match parcel {
+            Parcel::Inline(bytes) => return Ok(bytes),
+            Parcel::Parts(prefix) => prefix,
+        };
+        let reply = self.0.call_patiently(Txn::of([Op::range(under(&prefix))])).await?;
+        let bytes = reply.found(0).iter().map(|part| &part.value[..]).collect::<Vec<_>>().concat();
+        if !prefix.ends_with(&format!("{}/", blake3::hash(&bytes))) {
+            return Err(Error::Unavailable(format!("{prefix} is not whole in etcd")));
+        }
+        Ok(bytes.into())
+    }
+}
+
+fn head_key() -> String {
+    "tamsin/head".into()
+}
+
+fn entry_key(position: u64) -> String {
+    format!("tamsin/entry/{position:020}")
+}
+
+fn part_key(position: u64) -> String {
+    format!("tamsin/part/{position:020}/")
+}
+
+fn relay_key(hub: u8) -> String {
+    format!("tamsin/relay/{hub}/")
+}
+
+/// The keys that start with `prefix`.
+fn under(prefix: &str) -> Range<String> {
+    prefix.to_owned()..format!("{prefix}~")
+}
+
+fn head(found: &[KeyValue]) -> Result<Option<Head>, Error> {
+    found.first().map(|found| Ok(Head { tip: decode(found)?, pulse: found.mod_revision as u64 })).transpose()
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![FORMAT]).expect("these types always serialize").into()
+}
+
+fn decode<T: DeserializeOwned>(found: &KeyValue) -> Result<T, Error> {
+    let (&format, body) = found.value.split_first().unwrap_or((&0, &[]));
+    if format != FORMAT {
+        return Err(Error::UnknownFormat { what: format!("{} in etcd", found.key), found: format.into() });
+    }
+    postcard::from_bytes(body).map_err(|_| Error::Unavailable(format!("{} is damaged in etcd", found.key)))
+}

@@ -1,0 +1,161 @@
+//! The worker that keeps a hub's archive current and durable, tells the other hubs so, and keeps etcd
+//! small.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use super::Replica;
+use super::catch_up::CatchUp;
+use super::store::{Mark, Survey};
+use crate::archive::{Archive, Tip};
+use crate::{Error, majority};
+
+const ROUND: Duration = Duration::from_millis(250);
+/// The pace while this hub fetches old entries or serves them.
+const BUSY_ROUND: Duration = Duration::from_millis(10);
+/// A hub whose mark has not changed for this long is taken to be down.
+const SILENCE: Duration = Duration::from_secs(2);
+const TRIM_EVERY: Duration = Duration::from_secs(3);
+/// For how many trims etcd keeps what only a minority lacks, to spare a restarted hub the relay.
+const GRACE_TRIMS: usize = 3;
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+struct Upkeep {
+    replica: Arc<Replica>,
+    catch_up: CatchUp,
+    /// The archive's tip at its last sync.
+    synced: Tip,
+    /// Whether the archive reached the head in the last round.
+    level: bool,
+    /// The revision of each hub's mark, and when it was last seen to change while the hub was voting.
+    heard: BTreeMap<u8, (i64, Option<Instant>)>,
+    served_at: Option<Instant>,
+    trimmed_at: Instant,
+    /// How many entries were safe on a majority at each of the last few trims, oldest first.
+    safe_history: VecDeque<u64>,
+}
+
+pub(super) async fn run(replica: Arc<Replica>) {
+    let mut upkeep = Upkeep {
+        replica,
+        catch_up: CatchUp::default(),
+        synced: Tip::default(),
+        level: false,
+        heard: BTreeMap::new(),
+        served_at: None,
+        trimmed_at: Instant::now(),
+        safe_history: VecDeque::from([0; GRACE_TRIMS]),
+    };
+    let mut complained_at = Instant::now();
+    loop {
+        let round = upkeep.round().await;
+        upkeep.replica.view().voting = upkeep.voters().count() as u32;
+        let busy = !upkeep.level || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
+        if let Err(error) = &round {
+            if complained_at.elapsed() > COMPLAIN_EVERY {
+                tracing::warn!(%error, "cannot keep up with the ledger");
+                complained_at = Instant::now();
+            }
+            // A lone member still knows what was committed, and the archive may soon be the only copy.
+            let _ = upkeep.replica.pull().await;
+        }
+        tokio::time::sleep(if round.is_ok() && busy { BUSY_ROUND } else { ROUND }).await;
+    }
+}
+
+impl Upkeep {
+    async fn round(&mut self) -> Result<(), Error> {
+        let replica = &*self.replica.clone();
+        let mark = self.mark().await?;
+        let mut survey = replica.store.survey(replica.hub, mark).await?;
+        self.listen(&survey);
+        // Trouble with a peer's request must not hold up this hub's own repair.
+        let served = self.catch_up.serve(replica, &survey).await;
+        if matches!(served, Ok(true)) {
+            self.served_at = Some(Instant::now());
+        }
+        match survey.head {
+            Some(head) => {
+                self.level = self.catch_up.step(replica, mark.tip, head.tip, &mut survey).await?;
+                if self.level && replica.verify(head.tip).await? {
+                    replica.view().caught_up = true;
+                }
+                self.trim(&survey).await?;
+            }
+            None => self.found(mark.tip, survey).await?,
+        }
+        served.map(drop)
+    }
+
+    async fn mark(&mut self) -> Result<Mark, Error> {
+        let (replica, tip) = (&self.replica, self.replica.archive.tip());
+        if tip != self.synced {
+            replica.on_disk(Archive::sync).await?;
+            self.synced = tip;
+        }
+        let votes = replica.member.as_ref().is_none_or(|member| member.voting.load(Ordering::Relaxed));
+        let view = replica.view();
+        let intact = view.damaged.map_or(tip.length, |position| position - 1);
+        let safe = view.verified.min(tip.length).min(intact);
+        Ok(Mark { tip, safe, voting: votes && self.level, want: self.catch_up.want() })
+    }
+
+    /// Starts the ledger in an etcd that has none, from the longest of *all* the hubs' archives. At the
+    /// first start they are all empty; after a loss of etcd, an absent hub might be the one with the most.
+    async fn found(&mut self, before: Tip, mut survey: Survey) -> Result<(), Error> {
+        let replica = &*self.replica.clone();
+        let marks: Vec<Mark> = self.marks(&survey).flatten().collect();
+        let longest = marks.iter().map(|mark| mark.tip).max().unwrap_or(before).max(before);
+        if marks.len() < replica.hubs.into() {
+            let (here, hubs) = (marks.len(), replica.hubs);
+            return Err(Error::Unavailable(format!(
+                "founding it takes all {hubs} hubs, and {here} are here"
+            )));
+        }
+        self.level = self.catch_up.step(replica, before, longest, &mut survey).await?;
+        if marks.iter().all(|mark| mark.voting && mark.tip == longest) {
+            tracing::info!(length = longest.length, "founding the ledger in etcd");
+            replica.store.found(longest).await?;
+            self.level = false;
+        }
+        Ok(())
+    }
+
+    fn listen(&mut self, survey: &Survey) {
+        for (&hub, &(mark, revision)) in &survey.marks {
+            let heard = self.heard.entry(hub).or_insert((revision, None));
+            if heard.0 != revision {
+                *heard = (revision, (mark.voting && survey.head.is_some()).then(Instant::now));
+            }
+        }
+    }
+
+    fn voters(&self) -> impl Iterator<Item = u8> {
+        let recent = |at: Instant| at.elapsed() < SILENCE;
+        self.heard.iter().filter(move |(_, (_, at))| at.is_some_and(recent)).map(|(&hub, _)| hub)
+    }
+
+    fn marks(&self, survey: &Survey) -> impl Iterator<Item = Option<Mark>> {
+        (1..=self.replica.hubs).map(|hub| survey.marks.get(&hub).map(|&(mark, _)| mark))
+    }
+
+    /// Deletes from etcd what every archive has, or what a majority of them has had for a while.
+    async fn trim(&mut self, survey: &Survey) -> Result<(), Error> {
+        if self.trimmed_at.elapsed() < TRIM_EVERY {
+            return Ok(());
+        }
+        self.trimmed_at = Instant::now();
+        let mut safe: Vec<u64> = self.marks(survey).map(|mark| mark.map_or(0, |mark| mark.safe)).collect();
+        safe.sort_unstable();
+        let (on_all, on_majority) = (safe[0], safe[safe.len() - majority(safe.len())]);
+        self.safe_history.push_back(on_majority);
+        let long_on_majority = self.safe_history.pop_front().unwrap_or(0).min(on_majority);
+        if self.voters().next() == Some(self.replica.hub) {
+            self.replica.store.trim(on_all.max(long_on_majority)).await?;
+            self.replica.store.compact(survey.revision).await?;
+        }
+        Ok(())
+    }
+}

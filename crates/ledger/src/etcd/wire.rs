@@ -1,0 +1,180 @@
+//! The few messages and fields of etcd's v3 gRPC API (`rpc.proto`) that the ledger uses. They are
+//! declared by hand so that building needs no `protoc`.
+
+use bytes::Bytes;
+use prost::{Message, Oneof};
+
+/// A request, with the method that takes it.
+pub(crate) trait Call: Message + Clone + 'static {
+    const METHOD: &'static str;
+    type Reply: Message + Default + 'static;
+}
+
+macro_rules! calls {
+    ($($request:ident => $method:literal -> $reply:ty;)*) => {$(
+        impl Call for $request {
+            const METHOD: &'static str = concat!("/etcdserverpb.", $method);
+            type Reply = $reply;
+        }
+    )*};
+}
+
+calls! {
+    Txn => "KV/Txn" -> TxnReply;
+    Compact => "KV/Compact" -> ();
+    Status => "Maintenance/Status" -> StatusReply;
+    MoveLeader => "Maintenance/MoveLeader" -> ();
+    MemberList => "Cluster/MemberList" -> MemberListReply;
+    MemberAdd => "Cluster/MemberAdd" -> MemberAddReply;
+    MemberRemove => "Cluster/MemberRemove" -> ();
+    MemberPromote => "Cluster/MemberPromote" -> ();
+}
+
+/// Declares messages as `field: Type = (prost attributes)`.
+macro_rules! messages {
+    ($($name:ident { $($field:ident: $type:ty = ($($attribute:tt)*),)* })*) => {$(
+        #[derive(Clone, PartialEq, Message)]
+        pub(crate) struct $name { $(#[prost($($attribute)*)] pub $field: $type,)* }
+    )*};
+}
+
+messages! {
+    Header {
+        member_id: u64 = (uint64, tag = 2),
+        revision: i64 = (int64, tag = 3),
+    }
+    KeyValue {
+        key: String = (string, tag = 1),
+        mod_revision: i64 = (int64, tag = 3),
+        value: Bytes = (bytes = "bytes", tag = 5),
+    }
+    Range {
+        key: String = (string, tag = 1),
+        range_end: String = (string, tag = 2),
+        serializable: bool = (bool, tag = 7),
+    }
+    RangeReply {
+        kvs: Vec<KeyValue> = (message, repeated, tag = 2),
+    }
+    Put {
+        key: String = (string, tag = 1),
+        value: Bytes = (bytes = "bytes", tag = 2),
+    }
+    DeleteRange {
+        key: String = (string, tag = 1),
+        range_end: String = (string, tag = 2),
+    }
+    Compare {
+        target: i32 = (int32, tag = 2),
+        key: String = (string, tag = 3),
+        version: Option<i64> = (int64, optional, tag = 4),
+        value: Option<Bytes> = (bytes = "bytes", optional, tag = 7),
+    }
+    Op {
+        request: Option<Request> = (oneof = "Request", tags = "1, 2, 3"),
+    }
+    OpReply {
+        range: Option<RangeReply> = (message, optional, tag = 1),
+    }
+    Txn {
+        compare: Vec<Compare> = (message, repeated, tag = 1),
+        success: Vec<Op> = (message, repeated, tag = 2),
+        failure: Vec<Op> = (message, repeated, tag = 3),
+    }
+    TxnReply {
+        header: Header = (message, required, tag = 1),
+        succeeded: bool = (bool, tag = 2),
+        responses: Vec<OpReply> = (message, repeated, tag = 3),
+    }
+    Compact {
+        revision: i64 = (int64, tag = 1),
+    }
+    Status {}
+    StatusReply {
+        header: Header = (message, required, tag = 1),
+        leader: u64 = (uint64, tag = 4),
+        is_learner: bool = (bool, tag = 10),
+    }
+    MoveLeader {
+        target_id: u64 = (uint64, tag = 1),
+    }
+    Member {
+        id: u64 = (uint64, tag = 1),
+        peer_urls: Vec<String> = (string, repeated, tag = 3),
+        is_learner: bool = (bool, tag = 5),
+    }
+    MemberList {}
+    MemberListReply {
+        members: Vec<Member> = (message, repeated, tag = 2),
+    }
+    MemberAdd {
+        peer_urls: Vec<String> = (string, repeated, tag = 1),
+        is_learner: bool = (bool, tag = 2),
+    }
+    MemberAddReply {
+        members: Vec<Member> = (message, repeated, tag = 3),
+    }
+    MemberRemove {
+        id: u64 = (uint64, tag = 1),
+    }
+    MemberPromote {
+        id: u64 = (uint64, tag = 1),
+    }
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+pub(crate) enum Request {
+    #[prost(message, tag = 1)]
+    Range(Range),
+    #[prost(message, tag = 2)]
+    Put(Put),
+    #[prost(message, tag = 3)]
+    DeleteRange(DeleteRange),
+}
+
+impl Compare {
+    pub fn absent(key: String) -> Self {
+        const VERSION: i32 = 0;
+        Self { target: VERSION, key, version: Some(0), value: None }
+    }
+
+    pub fn equal(key: String, value: Bytes) -> Self {
+        const VALUE: i32 = 3;
+        Self { target: VALUE, key, version: None, value: Some(value) }
+    }
+}
+
+impl Op {
+    /// Reads the keys in `keys`. It is up to date in a transaction that also writes; otherwise it is
+    /// answered by one member alone, and may be stale.
+    pub fn range(keys: std::ops::Range<String>) -> Self {
+        Self {
+            request: Some(Request::Range(Range { key: keys.start, range_end: keys.end, serializable: true })),
+        }
+    }
+
+    pub fn get(key: String) -> Self {
+        Self::range(key..String::new())
+    }
+
+    pub fn put(key: String, value: Bytes) -> Self {
+        Self { request: Some(Request::Put(Put { key, value })) }
+    }
+
+    pub fn delete(keys: std::ops::Range<String>) -> Self {
+        Self { request: Some(Request::DeleteRange(DeleteRange { key: keys.start, range_end: keys.end })) }
+    }
+}
+
+impl Txn {
+    pub fn of(ops: impl Into<Vec<Op>>) -> Self {
+        Self { success: ops.into(), ..Self::default() }
+    }
+}
+
+impl TxnReply {
+    /// What operation number `op` read.
+    pub fn found(&self, op: usize) -> &[KeyValue] {
+        self.responses.get(op).and_then(|reply| reply.range.as_ref()).map_or(&[], |range| &range.kvs)
+    }
+}

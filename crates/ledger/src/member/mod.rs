@@ -1,0 +1,339 @@
+//! Runs a hub's etcd member, and decides how it may take part.
+//!
+//! | this hub's member data | the other hubs                        | what happens                         |
+//! |------------------------|---------------------------------------|--------------------------------------|
+//! | its own                | anything but the next line            | it resumes                           |
+//! | its own                | a majority are waiting in the lobby   | no quorum can return, so it joins them |
+//! | none, a copy, or bad   | have a quorum                         | it is replaced by a learner, which votes once it has caught up |
+//! | none, a copy, or bad   | have none                             | it waits in the lobby                |
+//! | none, a copy, or bad   | are *all* waiting in the lobby        | hub 1 starts a new cluster, which the others join |
+//!
+//! The last line is both the first start and the recovery from a lost majority. They need not be told
+//! apart, because a new cluster takes the ledger over from the longest archive.
+
+mod lobby;
+mod process;
+mod stamp;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use tokio::net::TcpListener;
+use tokio::time::sleep;
+
+use crate::error::At;
+use crate::etcd::client::Client;
+use crate::etcd::wire::{
+    self, MemberAdd, MemberList, MemberPromote, MemberRemove, MoveLeader, Op, Status, Txn,
+};
+use crate::settings::Pem;
+use crate::{Address, Error, Member, blocking, majority};
+use lobby::{Lobby, Presence};
+use process::{Bootstrap, Exit, Process, Program, listen_ip};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+const ASK_LIMIT: Duration = Duration::from_secs(2);
+/// A member that stays out of a working quorum for this long is stuck, or belongs to an older cluster.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
+const RENEW_STAMP_EVERY: Duration = Duration::from_secs(10);
+const CLAIM_LEAD_EVERY: Duration = Duration::from_secs(3);
+/// A member that fails this often in a row without ever voting has data that etcd cannot use.
+const MAX_FAILURES: u32 = 5;
+
+/// What the supervisor and the ledger tell each other.
+#[derive(Default)]
+pub(crate) struct Signals {
+    /// The member is a voter and has a leader.
+    pub voting: AtomicBool,
+    /// This hub has written since the supervisor last looked.
+    pub writing: AtomicBool,
+}
+
+pub(crate) struct Supervisor {
+    settings: Member,
+    /// This hub's place in `settings.members`.
+    own: usize,
+    dir: PathBuf,
+    program: Program,
+    client: Client,
+    lobby: Lobby,
+    signals: Arc<Signals>,
+}
+
+/// A quorum that was seen to commit a write without this hub.
+struct Quorum {
+    /// The member that answered.
+    via: usize,
+    members: Vec<wire::Member>,
+}
+
+impl Supervisor {
+    /// Checks that a member could be started.
+    pub async fn new(
+        ledger_dir: PathBuf,
+        settings: Member,
+        pem: &Pem,
+        client: Client,
+    ) -> Result<Self, Error> {
+        let supervisor = Self {
+            own: usize::from(settings.hub - 1),
+            dir: ledger_dir.join("etcd"),
+            program: Program::find(&settings.program).await?,
+            lobby: Lobby::new(pem)?,
+            signals: Arc::default(),
+            settings,
+            client,
+        };
+        // After a kill -9 of the hub, its last member may take a moment to die.
+        let deadline = Instant::now() + ASK_LIMIT;
+        while let Err(taken) = supervisor.check_ports().await {
+            if Instant::now() > deadline {
+                return Err(taken);
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(supervisor)
+    }
+
+    pub fn signals(&self) -> Arc<Signals> {
+        self.signals.clone()
+    }
+
+    /// Keeps a member running, until dropped.
+    pub async fn run(self) {
+        let mut failures = 0;
+        loop {
+            if let Err(error) = self.run_member(&mut failures).await {
+                tracing::warn!(%error, "cannot start this hub's etcd member; trying again");
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    /// One life of the member.
+    async fn run_member(&self, failures: &mut u32) -> Result<(), Error> {
+        let resuming = stamp::is_original(&self.dir);
+        let bootstrap = if resuming { self.resume().await } else { self.enrol().await? };
+        self.check_ports().await?;
+        let mut process = Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;
+        let ending = tokio::select! {
+            exit = process.exited() => Ok(exit),
+            reason = self.watch(resuming) => Err(reason),
+        };
+        drop(process);
+        *failures = if self.signals.voting.swap(false, Ordering::Relaxed) { 0 } else { *failures + 1 };
+        let reason = match ending {
+            Ok(exit) => self.judge(exit, *failures).await,
+            Err(reason) => Some(reason),
+        };
+        match reason {
+            Some(reason) => {
+                tracing::warn!("giving up this hub's etcd member: {reason}");
+                self.on_disk(stamp::revoke).await
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Gives the others the chance to commit a write before this member is heard again. If they do, a
+    /// majority without it has all that it ever acknowledged. Then even a rollback that the stamp cannot
+    /// see, such as that of a whole virtual disk, loses nothing.
+    async fn resume(&self) -> Bootstrap {
+        let seen = self.lobby.look(&self.settings.members).await;
+        if self.is_majority(&seen, Presence::Serving) {
+            self.quorum(&seen).await;
+        }
+        Bootstrap { members: self.name(self.own), new_token: None }
+    }
+
+    /// Waits in the lobby until a member without data may start.
+    async fn enrol(&self) -> Result<Bootstrap, Error> {
+        self.on_disk(stamp::revoke).await?;
+        tracing::info!("this hub has no etcd member yet: waiting for a quorum to join, or for all the hubs");
+        let listener = self.bind(self.address().client_port).await?;
+        let bootstrap = tokio::select! {
+            never = self.lobby.announce(listener) => match never {},
+            bootstrap = self.await_admission() => bootstrap,
+        };
+        self.on_disk(set_aside).await?;
+        Ok(bootstrap)
+    }
+
+    async fn await_admission(&self) -> Bootstrap {
+        loop {
+            let seen = self.lobby.look(&self.settings.members).await;
+            if self.own == 0 && seen.iter().all(|&hub| hub == Presence::Waiting) {
+                tracing::info!("all the hubs are waiting: starting a new etcd cluster");
+                let token = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+                return Bootstrap { members: self.name(0), new_token: Some(token.to_string()) };
+            }
+            if let Some(quorum) = self.quorum(&seen).await {
+                match self.join(quorum, &seen).await {
+                    Ok(members) => return Bootstrap { members, new_token: None },
+                    Err(error) => tracing::debug!(%error, "cannot join yet"),
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Replaces this hub's old member, if the cluster has one, with a learner. Returns the new members.
+    async fn join(&self, Quorum { via, members }: Quorum, seen: &[Presence]) -> Result<String, Error> {
+        let peer_urls = vec![self.address().peer_url()];
+        if let Some(old) = members.iter().find(|member| member.peer_urls == peer_urls) {
+            // With one voter out, a quorum of the rest is still a majority of the hubs; with two it is not.
+            let voters = members.iter().filter(|member| !member.is_learner).count();
+            let has_turn = voters == seen.len() && !seen[..self.own].contains(&Presence::Waiting);
+            if !old.is_learner && !has_turn {
+                return Err(Error::Unavailable("another hub is being replaced first".into()));
+            }
+            self.client.ask(via, MemberRemove { id: old.id }, ASK_LIMIT).await?;
+        }
+        let added = self.client.ask(via, MemberAdd { peer_urls, is_learner: true }, ASK_LIMIT).await?;
+        tracing::info!("joining the etcd cluster as a learner");
+        let listed = |index: &usize| {
+            added.members.iter().any(|member| member.peer_urls == [self.settings.members[*index].peer_url()])
+        };
+        Ok((0..seen.len()).filter(listed).map(|index| self.name(index)).collect::<Vec<_>>().join(","))
+    }
+
+    /// Looks after the running member. Returns only with a reason to give it up.
+    async fn watch(&self, resumed: bool) -> &'static str {
+        let (mut stamped_at, mut claimed_at) = (None::<Instant>, Instant::now());
+        let mut excused_at = Instant::now();
+        loop {
+            sleep(LOOK_EVERY).await;
+            let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
+            let status = status.ok().filter(|status| status.leader != 0);
+            let voting = status.as_ref().is_some_and(|status| !status.is_learner);
+            // The stamp comes before the signal: a member that the ledger counts on must be able to resume.
+            if voting && stamped_at.is_none_or(|at| at.elapsed() > RENEW_STAMP_EVERY) {
+                match self.on_disk(stamp::renew).await {
+                    Ok(()) => stamped_at = Some(Instant::now()),
+                    Err(error) => tracing::warn!(%error, "cannot stamp this hub's etcd member"),
+                }
+            }
+            let can_resume = resumed || stamped_at.is_some();
+            self.signals.voting.store(voting && can_resume, Ordering::Relaxed);
+            let Some(status) = status else {
+                let seen = self.lobby.look(&self.settings.members).await;
+                if self.is_majority(&seen, Presence::Waiting) {
+                    return "a majority of the hubs have lost theirs";
+                }
+                // A voter's data is precious while the others have no quorum, however long that lasts.
+                if can_resume && self.quorum(&seen).await.is_none() {
+                    excused_at = Instant::now();
+                }
+                if excused_at.elapsed() > STUCK_AFTER {
+                    return "it does not find the cluster's leader";
+                }
+                continue;
+            };
+            excused_at = Instant::now();
+            let id = status.header.member_id;
+            if status.is_learner {
+                // etcd refuses until the learner has caught up.
+                self.ask_any_peer(MemberPromote { id }).await;
+                continue;
+            }
+            self.client.prefer(self.own);
+            // With etcd's leader on the hub that writes, an append crosses the network once, not twice.
+            let writing = self.signals.writing.swap(false, Ordering::Relaxed);
+            if writing && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {
+                self.ask_any_peer(MoveLeader { target_id: id }).await;
+                claimed_at = Instant::now();
+            }
+        }
+    }
+
+    /// Why a member that has exited should not be resumed, if there is a reason.
+    async fn judge(&self, exit: Exit, failures: u32) -> Option<&'static str> {
+        if exit.killed {
+            tracing::warn!("this hub's etcd member was killed; starting it again");
+            return None;
+        }
+        tracing::warn!("this hub's etcd member stopped, saying:\n{}", exit.last_words);
+        sleep(RETRY_AFTER).await;
+        if exit.last_words.contains("Was the raft log corrupted, truncated, or lost?") {
+            Some("it has forgotten entries that it acknowledged")
+        } else if failures >= MAX_FAILURES {
+            Some("it keeps failing")
+        } else {
+            let seen = self.lobby.look(&self.settings.members).await;
+            self.quorum(&seen).await.map(|_| "it failed, and the others can replace it")
+        }
+    }
+
+    async fn quorum(&self, seen: &[Presence]) -> Option<Quorum> {
+        for via in (0..seen.len()).filter(|&hub| hub != self.own && seen[hub] == Presence::Serving) {
+            let write = Txn::of([Op::put("tamsin/probe".into(), Bytes::new())]);
+            // A member lists the cluster as it knows it, which is current once it has applied the write.
+            if self.client.ask(via, write, ASK_LIMIT).await.is_ok()
+                && let Ok(list) = self.client.ask(via, MemberList {}, ASK_LIMIT).await
+            {
+                return Some(Quorum { via, members: list.members });
+            }
+        }
+        None
+    }
+
+    /// Makes a request that only the leader grants, of all the peers at once.
+    async fn ask_any_peer(&self, request: impl wire::Call) {
+        let mut asks = tokio::task::JoinSet::new();
+        for peer in (0..self.settings.members.len()).filter(|&hub| hub != self.own) {
+            let (client, request) = (self.client.clone(), request.clone());
+            asks.spawn(async move { client.ask(peer, request, ASK_LIMIT).await.is_ok() });
+        }
+        while let Some(Ok(false)) = asks.join_next().await {}
+    }
+
+    fn is_majority(&self, seen: &[Presence], presence: Presence) -> bool {
+        seen.iter().filter(|&&hub| hub == presence).count() >= majority(seen.len())
+    }
+
+    async fn check_ports(&self) -> Result<(), Error> {
+        self.bind(self.address().client_port).await?;
+        self.bind(self.address().peer_port).await.map(drop)
+    }
+
+    async fn bind(&self, port: u16) -> Result<TcpListener, Error> {
+        let ip = listen_ip(self.address());
+        TcpListener::bind((ip, port)).await.map_err(|error| {
+            Error::Settings(format!(
+                "etcd cannot listen on port {port} of {ip}: {error}. Stop whatever uses it, or change the \
+                 ledger's members in every hub's settings"
+            ))
+        })
+    }
+
+    async fn on_disk(&self, work: fn(&Path) -> Result<(), Error>) -> Result<(), Error> {
+        let dir = self.dir.clone();
+        blocking(move || work(&dir)).await
+    }
+
+    fn address(&self) -> &Address {
+        &self.settings.members[self.own]
+    }
+
+    /// A member as etcd's `--initial-cluster` lists it.
+    fn name(&self, index: usize) -> String {
+        format!("hub-{}={}", index + 1, self.settings.members[index].peer_url())
+    }
+}
+
+/// Empties the member's folder, keeping what it last held for an operator to look at.
+fn set_aside(dir: &Path) -> Result<(), Error> {
+    if !dir.exists() {
+        return Ok(());
+    }
+    let aside = dir.with_extension("replaced");
+    if aside.exists() {
+        fs::remove_dir_all(&aside).at(&aside)?;
+    }
+    fs::rename(dir, aside).at(dir)
+}

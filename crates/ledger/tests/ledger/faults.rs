@@ -1,0 +1,219 @@
+//! What a replicated ledger survives. `Hubs::expect` fails on any entry that should not be there, so each
+//! of these also checks that nothing wrong is handed out on the way.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustix::process::Signal;
+use tamsin_ledger::{Backend, Error};
+
+use crate::hubs::{Hubs, back_up, entries, large_entry, restore, until};
+
+/// Appends `count` entries through one hub, and adds them to `log`.
+async fn grow(hubs: &Hubs, hub: usize, log: &mut Vec<Bytes>, label: &str, count: usize) {
+    let more = entries(label, count);
+    hubs.append(hub, log.len(), &more).await;
+    log.extend(more);
+}
+
+/// Watches for several elections' time that a hub neither writes nor reads.
+async fn stays_unavailable(hubs: &Hubs, hub: usize, length: usize) {
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(5) {
+        let touch = hubs.get(hub).touch(length as u64).await;
+        assert!(matches!(touch, Err(Error::Unavailable(_))), "{touch:?}");
+        assert!(matches!(hubs.get(hub).read(1).await, Err(Error::Unavailable(_))));
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_first_start_waits_for_every_hub() {
+    let mut hubs = Hubs::unstarted_members(3);
+    hubs.start(0).await;
+    hubs.start(1).await;
+    stays_unavailable(&hubs, 0, 0).await;
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut Vec::new(), "first", 1).await;
+}
+
+#[tokio::test]
+async fn any_one_hub_can_be_lost() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    for lost in hubs.all() {
+        grow(&hubs, lost, &mut log, "before", 5).await;
+        hubs.stop(lost).await;
+        let (survivor, start) = ((lost + 1) % 3, Instant::now());
+        grow(&hubs, survivor, &mut log, "after", 1).await;
+        assert!(start.elapsed() < Duration::from_secs(5), "stalled for {:?}", start.elapsed());
+        until("the loss is noticed", async || (hubs.get(survivor).voting() == 2).then_some(())).await;
+        hubs.start_all().await;
+    }
+    hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_frozen_is_bypassed_and_one_that_dies_is_restarted() {
+    let (hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    let first = hubs.member(0);
+    hubs.signal_member(0, Signal::STOP);
+    grow(&hubs, 0, &mut log, "frozen", 5).await;
+    hubs.signal_member(0, Signal::KILL);
+    until("another member runs", async || hubs.member(0).filter(|&pid| Some(pid) != first)).await;
+    hubs.signal_member(1, Signal::STOP);
+    grow(&hubs, 0, &mut log, "needs the restarted member", 5).await;
+    hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn a_majority_restarts_by_itself_after_every_hub_crashed() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "before", 20).await;
+    hubs.stop_all().await;
+    hubs.start(1).await;
+    hubs.start(2).await;
+    hubs.expect(1, &log).await;
+    grow(&hubs, 1, &mut log, "after", 1).await;
+}
+
+#[tokio::test]
+async fn two_wiped_hubs_of_five_fetch_what_etcd_has_trimmed() {
+    let (mut hubs, mut log) = (Hubs::with_members(5).await, vec![large_entry(6 << 20)]);
+    hubs.append(0, 0, &log).await;
+    grow(&hubs, 0, &mut log, "old", 50).await;
+    hubs.expect_everywhere(&log).await;
+    until("etcd is trimmed", async || (hubs.entries_in_etcd() == 0).then_some(())).await;
+    for hub in [0, 3] {
+        hubs.stop(hub).await;
+        fs::remove_dir_all(hubs.folder(hub)).unwrap();
+    }
+    grow(&hubs, 1, &mut log, "new", 5).await;
+    hubs.start_all().await;
+    hubs.stop(1).await;
+    hubs.stop(2).await;
+    grow(&hubs, 0, &mut log, "needs both of their votes", 1).await;
+    hubs.expect(3, &log).await;
+}
+
+#[tokio::test]
+async fn etcd_is_trimmed_while_a_hub_is_down() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    hubs.stop(2).await;
+    grow(&hubs, 0, &mut log, "missed", 100).await;
+    assert_eq!(hubs.entries_in_etcd(), 100);
+    until("etcd is trimmed", async || (hubs.entries_in_etcd() == 0).then_some(())).await;
+    hubs.start_all().await;
+    hubs.expect(2, &log).await;
+}
+
+/// Hubs 0 and 1 acknowledge entries; then 1 forgets them and meets 2, which never had them.
+#[tokio::test]
+async fn an_old_copy_cannot_outvote_what_it_forgot() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "everywhere", 5).await;
+    hubs.stop(1).await;
+    back_up(&hubs.folder(1));
+    hubs.start_all().await;
+    hubs.stop(2).await;
+    grow(&hubs, 0, &mut log, "on two hubs", 5).await;
+    hubs.stop_all().await;
+    restore(&hubs.folder(1));
+
+    hubs.start(1).await;
+    hubs.start(2).await;
+    stays_unavailable(&hubs, 2, 5).await;
+    hubs.start_all().await;
+    hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn a_lone_survivor_gives_the_ledger_back_to_a_wiped_majority() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 2, &mut log, "before", 20).await;
+    for hub in [0, 1] {
+        hubs.stop(hub).await;
+        fs::remove_dir_all(hubs.folder(hub)).unwrap();
+    }
+    hubs.start_all().await;
+    grow(&hubs, 2, &mut log, "after", 1).await;
+    hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn copies_of_different_ages_come_up_as_the_newest_of_them() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    for hub in hubs.all() {
+        grow(&hubs, hub, &mut log, "kept", 5).await;
+        hubs.stop(hub).await;
+        back_up(&hubs.folder(hub));
+        hubs.start_all().await;
+    }
+    grow(&hubs, 0, &mut log.clone(), "lost", 5).await;
+    hubs.stop_all().await;
+    hubs.all().for_each(|hub| restore(&hubs.folder(hub)));
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut log, "anew", 1).await;
+    hubs.expect_everywhere(&log).await;
+}
+
+#[tokio::test]
+async fn an_archive_from_an_abandoned_history_is_never_handed_out() {
+    for length in [3, 10, 30] {
+        let mut hubs = Hubs::with_external(3).await;
+        grow(&hubs, 0, &mut Vec::new(), "abandoned", 10).await;
+        hubs.stop_all().await;
+        hubs.stop_external();
+        back_up(&hubs.folder(0));
+        hubs.all().for_each(|hub| fs::remove_dir_all(hubs.folder(hub)).unwrap());
+        fs::remove_dir_all(hubs.external_folder()).unwrap();
+        hubs.start_external();
+        hubs.start_all().await;
+        let mut log = Vec::new();
+        grow(&hubs, 1, &mut log, "true", length).await;
+
+        hubs.stop(0).await;
+        restore(&hubs.folder(0));
+        hubs.start(0).await;
+        hubs.expect(0, &log).await;
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_under_a_running_hub_is_reported() {
+    let (mut hubs, mut log) = (Hubs::with_external(1).await, Vec::new());
+    grow(&hubs, 0, &mut log, "kept", 5).await;
+    hubs.stop_external();
+    back_up(&hubs.external_folder());
+    hubs.start_external();
+    grow(&hubs, 0, &mut log.clone(), "lost", 5).await;
+    hubs.stop_external();
+    restore(&hubs.external_folder());
+    hubs.start_external();
+    let rewound = async || matches!(hubs.get(0).read(1).await, Err(Error::Rewound)).then_some(());
+    until("the hub notices", rewound).await;
+    hubs.stop(0).await;
+    hubs.start(0).await;
+    hubs.expect(0, &log).await;
+}
+
+#[tokio::test]
+async fn a_damaged_entry_is_fetched_again() {
+    let (hubs, mut log) = (Hubs::with_external(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "entry", 20).await;
+    let segment = fs::read_dir(hubs.folder(0).join("archive")).unwrap().next().unwrap().unwrap().path();
+    File::options().write(true).open(segment).unwrap().write_all_at(b"?", 66).unwrap();
+    assert!(matches!(hubs.get(0).archived(1), Err(Error::Damaged { position: 1, .. })));
+    hubs.expect(0, &log).await;
+}
+
+#[tokio::test]
+async fn a_missing_etcd_is_explained() {
+    let hubs = Hubs::unstarted_members(3);
+    let mut settings = hubs.settings(0);
+    let Backend::Member(member) = &mut settings.backend else { unreachable!() };
+    member.program = "no-such-etcd".into();
+    let error = tamsin_ledger::open(settings).await.err().unwrap().to_string();
+    assert!(error.contains("apt-get install etcd-server"), "{error}");
+}

@@ -1,0 +1,271 @@
+//! The ledgers of a set of hubs, which a test can stop, start and tamper with.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustix::process::{Pid, Signal, kill_process};
+use tamsin_ledger::{Address, Backend, Error, External, Ledger, Member, Outcome, Settings, Tls};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Hubs {
+    ledgers: Vec<Option<Arc<dyn Ledger>>>,
+    backends: Vec<Backend>,
+    external: Option<Child>,
+    ports: Ports,
+    dir: TempDir,
+}
+
+impl Hubs {
+    pub async fn embedded() -> Self {
+        Self::new(1, |_, _, _| Backend::Embedded).started().await
+    }
+
+    pub async fn with_members(count: u8) -> Self {
+        Self::unstarted_members(count).started().await
+    }
+
+    pub fn unstarted_members(count: u8) -> Self {
+        Self::new(count, |hub, dir, ports| {
+            let address = |ports: &[u16]| Address {
+                host: "127.0.0.1".into(),
+                client_port: ports[0],
+                peer_port: ports[1],
+            };
+            let members = ports.chunks(2).map(address).collect();
+            Backend::Member(Member { hub, members, program: "etcd".into(), tls: tls(dir) })
+        })
+    }
+
+    /// Hubs that share one etcd with its default limits.
+    pub async fn with_external(hubs: u8) -> Self {
+        let mut set = Self::new(hubs, |hub, _, ports| {
+            let endpoints = vec![format!("http://127.0.0.1:{}", ports[0])];
+            Backend::External(External { hub, hubs, endpoints, tls: None })
+        });
+        set.start_external();
+        set.started().await
+    }
+
+    fn new(count: u8, backend: impl Fn(u8, &Path, &[u16]) -> Backend) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_env("TAMSIN_LOG");
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::reserve(2 * usize::from(count)));
+        let backends = (1..=count).map(|hub| backend(hub, dir.path(), &ports.numbers)).collect();
+        Self { ledgers: vec![None; count.into()], backends, external: None, ports, dir }
+    }
+
+    async fn started(mut self) -> Self {
+        self.start_all().await;
+        self
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.ledgers.len()
+    }
+
+    pub fn get(&self, hub: usize) -> &Arc<dyn Ledger> {
+        self.ledgers[hub].as_ref().unwrap()
+    }
+
+    pub fn folder(&self, hub: usize) -> PathBuf {
+        self.dir.path().join(format!("hub-{hub}"))
+    }
+
+    pub fn settings(&self, hub: usize) -> Settings {
+        Settings { dir: self.folder(hub), backend: self.backends[hub].clone() }
+    }
+
+    pub async fn start(&mut self, hub: usize) {
+        self.ledgers[hub] = Some(tamsin_ledger::open(self.settings(hub)).await.unwrap());
+    }
+
+    /// Starts the hubs that are down, and waits until every hub sees every hub voting.
+    pub async fn start_all(&mut self) {
+        for hub in self.all() {
+            if self.ledgers[hub].is_none() {
+                self.start(hub).await;
+            }
+        }
+        let whole = |hub| self.get(hub).voting() as usize == self.ledgers.len();
+        until("every hub votes", async || self.all().all(whole).then_some(())).await;
+    }
+
+    /// Stops a hub as a crash would: its member gets SIGKILL.
+    pub async fn stop(&mut self, hub: usize) {
+        self.ledgers[hub] = None;
+        let unlocked = || File::open(self.folder(hub)).unwrap().try_lock().is_ok();
+        until("the hub stops", async || (unlocked() && self.member(hub).is_none()).then_some(())).await;
+    }
+
+    pub async fn stop_all(&mut self) {
+        for hub in self.all() {
+            self.stop(hub).await;
+        }
+    }
+
+    /// The process of a hub's etcd member, known by its folder.
+    pub fn member(&self, hub: usize) -> Option<Pid> {
+        let folder = self.folder(hub).join("etcd");
+        fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
+            let arguments = fs::read_to_string(process.path().join("cmdline")).ok()?;
+            arguments.split('\0').find(|&argument| Path::new(argument) == folder)?;
+            Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
+        })
+    }
+
+    pub fn signal_member(&self, hub: usize, signal: Signal) {
+        kill_process(self.member(hub).unwrap(), signal).unwrap();
+    }
+
+    /// How many entries the first hub's member holds, according to etcd's own client.
+    pub fn entries_in_etcd(&self) -> usize {
+        let Tls { ca, certificate, key } = tls(self.dir.path());
+        let mut get = Command::new("etcdctl");
+        get.arg(format!("--endpoints=https://127.0.0.1:{}", self.ports.numbers[0]));
+        get.arg("--cacert").arg(ca).arg("--cert").arg(certificate).arg("--key").arg(key);
+        let listed = get.args(["get", "--prefix", "--keys-only", "tamsin/entry/"]).output().unwrap();
+        assert!(listed.status.success(), "{}", String::from_utf8_lossy(&listed.stderr));
+        String::from_utf8_lossy(&listed.stdout).split_whitespace().count()
+    }
+
+    pub fn start_external(&mut self) {
+        let [client, peer] = [0, 1].map(|port| format!("http://127.0.0.1:{}", self.ports.numbers[port]));
+        let mut etcd = Command::new("etcd");
+        etcd.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
+        etcd.args(["--listen-peer-urls", &peer, "--data-dir"]).arg(self.external_folder());
+        self.external = Some(etcd.stderr(Stdio::null()).spawn().expect("etcd is installed by scripts/test"));
+    }
+
+    pub fn stop_external(&mut self) {
+        if let Some(mut etcd) = self.external.take() {
+            etcd.kill().and_then(|()| etcd.wait()).unwrap();
+        }
+    }
+
+    pub fn external_folder(&self) -> PathBuf {
+        self.dir.path().join("external")
+    }
+
+    /// Appends the entries after the first `length` through one hub.
+    pub async fn append(&self, hub: usize, length: usize, entries: &[Bytes]) {
+        for (entry, position) in entries.iter().zip(length as u64 + 1..) {
+            let outcome = answered(async || self.get(hub).append(position, entry.clone()).await).await;
+            assert_eq!(outcome, Outcome::Written, "entry {position}");
+        }
+    }
+
+    /// Waits until a hub has the whole of `log`. At no time may it hand out anything else.
+    pub async fn expect(&self, hub: usize, log: &[Bytes]) {
+        let mut read = 0;
+        until("the hub has the whole log", async || {
+            let page = self.get(hub).read(read as u64 + 1).await.ok()?;
+            assert!(page.length <= log.len() as u64, "hub {hub} has {} entries", page.length);
+            assert!(log[read..].starts_with(&page.entries), "hub {hub} has other entries after {read}");
+            read += page.entries.len();
+            (read == log.len()).then_some(())
+        })
+        .await;
+    }
+
+    pub async fn expect_everywhere(&self, log: &[Bytes]) {
+        for hub in self.all() {
+            self.expect(hub, log).await;
+        }
+    }
+}
+
+impl Drop for Hubs {
+    fn drop(&mut self) {
+        self.stop_external();
+    }
+}
+
+/// `count` entries that no other `label` has.
+pub fn entries(label: &str, count: usize) -> Vec<Bytes> {
+    (0..count).map(|number| format!("{label} {number}").into()).collect()
+}
+
+pub fn large_entry(bytes: usize) -> Bytes {
+    (0..bytes).map(|at| (at % 251) as u8).collect()
+}
+
+pub async fn until<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(value) = check().await {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Repeats a call for as long as the ledger is unavailable.
+pub async fn answered<T>(mut call: impl AsyncFnMut() -> Result<T, Error>) -> T {
+    until("the ledger answers", async || match call().await {
+        Err(Error::Unavailable(_)) => None,
+        answer => Some(answer.unwrap()),
+    })
+    .await
+}
+
+/// Copies a folder as a backup would, keeping times and modes.
+pub fn back_up(folder: &Path) {
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(folder)
+            .arg(folder.with_extension("old"))
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+pub fn restore(folder: &Path) {
+    fs::remove_dir_all(folder).unwrap();
+    fs::rename(folder.with_extension("old"), folder).unwrap();
+}
+
+/// One certificate for all the members, made on first use.
+fn tls(dir: &Path) -> Tls {
+    let tls = Tls { ca: dir.join("ca.pem"), certificate: dir.join("hub.pem"), key: dir.join("hub.key") };
+    if !tls.ca.exists() {
+        let mut authority = CertificateParams::default();
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        authority.distinguished_name.push(DnType::CommonName, "authority");
+        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        let key = KeyPair::generate().unwrap();
+        let certificate = CertificateParams::new(["127.0.0.1".into()]).unwrap().signed_by(&key, &authority);
+        fs::write(&tls.ca, authority.pem()).unwrap();
+        fs::write(&tls.certificate, certificate.unwrap().pem()).unwrap();
+        fs::write(&tls.key, key.serialize_pem()).unwrap();
+    }
+    tls
+}
+
+/// Ports that stay free while a member is down: they lie below those that the kernel hands out, and each
+/// is claimed against other tests by holding the UDP port of the same number.
+struct Ports {
+    numbers: Vec<u16>,
+    _claims: Vec<std::net::UdpSocket>,
+}
+
+impl Ports {
+    fn reserve(count: usize) -> Self {
+        let claim = |port| {
+            let claim = std::net::UdpSocket::bind(("127.0.0.1", port)).ok()?;
+            TcpListener::bind(("127.0.0.1", port)).ok().map(|_| (port, claim))
+        };
+        let (numbers, _claims) = (4000..7000).filter_map(claim).take(count).unzip();
+        Self { numbers, _claims }
+    }
+}

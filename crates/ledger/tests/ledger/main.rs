@@ -1,0 +1,7 @@
+//! Tests of both ledgers from the outside, on real files and real etcd processes.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
+
+mod contract;
+mod faults;
+mod hubs;
