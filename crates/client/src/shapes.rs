@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+pub use tamsin_protocol::overview::DEADLINE_MS;
 use tamsin_protocol::{Digest, Token};
 use utoipa::ToSchema;
 
@@ -13,9 +14,6 @@ pub const MAX_BODY_BYTES: usize = 64 << 20;
 
 /// The most ids that one request may name.
 pub const MAX_IDS: usize = 50_000;
-
-/// How long an erasure may take from its acceptance: 72 hours.
-pub const DEADLINE_MS: u64 = 72 * 3_600_000;
 
 /// An error, as RFC 9457 describes it. It never holds a patient's id or a measurement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

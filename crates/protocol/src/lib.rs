@@ -10,6 +10,7 @@ pub mod hub;
 mod message;
 mod model;
 mod names;
+pub mod overview;
 mod query;
 pub mod site;
 mod state;

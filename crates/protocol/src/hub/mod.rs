@@ -19,6 +19,7 @@ use ed25519_dalek::VerifyingKey;
 pub use seats::Merge;
 use term::Term;
 
+use crate::overview::Overview;
 use crate::{
     CallId, Charter, Entry, Event, Millis, Part, Position, Query, Signer, SiteId, State, ToHub, ToSite,
 };
@@ -120,6 +121,11 @@ impl Hub {
     pub fn silence_ms(&self, now: Millis, site: SiteId) -> Option<Millis> {
         let Role::Leading(term) = &self.role else { return None };
         Some(term.seats.silence_ms(now, site))
+    }
+
+    /// The federation as people want to see it. Only a leader knows who is away.
+    pub fn overview(&self, now: Millis, wall_ms: u64) -> Overview<'_> {
+        Overview::new(&self.state, wall_ms, |site| self.silence_ms(now, site).unwrap_or(0))
     }
 
     /// Takes what there is to do, in order.

@@ -55,6 +55,8 @@ struct Duties {
     last: Position,
     /// Those that the site's seat may still owe something to, oldest first.
     uncleared: VecDeque<(Position, Token)>,
+    /// The indexes in [`Erasures::all`] of those that the site has not attested.
+    owed: BTreeSet<usize>,
 }
 
 /// Every erasure ever accepted, and who holds whom.
@@ -65,6 +67,8 @@ pub struct Erasures {
     assigned: usize,
     /// The indexes in `all` of those not complete.
     open: BTreeSet<usize>,
+    /// The indexes of the others, in order of completion.
+    completed: Vec<usize>,
     tenures: BTreeMap<(Token, SiteId), Tenure>,
     duties: BTreeMap<SiteId, Duties>,
     /// For each erasure not yet cleared, how many seats stand in its way.
@@ -109,6 +113,7 @@ impl Erasures {
                 let duties = self.duties.entry(site).or_default();
                 duties.last = position;
                 duties.uncleared.push_back((position, token));
+                duties.owed.insert(index);
             }
             if holders.is_empty() {
                 self.all[index].cleared = position;
@@ -145,16 +150,37 @@ impl Erasures {
     pub(super) fn attest(&mut self, position: Position, site: SiteId, token: Token) {
         if self.listing(site, token) == Listing::Owed {
             self.tenures.insert((token, site), Tenure::Attested(position));
+            let index = self.index_of(token);
+            self.duties.entry(site).or_default().owed.remove(&index);
             self.complete_if_done(position, token);
         }
     }
 
     fn complete_if_done(&mut self, position: Position, token: Token) {
-        let index = self.all.get_index_of(&token).expect("only accepted erasures take steps");
+        let index = self.index_of(token);
         if self.all[index].fenced != 0 && self.waiting_for(token).next().is_none() {
             self.all[index].completed = position;
-            self.open.remove(&index);
+            self.completed.extend(self.open.take(&index));
         }
+    }
+
+    fn index_of(&self, token: Token) -> usize {
+        self.all.get_index_of(&token).expect("only accepted erasures take steps")
+    }
+
+    /// The indexes in [`Self::all`] of those not complete.
+    pub(crate) fn open_indexes(&self) -> &BTreeSet<usize> {
+        &self.open
+    }
+
+    /// The indexes of those complete, in order of completion.
+    pub(crate) fn completed_indexes(&self) -> &[usize] {
+        &self.completed
+    }
+
+    /// The indexes of those that wait for `site`, if any ever named it.
+    pub(crate) fn owed_indexes(&self, site: SiteId) -> Option<&BTreeSet<usize>> {
+        self.duties.get(&site).map(|duties| &duties.owed)
     }
 
     /// The erasure of `token`, if one was accepted.

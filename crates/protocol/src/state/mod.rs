@@ -9,6 +9,7 @@ pub use erasures::{Erasure, Erasures, Tenure};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Roster, Tree, leaf_hash};
 
+use crate::overview::Coverage;
 use crate::{
     Charter, Commitment, Courses, Decree, Digest, Entry, ErasureStatus, Event, Header, Lessee, Listing,
     Millis, Position, Publication, SiteId, Token,
@@ -25,6 +26,8 @@ pub struct Seat {
     pub shards: u32,
     /// How many records it had, as last heard.
     pub rows_held: u64,
+    /// How much of the site its contribution covers.
+    pub coverage: Coverage,
 }
 
 /// What the ledger knows of one site.
@@ -326,12 +329,13 @@ impl Seat {
     pub(crate) fn after(self, change: &crate::SeatChange) -> Self {
         let clean_through = change.clean_through;
         match &change.contribution {
-            None => Self { contribution: None, clean_through, ..self },
+            None => Self { contribution: None, clean_through, coverage: self.coverage.withdrawn(), ..self },
             Some((name, manifest)) => Self {
                 contribution: Some(*name),
                 clean_through,
                 shards: manifest.shards.len() as u32,
                 rows_held: manifest.rows_held,
+                coverage: self.coverage.after(manifest),
             },
         }
     }

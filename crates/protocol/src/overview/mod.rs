@@ -1,0 +1,266 @@
+//! Read-only views of a hub's state, for consoles, metrics and webhooks. They decide nothing.
+//!
+//! They run on the thread that also accepts erasures, so none of them walks the whole history: each costs
+//! at most one quick pass over the open erasures, or over a bounded number of complete ones.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::{Erasure, ErasureStatus, Manifest, Millis, Seat, SiteId, State, Token};
+
+/// How long an erasure may take from its acceptance: 72 hours.
+pub const DEADLINE_MS: Millis = 72 * 3_600_000;
+
+/// The most erasures in one page or feed.
+pub const PAGE_MAX: u32 = 1000;
+
+/// Waits are drawn from this many of the latest completions.
+const RECENT_MAX: usize = 20_000;
+const PERIODS: u64 = 60;
+
+/// The lengths that a period may have. Round ones keep the bars of a chart still as time passes.
+const PERIOD_SECONDS: [u64; 10] = [2, 5, 15, 60, 300, 900, 3600, 3 * 3600, 12 * 3600, 24 * 3600];
+
+/// How much of a site its contribution covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// The records behind it.
+    pub rows: u64,
+    /// Shards with all their slices.
+    pub whole_shards: u32,
+    /// Shards with some.
+    pub partial_shards: u32,
+    /// How many slices a whole shard has, which a manifest shows only while one is whole.
+    slices: u32,
+}
+
+impl Coverage {
+    pub(crate) fn after(self, manifest: &Manifest) -> Self {
+        let lengths = || manifest.shards.iter().map(|head| head.slices).filter(|&slices| slices > 0);
+        let remembered = if manifest.rows_serving < manifest.rows_held { self.slices } else { 0 };
+        let slices = lengths().fold(remembered, u32::max);
+        let whole_shards = lengths().filter(|&length| length == slices).count() as u32;
+        let partial_shards = lengths().count() as u32 - whole_shards;
+        Self { rows: manifest.rows_serving, whole_shards, partial_shards, slices }
+    }
+
+    pub(crate) fn withdrawn(self) -> Self {
+        Self { slices: self.slices, ..Self::default() }
+    }
+}
+
+/// Erasures, counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// The hub's wall time.
+    pub as_of_ms: u64,
+    /// Not complete.
+    pub open: u64,
+    /// Open, and past the deadline.
+    pub overdue: u64,
+    /// Complete.
+    pub complete: u64,
+    /// When the oldest open one was accepted.
+    pub oldest_accepted_ms: Option<u64>,
+}
+
+/// One site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Which one.
+    pub site: SiteId,
+    /// Whether an operator has removed it.
+    pub removed: bool,
+    /// Whether it has been silent for a whole lease.
+    pub away: bool,
+    /// How long it has been silent.
+    pub silent_ms: Millis,
+    /// Its place in the newest version.
+    pub seat: Seat,
+    /// How many erasures wait for it.
+    pub owed: u64,
+}
+
+/// The erasures that completed in one period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    /// Its start.
+    pub from_ms: u64,
+    /// How many.
+    pub completed: u64,
+    /// The median time from accepted to complete.
+    pub median_ms: Millis,
+    /// The longest.
+    pub longest_ms: Millis,
+}
+
+/// The whole federation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    /// Erasures, counted.
+    pub backlog: Backlog,
+    /// How many wait for a site that is away or removed.
+    pub blocked: u64,
+    /// Every site ever admitted, in order.
+    pub sites: Vec<Standing>,
+    /// Recent waits, oldest first.
+    pub waits: Vec<Period>,
+}
+
+/// A list of erasures that a reader can follow with a [`Bookmark`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Feed {
+    /// Those complete, in order of completion.
+    Complete,
+    /// Those still open after this long, in order of acceptance.
+    OpenFor(Millis),
+}
+
+/// The last erasure that a reader took from a [`Feed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    index: usize,
+    /// Shows whether the list is still the same one. After a rolled-back ledger is recovered, it may not be.
+    token: Token,
+}
+
+/// A state, at one moment.
+pub struct Overview<'a> {
+    state: &'a State,
+    wall_ms: u64,
+    sites: Vec<Standing>,
+}
+
+impl<'a> Overview<'a> {
+    pub(crate) fn new(state: &'a State, wall_ms: u64, silence_ms: impl Fn(SiteId) -> Millis) -> Self {
+        let sites = state.members().map(|(site, member)| Standing {
+            site,
+            removed: member.removed,
+            away: silence_ms(site) >= state.lease_ms(),
+            silent_ms: silence_ms(site),
+            seat: member.seat,
+            owed: state.erasures().owed_indexes(site).map_or(0, |owed| owed.len() as u64),
+        });
+        Self { state, wall_ms, sites: sites.collect() }
+    }
+
+    /// Erasures, counted.
+    pub fn backlog(&self) -> Backlog {
+        let erasures = self.state.erasures();
+        Backlog {
+            as_of_ms: self.wall_ms,
+            open: erasures.open_indexes().len() as u64,
+            overdue: self.open_for(DEADLINE_MS, 0).count() as u64,
+            complete: erasures.completed_indexes().len() as u64,
+            oldest_accepted_ms: erasures.open().next().map(|(_, erasure)| erasure.accepted_ms),
+        }
+    }
+
+    /// The whole federation.
+    pub fn network(&self) -> Network {
+        let blocked = self.blocked(0).count() as u64;
+        Network { backlog: self.backlog(), blocked, sites: self.sites.clone(), waits: self.waits() }
+    }
+
+    /// Part of the list of all erasures, and that list's length. The overdue come first, then the blocked, then
+    /// the other open ones, each oldest first; then the complete, newest first.
+    pub fn page(&self, offset: u64, limit: u32) -> (Vec<ErasureStatus>, u64) {
+        let (open, completed) =
+            (self.state.erasures().open_indexes(), self.state.erasures().completed_indexes());
+        let offset = usize::try_from(offset).unwrap_or(usize::MAX);
+        let in_time = self.open_for(DEADLINE_MS, 0).last().map_or(0, |index| index + 1);
+        let mut blocked = self.blocked(in_time).peekable();
+        let moving = open.range(in_time..).copied().filter(|index| blocked.next_if_eq(index).is_none());
+        let pressing = open.range(..in_time).copied().chain(self.blocked(in_time)).chain(moving);
+        let pressing = pressing.take(if offset < open.len() { open.len() } else { 0 }).skip(offset);
+        let finished = completed.iter().rev().skip(offset.saturating_sub(open.len())).copied();
+        let page =
+            pressing.chain(finished).take(limit.min(PAGE_MAX) as usize).map(|index| self.status(index));
+        (page.collect(), self.state.erasures().all().len() as u64)
+    }
+
+    /// The next erasures of a feed, and the bookmark of the last. A bookmark that does not fit counts as none.
+    pub fn feed(
+        &self,
+        feed: Feed,
+        after: Option<Bookmark>,
+        limit: u32,
+    ) -> (Vec<ErasureStatus>, Option<Bookmark>) {
+        let erasures = self.state.erasures();
+        let index_at = |place: usize| match feed {
+            Feed::Complete => erasures.completed_indexes().get(place).copied(),
+            Feed::OpenFor(_) => (place < erasures.all().len()).then_some(place),
+        };
+        let bookmark = |place| Some(Bookmark { index: place, token: self.at(index_at(place)?).0 });
+        let start =
+            after.filter(|&after| bookmark(after.index) == Some(after)).map_or(0, |after| after.index + 1);
+        let limit = limit.min(PAGE_MAX) as usize;
+        let places: Vec<usize> = match feed {
+            Feed::Complete => (start..erasures.completed_indexes().len()).take(limit).collect(),
+            Feed::OpenFor(age_ms) => self.open_for(age_ms, start).take(limit).collect(),
+        };
+        let statuses = places.iter().filter_map(|&place| index_at(place)).map(|index| self.status(index));
+        (statuses.collect(), places.last().and_then(|&place| bookmark(place)))
+    }
+
+    /// The open erasures, from the index `start` on, that are at least `age_ms` old.
+    fn open_for(&self, age_ms: Millis, start: usize) -> impl Iterator<Item = usize> {
+        let open = self.state.erasures().open_indexes().range(start..).copied();
+        open.take_while(move |&index| self.wall_ms.saturating_sub(self.at(index).1.accepted_ms) >= age_ms)
+    }
+
+    fn blocked(&self, start: usize) -> impl Iterator<Item = usize> {
+        let absent = self.sites.iter().filter(|standing| standing.away || standing.removed);
+        let owed = absent.filter_map(|standing| self.state.erasures().owed_indexes(standing.site));
+        owed.map(|owed: &BTreeSet<usize>| owed.range(start..).copied()).kmerge().dedup()
+    }
+
+    fn waits(&self) -> Vec<Period> {
+        let latest = self.state.erasures().completed_indexes().iter().rev().take(RECENT_MAX);
+        let recent: Vec<(u64, Millis)> = latest
+            .map(|&index| {
+                let (_, erasure) = self.at(index);
+                let completed_ms = self.state.time_ms(erasure.completed).unwrap_or(0);
+                (completed_ms, completed_ms.saturating_sub(erasure.accepted_ms))
+            })
+            .collect();
+        let span_ms = recent.last().map_or(0, |&(oldest_ms, _)| self.wall_ms.saturating_sub(oldest_ms));
+        let lengths_ms = PERIOD_SECONDS.map(|seconds| 1000 * seconds);
+        let fitting = lengths_ms.into_iter().find_or_last(|length_ms| span_ms < (PERIODS - 1) * length_ms);
+        let length_ms = fitting.expect("there are lengths to choose from");
+        let first = (self.wall_ms / length_ms + 1).saturating_sub(PERIODS);
+
+        let mut periods = vec![Vec::new(); PERIODS as usize];
+        for (completed_ms, wait_ms) in recent {
+            if let Some(period) = (completed_ms / length_ms).checked_sub(first) {
+                periods[period.min(PERIODS - 1) as usize].push(wait_ms);
+            }
+        }
+        let summarize = |(mut waits, number): (Vec<Millis>, u64)| {
+            waits.sort_unstable();
+            let (median_ms, longest_ms) = (waits.get(waits.len() / 2), waits.last());
+            Period {
+                from_ms: number * length_ms,
+                completed: waits.len() as u64,
+                median_ms: median_ms.copied().unwrap_or(0),
+                longest_ms: longest_ms.copied().unwrap_or(0),
+            }
+        };
+        periods.into_iter().zip(first..).map(summarize).collect()
+    }
+
+    fn at(&self, index: usize) -> (Token, &Erasure) {
+        let (&token, erasure) =
+            self.state.erasures().all().get_index(index).expect("erasures are never forgotten");
+        (token, erasure)
+    }
+
+    fn status(&self, index: usize) -> ErasureStatus {
+        self.state.status(self.at(index).0).expect("every listed erasure has a status")
+    }
+}
