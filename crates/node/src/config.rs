@@ -12,7 +12,7 @@ use tamsin_ledger::Backend;
 use tamsin_protocol::{Layout, Recipe, SiteId};
 
 use crate::access::Gate;
-use crate::settings::{self, Keep};
+use crate::settings::{self, Keep, Webhook};
 use crate::{Error, TokenKey, Trust, files, keys, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
@@ -82,6 +82,8 @@ pub struct SiteConfig {
     pub tls: Arc<ServerConfig>,
     /// Says who bears an access token.
     pub access: Arc<Gate>,
+    /// Where it reports erasures, if anywhere.
+    pub webhook: Option<Webhook>,
 }
 
 impl SiteConfig {
@@ -134,6 +136,7 @@ impl SiteConfig {
             tls: tls::server_config(&folder, &settings.https)?,
             access: Arc::new(Gate::open(&folder)?),
             hubs: settings.hubs,
+            webhook: settings.webhook,
             folder,
         })
     }

@@ -22,5 +22,5 @@ pub use error::Error;
 pub use host::Host;
 pub use init::{Plan, init};
 pub use keys::TokenKey;
-pub use settings::Keep;
+pub use settings::{Keep, Webhook};
 pub use trust::Trust;

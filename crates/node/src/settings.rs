@@ -31,6 +31,21 @@ pub enum Keep {
     EverySlice,
 }
 
+/// Where a site reports erasures that are complete or at risk. Paths are relative to its folder.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Webhook {
+    /// The receiver.
+    pub url: String,
+    /// The file with the key that signs deliveries.
+    pub secret: PathBuf,
+    /// The PEM file of the authorities that may certify the receiver; by default the system's.
+    pub ca: Option<PathBuf>,
+    /// An erasure that is still open this long after its acceptance is at risk.
+    #[serde(default = "default_at_risk_after", with = "humantime_serde")]
+    pub at_risk_after: Duration,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Site {
@@ -45,6 +60,7 @@ pub struct Site {
     pub mirror: Option<PathBuf>,
     pub training: Training,
     pub https: Https,
+    pub webhook: Option<Webhook>,
 }
 
 #[derive(Deserialize)]
@@ -98,6 +114,10 @@ pub struct Founding {
 
 fn default_min_serving_share() -> f64 {
     0.05
+}
+
+fn default_at_risk_after() -> Duration {
+    2 * DAY
 }
 
 fn default_certificate_lifetime() -> Duration {

@@ -45,7 +45,13 @@ slices = {slices}
 # By default one a core, up to 4. The model does not depend on it.
 # threads = 4
 
-{https}"#
+{https}
+# Reports each erasure when it completes, and when it is at risk of running late.
+# [webhook]
+# url = "https://privacy.hospital.example/tamsin"
+# secret = "webhook.secret"
+# at_risk_after = "48h"
+"#
     )
 }
 

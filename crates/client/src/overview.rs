@@ -1,0 +1,209 @@
+//! The shapes behind the console, `tamsin status` and webhooks.
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::{Digest, Token};
+use utoipa::ToSchema;
+
+use crate::shapes::{Erasure, Placement, Timestamp};
+
+/// The bearer of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Identity {
+    /// The token's name, which logs show as who asked.
+    pub name: String,
+    /// What the token may be used for.
+    pub roles: Vec<String>,
+    /// The site that answered.
+    pub site: String,
+}
+
+/// What erasing some patients would mean at this site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    /// In request order.
+    pub patients: Vec<PatientPreview>,
+}
+
+/// What erasing one patient would mean at this site. Other holders are named only once it is requested.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PatientPreview {
+    /// The id that the erasure has, or would have.
+    #[schema(value_type = String)]
+    pub id: Token,
+    /// The patient's records here.
+    pub records: u32,
+    /// Where they lie.
+    pub placements: Vec<Placement>,
+    /// The erasure, if one was requested already.
+    pub erasure: Option<Erasure>,
+}
+
+/// Part of the list of all erasures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErasurePage {
+    /// The length of the whole list.
+    pub total: u64,
+    /// The overdue, the blocked and the other open ones, each oldest first; then the complete, newest first.
+    pub erasures: Vec<Erasure>,
+}
+
+/// The whole federation, as the leading hub sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Network {
+    /// The hub's time.
+    pub as_of: Timestamp,
+    /// How many hubs there are.
+    pub hubs: u32,
+    /// How many are up, caught up and voting.
+    pub hubs_voting: u32,
+    /// Erasures, counted.
+    pub backlog: Backlog,
+    /// Every site ever admitted, in order.
+    pub sites: Vec<SiteOverview>,
+    /// How long recent erasures took, in equal periods that end now.
+    pub waits: Vec<Waits>,
+}
+
+/// Erasures, counted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Backlog {
+    /// Not yet complete.
+    pub open: u64,
+    /// Open, and past their 72 hours.
+    pub overdue: u64,
+    /// Open, and waiting for a site that is away or removed.
+    pub blocked: u64,
+    /// Complete.
+    pub complete: u64,
+    /// When the oldest open one was accepted.
+    pub oldest_accepted_at: Option<Timestamp>,
+}
+
+/// Whether a site takes part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Presence {
+    /// The hub hears from it.
+    Online,
+    /// The hub has not heard from it for a lease.
+    Away,
+    /// An operator removed it. What it owes, it still owes.
+    Removed,
+}
+
+/// One site, as the leading hub sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteOverview {
+    /// Such as `site-3`.
+    pub site: String,
+    /// Whether it takes part.
+    pub state: Presence,
+    /// How long the hub has not heard from it, counted at most from when that hub began to lead.
+    pub silent_ms: u64,
+    /// Its records, as last heard.
+    pub records: u64,
+    /// Those behind the newest version.
+    pub records_serving: u64,
+    /// Its shards in the newest version.
+    pub shards: ShardCounts,
+    /// Erasures that wait for it.
+    pub erasures_owed: u64,
+}
+
+/// A site's shards, by their part in the newest version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShardCounts {
+    /// With all their slices.
+    pub serving: u32,
+    /// With a clean prefix of them, while the rest retrain.
+    pub rolled_back: u32,
+    /// Left out altogether.
+    pub withdrawn: u32,
+}
+
+/// The erasures that completed in one period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Waits {
+    /// The period's start.
+    pub from: Timestamp,
+    /// How many.
+    pub completed: u64,
+    /// The median time from accepted to complete.
+    pub median_ms: u64,
+    /// The longest.
+    pub longest_ms: u64,
+}
+
+/// This site's shards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Shards {
+    /// In order.
+    pub shards: Vec<ShardOverview>,
+}
+
+/// What a shard is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ShardState {
+    /// All its slices are in the site's contribution.
+    Serving,
+    /// Only its clean prefix is, and it waits for its turn to retrain.
+    RolledBack,
+    /// It is being trained now.
+    Retraining,
+}
+
+/// One of this site's shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShardOverview {
+    /// Counted from 0.
+    pub shard: u32,
+    /// What it is doing.
+    pub state: ShardState,
+    /// How many slices it contributes.
+    pub slices: u32,
+    /// How many records it has.
+    pub records: u64,
+}
+
+/// A shard's present checkpoints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Chain {
+    /// Oldest first. A learner that can subtract a patient exactly keeps only the last.
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+/// One link of a [`Chain`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Checkpoint {
+    /// How many slices it has trained.
+    pub slices: u32,
+    /// Its digest, as the ledger and certificates have it.
+    #[schema(value_type = String)]
+    pub checkpoint: Digest,
+}
+
+/// What a webhook is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub enum Happening {
+    /// The erasures are complete, and have certificates.
+    #[serde(rename = "erasure.complete")]
+    Complete,
+    /// The erasures have been open for long enough that they may run late.
+    #[serde(rename = "erasure.at_risk")]
+    AtRisk,
+}
+
+/// The body of a webhook.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Notice {
+    /// What happened.
+    #[serde(rename = "type")]
+    pub kind: Happening,
+    /// When this was sent.
+    pub timestamp: Timestamp,
+    /// The site that sent it.
+    pub site: String,
+    /// The erasures that it happened to.
+    pub erasures: Vec<Erasure>,
+}
