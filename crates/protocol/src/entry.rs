@@ -61,7 +61,13 @@ impl Entry {
                     facts.extend(requests.iter().map(|&request| Fact::Request { site: *site, request }));
                 }
                 Event::Publish(publication) => {
-                    facts.push(Fact::Version { name: publication.name, seats: digest(&publication.changes) });
+                    facts.push(Fact::Version { name: publication.name });
+                    facts.extend(publication.changes.iter().map(|change| Fact::Seat {
+                        site: change.site,
+                        clean_through: change.clean_through,
+                        contribution:
+                            change.contribution.as_ref().map(|(name, manifest)| (*name, digest(manifest))),
+                    }));
                 }
                 Event::Fence { floor, departures } => {
                     facts.push(Fact::Fence { floor: *floor, departures: departures.clone() });
@@ -196,7 +202,8 @@ pub enum Decree {
 #[allow(missing_docs, reason = "each variant mirrors an event")]
 pub enum Fact {
     Request { site: SiteId, request: Request },
-    Version { name: Digest, seats: Digest },
+    Version { name: Digest },
+    Seat { site: SiteId, clean_through: Position, contribution: Option<(Digest, Digest)> },
     Fence { floor: Position, departures: Vec<Departure> },
     Attestation { site: SiteId, root: Hash, signature: Signature },
     Other(Digest),
@@ -223,6 +230,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// What [`Header::rosters`] is for these roots.
+    pub fn rosters_root(roots: impl Iterator<Item = Hash>) -> Hash {
+        roots.map(|root| leaf_hash(&root.0)).collect::<Tree>().root()
+    }
+
     /// Its leaf hash.
     pub fn leaf(&self) -> Hash {
         leaf_hash(&encode(self))

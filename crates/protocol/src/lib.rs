@@ -27,4 +27,4 @@ pub use model::{
 pub use names::{Digest, Holding, MalformedName, Millis, Position, Seal, SiteId, Token};
 pub use query::{Answer, ErasureStatus, Query, Stage};
 pub use state::{Erasure, Erasures, Member, Seat, State, Tenure};
-pub use statement::{Attestation, Commitment, SignedHead, Signer};
+pub use statement::{Attestation, Commitment, Presence, SignedHead, Signer};

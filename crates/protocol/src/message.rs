@@ -8,7 +8,7 @@ use tamsin_transparency::Hash;
 
 use crate::{
     Answer, Attestation, Commitment, Contribution, Courses, Decree, Digest, ErasureStatus, Lessee, Millis,
-    Part, Position, Query, Request, Seal, SignedHead, SiteId, Token,
+    Part, Position, Presence, Query, Request, Seal, SignedHead, SiteId, Token,
 };
 
 /// Matches a reply to its call.
@@ -28,6 +28,8 @@ pub enum ToHub {
     Offer { applied: Position, contribution: Arc<Contribution> },
     /// The site has checked this head, and left every version before its floor.
     Cosign(SignedHead),
+    /// Answers [`ToSite::Roll`].
+    Present(Presence),
     /// Duties done.
     Attest(Attestation),
     /// Something that wants a [`Reply`].
@@ -48,6 +50,7 @@ impl ToHub {
                 hello.head.is_none_or(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
             }
             Self::Cosign(head) => head.is_by(key, origin),
+            Self::Present(presence) => presence.is_by(site, key, origin),
             Self::Attest(attestation) => attestation.is_by(site, key, origin),
             Self::Call(_, Call::Enrol { commitment, .. }) => commitment.is_by(site, key, origin),
             Self::Ping | Self::Ask { .. } | Self::Offer { .. } | Self::Call(..) => true,
@@ -123,6 +126,8 @@ pub enum ToSite {
     Attested(Vec<Token>),
     /// The newest version, and the name of this site's contribution to it.
     Version { version: Version, yours: Option<Digest> },
+    /// Asks the site to sign the head last sent, together with its roster.
+    Roll,
     /// An operator has changed what is trained.
     Courses(Courses),
     /// The site's contribution was refused, for this reason.

@@ -16,6 +16,7 @@ pub struct SignedHead {
     /// What is signed.
     pub head: Head,
     /// A signed-note signature over the head's text.
+    #[serde(with = "tamsin_transparency::signature")]
     pub signature: Signature,
 }
 
@@ -36,6 +37,7 @@ pub struct Commitment {
     /// The root of its roster.
     pub root: Hash,
     /// The site's signature.
+    #[serde(with = "tamsin_transparency::signature")]
     pub signature: Signature,
 }
 
@@ -51,6 +53,36 @@ impl Commitment {
 
     fn statement(root: Hash, site: SiteId, origin: &str) -> Vec<u8> {
         encode(&("tamsin roster 1", origin, site, root))
+    }
+
+    /// Whether `site` signed that this was its roster when the ledger was at `head`.
+    pub fn is_renewed_by(&self, head: Head, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
+        key.verify_strict(&Self::renewal(self.root, head, site, origin), &self.signature).is_ok()
+    }
+
+    fn renewal(root: Hash, head: Head, site: SiteId, origin: &str) -> Vec<u8> {
+        encode(&("tamsin presence 1", origin, site, head, root))
+    }
+}
+
+/// A site's answer to a roll call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    /// The head that was called.
+    pub cosigned: SignedHead,
+    /// The site's roster, renewed for that head.
+    pub roster: Commitment,
+}
+
+impl Presence {
+    pub(crate) fn sign(head: Head, root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
+        let signature = signer.sign(&Commitment::renewal(root, head, site, origin));
+        Self { cosigned: SignedHead::sign(head, origin, signer), roster: Commitment { root, signature } }
+    }
+
+    /// Whether `site`, whose key is `key`, signed both.
+    pub fn is_by(&self, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
+        self.cosigned.is_by(key, origin) && self.roster.is_renewed_by(self.cosigned.head, site, key, origin)
     }
 }
 

@@ -9,13 +9,16 @@
 
 mod draft;
 mod leases;
+mod roll;
 mod seats;
 mod term;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub use draft::CALL_TOKENS_MAX;
 use ed25519_dalek::VerifyingKey;
+pub use roll::{Called, Roll};
 pub use seats::Merge;
 use term::Term;
 
@@ -126,6 +129,13 @@ impl Hub {
     /// The federation as people want to see it. Only a leader knows who is away.
     pub fn overview(&self, now: Millis, wall_ms: u64) -> Overview<'_> {
         Overview::new(&self.state, wall_ms, |site| self.silence_ms(now, site).unwrap_or(0))
+    }
+
+    /// A recent roll that reaches `position` and that `site` answered. If there is none, one is called:
+    /// carry out the outputs, and ask again after more input.
+    pub fn roll(&mut self, now: Millis, position: Position, site: SiteId) -> Option<Arc<Roll>> {
+        let Role::Leading(term) = &mut self.role else { return None };
+        term.roll(&self.state, &mut self.outputs, now, position, site)
     }
 
     /// Takes what there is to do, in order.

@@ -1,11 +1,13 @@
 //! One hub's time as leader: its sessions, and what it tells them after each write.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 
 use super::draft::Promise;
 use super::leases::Leases;
+use super::roll::{Roll, Rolls};
 use super::seats::Seats;
 use super::{GRACE_MS, LinkId, Output};
 use crate::{
@@ -51,6 +53,7 @@ pub(super) struct Term {
     pub(super) ungreeted: Vec<LinkId>,
     pub(super) leases: Leases,
     pub(super) seats: Seats,
+    rolls: Rolls,
     /// What to say once the write in flight succeeds.
     pub(super) promises: Vec<(LinkId, Promise)>,
     pub(super) drafted_at: Millis,
@@ -70,6 +73,7 @@ impl Term {
             ungreeted: links,
             leases: Leases::inherit(state, now),
             seats: Seats::new(state, now),
+            rolls: Rolls::default(),
             promises: Vec::new(),
             drafted_at: now,
             canvass_until: cold.then_some(now + state.lease_ms().max(GRACE_MS)),
@@ -175,6 +179,10 @@ impl Term {
                 }
                 possible
             }
+            ToHub::Present(presence) => {
+                self.rolls.answer(site, presence);
+                true
+            }
             ToHub::Attest(attestation) => {
                 state.contains(&attestation.head) && self.seats.attest(site, attestation)
             }
@@ -215,6 +223,26 @@ impl Term {
             unseated.into_iter().for_each(|site| self.dismiss(outputs, site));
             outputs.push(Output::Merge(merge));
         }
+    }
+
+    pub(super) fn roll(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        position: Position,
+        asker: SiteId,
+    ) -> Option<Arc<Roll>> {
+        let roll = self.rolls.find(now, position, asker);
+        if let (None, false, Some(head)) = (&roll, self.rolls.is_open(), self.head) {
+            let listening = self.sessions.iter().filter(|&(&site, session)| {
+                session.is_welcome() && (site == asker || self.seats.silence_ms(now, site) < GRACE_MS)
+            });
+            let called: BTreeSet<SiteId> = listening.map(|(&site, _)| site).collect();
+            called.iter().for_each(|&site| self.tell(state, outputs, site, ToSite::Roll));
+            self.rolls.open(state, now, head, called);
+        }
+        roll
     }
 
     /// Tells the sites what a write has changed, and then keeps the promises that waited for it.

@@ -81,6 +81,10 @@ impl Holdings {
         !self.roster.contains(&token.0) && !self.erased.contains(&token)
     }
 
+    pub(super) fn root(&self) -> Hash {
+        self.roster.root()
+    }
+
     pub(super) fn root_with(&self, tokens: &[Token]) -> Hash {
         self.roster.root_with(&tokens.iter().map(|token| token.0).collect::<Vec<_>>())
     }

@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tamsin_transparency::{Hash, verify_consistency};
+use tamsin_transparency::{Hash, Head, verify_consistency};
 
 use super::errands::Enrolment;
 use super::holdings::Holdings;
 use super::{Core, Disk, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
 use crate::{
-    Attestation, Call, CallId, Contribution, Digest, Holding, Millis, Position, Purge, Reply, SignedHead,
-    ToHub, ToSite, Token, Welcome,
+    Attestation, Call, CallId, Contribution, Digest, Holding, Millis, Position, Presence, Purge, Reply,
+    SignedHead, ToHub, ToSite, Token, Welcome,
 };
 
 /// The most purges under one signature, which keeps an attestation well within an entry.
@@ -41,6 +41,8 @@ pub(super) struct Session {
     /// The name of the site's contribution in the newest version.
     seated: Option<Digest>,
     cosigned_floor: Option<Position>,
+    /// A roll call not yet answered: its head, and the root of the roster at that head.
+    roll: Option<(Head, Hash)>,
     vouch: Option<CallId>,
 }
 
@@ -75,6 +77,7 @@ impl Session {
             latest: None,
             seated: None,
             cosigned_floor: None,
+            roll: None,
             vouch: None,
         };
         session.accept(core, head);
@@ -119,6 +122,7 @@ impl Session {
                 }
                 core.serving.install(&mut core.outputs, version, self.head.head.floor);
             }
+            ToSite::Roll => self.roll = Some((self.head.head, self.holdings.root())),
             ToSite::Courses(courses) => {
                 core.outputs.push(Output::Follow(courses));
                 self.order(core, self.last_duty(), Vec::new());
@@ -153,6 +157,7 @@ impl Session {
         if core.caught_up && all_enrolled {
             self.send_offer(core);
             self.send_attestations(core);
+            self.answer_roll(core);
         }
         let floor = self.head.head.floor;
         if self.cosigned_floor < Some(floor) && core.serving.has_left(floor) {
@@ -165,6 +170,16 @@ impl Session {
             self.save(core, Vec::new());
         }
         Ok(core.caught_up)
+    }
+
+    fn answer_roll(&mut self, core: &mut Core) {
+        if let Some((head, root)) = self.roll.take_if(|(head, _)| core.serving.has_left(head.floor)) {
+            let settings = &core.settings;
+            let presence =
+                Presence::sign(head, root, settings.lessee.site, &settings.origin, &settings.signer);
+            core.send(ToHub::Present(presence));
+            self.save(core, Vec::new());
+        }
     }
 
     fn accept(&mut self, core: &mut Core, head: SignedHead) {

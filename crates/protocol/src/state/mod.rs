@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ed25519_dalek::VerifyingKey;
 pub use erasures::{Erasure, Erasures, Tenure};
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Hash, Head, Roster, Tree, leaf_hash};
+use tamsin_transparency::{Hash, Head, Roster, Tree};
 
 use crate::overview::Coverage;
 use crate::{
@@ -44,8 +44,16 @@ pub struct Member {
     pub commitment: Option<Commitment>,
     /// Its place in the newest version.
     pub seat: Seat,
-    /// Each position at which its contribution changed, and to what.
+    /// Each position at which its seat changed, and the contribution in it from then on.
     pub contributions: Vec<(Position, Option<Digest>)>,
+}
+
+impl Member {
+    /// The last change to its seat up to `position`.
+    pub fn seated_at(&self, position: Position) -> Option<(Position, Option<Digest>)> {
+        let changes = self.contributions.partition_point(|&(changed, _)| changed <= position);
+        self.contributions[..changes].last().copied()
+    }
 }
 
 /// The fold of the ledger.
@@ -63,6 +71,8 @@ pub struct State {
     awaiting_vouch: BTreeSet<SiteId>,
     tree: Tree,
     times_ms: Vec<u64>,
+    /// Each position at which [`Header::rosters`] changed, and to what.
+    rosters_roots: Vec<(Position, Hash)>,
     header: Option<Header>,
 }
 
@@ -82,6 +92,7 @@ impl State {
             awaiting_vouch: BTreeSet::new(),
             tree: Tree::default(),
             times_ms: Vec::new(),
+            rosters_roots: Vec::new(),
             header: None,
         };
         charter.sites.iter().for_each(|&key| state.admit(key));
@@ -106,6 +117,7 @@ impl State {
         };
         self.tree.push(header.leaf());
         self.times_ms.push(entry.time_ms);
+        self.rosters_roots.extend(rosters.is_none().then_some((position, header.rosters)));
         self.header = Some(header);
     }
 
@@ -175,9 +187,7 @@ impl State {
         for change in &publication.changes {
             let member = self.member_mut(change.site);
             let name = change.contribution.as_ref().map(|(name, _)| *name);
-            if name != member.seat.contribution {
-                member.contributions.push((position, name));
-            }
+            member.contributions.push((position, name));
             let before = member.seat;
             member.seat = before.after(change);
             if change.clean_through > before.clean_through {
@@ -201,7 +211,7 @@ impl State {
     }
 
     fn rosters_root(&self) -> Hash {
-        self.members.iter().map(|member| leaf_hash(&member.roster.root().0)).collect::<Tree>().root()
+        Header::rosters_root(self.members.iter().map(|member| member.roster.root()))
     }
 
     fn member_mut(&mut self, site: SiteId) -> &mut Member {
@@ -278,6 +288,12 @@ impl State {
         self.header
     }
 
+    /// [`Header::rosters`] of the entry at `position`.
+    pub fn rosters_root_at(&self, position: Position) -> Hash {
+        let changes = self.rosters_roots.partition_point(|&(changed, _)| changed <= position);
+        self.rosters_roots[..changes].last().map_or(Hash::EMPTY, |&(_, root)| root)
+    }
+
     /// The ledger's head.
     pub fn head(&self) -> Head {
         Head { size: self.tree.len(), root: self.tree.root(), floor: self.floor }
@@ -311,10 +327,7 @@ impl State {
     /// The contributions in any version ever published.
     pub fn version(&self, name: Digest) -> Option<Vec<(SiteId, Digest)>> {
         let position = *self.versions.get(&name)?;
-        let seats = self.members().filter_map(|(site, member)| {
-            let changes = member.contributions.partition_point(|&(changed, _)| changed <= position);
-            Some((site, member.contributions[..changes].last()?.1?))
-        });
+        let seats = self.members().filter_map(|(site, member)| Some((site, member.seated_at(position)?.1?)));
         Some(seats.collect())
     }
 

@@ -6,6 +6,7 @@ mod init;
 mod synth;
 mod token;
 mod up;
+mod verify;
 
 macro_rules! commands {
     ($($name:ident => $module:ident,)*) => {
@@ -30,6 +31,7 @@ commands! {
     Synth => synth,
     Init => init,
     Up => up,
+    Verify => verify,
     Token => token,
     Completions => completions,
 }

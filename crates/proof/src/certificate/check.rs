@@ -1,0 +1,118 @@
+//! Judges evidence. Neither the hub that gathered it nor the site that issued it is believed.
+
+use std::collections::BTreeSet;
+
+use tamsin_node::Trust;
+use tamsin_protocol::{Attestation, Fact, Header, Request, SiteId};
+use tamsin_transparency::{verify_consistency, verify_inclusion};
+
+use super::{Clearing, Evidence, Holder, Included, Place, Word};
+use crate::Invalid;
+use crate::document::key;
+use crate::invalid::require;
+
+impl Evidence {
+    pub(super) fn check(&self, issuer: SiteId, trust: &Trust) -> Result<(), Invalid> {
+        require(trust.hubs.iter().any(|hub| self.head.is_by(hub, &trust.origin)), Invalid::UnsignedHead)?;
+
+        let request = Request { token: self.id, accepted_ms: self.request.accepted_ms };
+        self.find(
+            "the request",
+            &Fact::Request { site: self.request.taken_by, request },
+            &self.request.place,
+        )?;
+
+        let mut holders = self.holders.iter();
+        for site in self.check_rosters(issuer, trust)? {
+            let holder = holders.next().filter(|holder| holder.site == site);
+            self.check_holder(holder.ok_or(Invalid::Unattested(site))?, trust)?;
+        }
+        require(holders.next().is_none(), Invalid::Unproven("all that attested held the patient"))?;
+
+        match &self.clearing {
+            Some(clearing) => self.check_clearing(clearing, trust)?,
+            None => require(self.holders.is_empty(), Invalid::Unproven("a clean version was published"))?,
+        }
+        self.check_history()
+    }
+
+    fn includes(&self, Included { header, inclusion }: &Included) -> bool {
+        let head = self.head.head;
+        let index = header.position.checked_sub(1);
+        index.is_some_and(|index| verify_inclusion(header.leaf(), index, head.size, head.root, inclusion))
+    }
+
+    fn find(&self, what: &'static str, fact: &Fact, place: &Place) -> Result<(), Invalid> {
+        let found = place.branch.root(fact.leaf()) == place.entry.header.facts && self.includes(&place.entry);
+        require(found, Invalid::NotInLedger(what, place.position()))
+    }
+
+    /// Returns the sites that held the patient. A roster only grows, and never by a patient who is erased
+    /// already, so any roster from after the request tells.
+    fn check_rosters(&self, issuer: SiteId, trust: &Trust) -> Result<Vec<SiteId>, Invalid> {
+        let (head, header) = (self.head.head, self.last_entry.header);
+        let is_last = header.position == head.size && self.includes(&self.last_entry);
+        require(is_last, Invalid::NotInLedger("the rosters' root", head.size))?;
+        let roots = self.rosters.iter().map(|excerpt| excerpt.word.root());
+        let complete = self.rosters.len() == trust.sites.len();
+        require(complete && Header::rosters_root(roots) == header.rosters, Invalid::Rosters)?;
+
+        let mut holders = Vec::new();
+        for (site, excerpt) in self.sites() {
+            let (key, origin) = (key(trust, site)?, &trust.origin);
+            let signed = match excerpt.word {
+                Word::Present(commitment) => commitment.is_renewed_by(head, site, key, origin),
+                Word::Silent(_) if site == issuer => return Err(Invalid::AbsentIssuer(issuer)),
+                Word::Silent(commitment) => commitment.is_none_or(|signed| signed.is_by(site, key, origin)),
+            };
+            require(signed, Invalid::Signature(site, "its roster"))?;
+            let held = excerpt.proof.verify(site.0, &self.id.0, excerpt.word.root());
+            holders.extend(held.ok_or(Invalid::RosterProof(site))?.then_some(site));
+        }
+        Ok(holders)
+    }
+
+    fn check_holder(&self, holder: &Holder, trust: &Trust) -> Result<(), Invalid> {
+        let Holder { site, ref retirements, ref attestation, ref seat } = *holder;
+        let root = attestation.branch.root(Attestation::leaf(self.id, Attestation::work(retirements)));
+        let (statement, signature) =
+            (Attestation::statement(root, attestation.head, site, &trust.origin), attestation.signature);
+        let signed = key(trust, site)?.verify_strict(&statement, &signature);
+        require(signed.is_ok(), Invalid::Signature(site, "its attestation"))?;
+        self.find("an attestation", &Fact::Attestation { site, root, signature }, &attestation.place)?;
+
+        let (clean_through, contribution) = (seat.clean_through, seat.contribution);
+        self.find("a holder's seat", &Fact::Seat { site, clean_through, contribution }, &seat.place)?;
+        let is_clean = clean_through >= self.request.place.position();
+        require(is_clean, Invalid::Unproven("every holder's contribution was replaced after the request"))
+    }
+
+    fn check_clearing(&self, clearing: &Clearing, trust: &Trust) -> Result<(), Invalid> {
+        let Clearing { version, ref version_place, floor, ref departures, ref fence_place } = *clearing;
+        self.find("the clean version", &Fact::Version { name: version }, version_place)?;
+        let cleared = Some(version_place.position());
+        let last_seat = self.holders.iter().map(|holder| holder.seat.place.position()).max();
+        require(last_seat == cleared, Invalid::Unproven("the version is the first with every holder clean"))?;
+
+        self.find("the fence", &Fact::Fence { floor, departures: departures.clone() }, fence_place)?;
+        require(Some(floor) >= cleared, Invalid::Unproven("the fence shuts out every tainted version"))?;
+        departures.iter().try_for_each(|departure| {
+            let signed = departure.cosigned.is_by(key(trust, departure.site)?, &trust.origin);
+            require(signed, Invalid::Signature(departure.site, "leaving the tainted versions"))?;
+            require(departure.cosigned.head.floor >= floor, Invalid::Unproven("every site reached the fence"))
+        })
+    }
+
+    fn check_history(&self) -> Result<(), Invalid> {
+        let head = self.head.head;
+        let mut proven = BTreeSet::new();
+        for (site, earlier) in self.earlier_heads() {
+            let extends =
+                |proof: &Vec<_>| verify_consistency(earlier.size, earlier.root, head.size, head.root, proof);
+            if proven.insert((earlier.size, earlier.root)) {
+                require(self.history.get(&earlier.size).is_some_and(extends), Invalid::Fork(site))?;
+            }
+        }
+        require(proven.len() == self.history.len(), Invalid::Uncovered)
+    }
+}

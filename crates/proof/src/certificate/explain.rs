@@ -1,0 +1,97 @@
+//! Says what a certificate that has passed its checks shows, and what it cannot.
+
+use std::collections::BTreeSet;
+
+use tamsin_protocol::SiteId;
+
+use super::{Certificate, Holder, Summary, Word};
+use crate::Explanation;
+use crate::explanation::{counted, names, timestamp};
+
+impl Certificate {
+    pub(super) fn explain(&self, issuer: SiteId) -> Explanation {
+        let Self { summary: Summary { id, accepted_at, fenced_at, completed_at, holders, .. }, evidence } =
+            self;
+        let sites = || evidence.sites().map(|(site, _)| site);
+        let silent = evidence.sites().filter(|(_, excerpt)| matches!(excerpt.word, Word::Silent(_)));
+        let silent = names(silent.map(|(site, _)| site));
+
+        let held_by =
+            if holders.is_empty() { "none of them".into() } else { holders.join(", ") + " and no other" };
+        let mut checked = vec![
+            format!(
+                "The request was taken by {} and accepted at {accepted_at}, in entry {} of the ledger.",
+                evidence.request.taken_by,
+                evidence.request.place.position()
+            ),
+            format!(
+                "By the rosters of all {}, the patient was held by {held_by}.",
+                counted(sites().count(), "hospital")
+            ),
+        ];
+        checked.extend(evidence.holders.iter().map(Holder::explain));
+        let mut trusted = vec![
+            "The trust file is the federation's own, and nobody else has the keys that it names.".into(),
+            "This id stands for the patient you mean. Only a hospital can work out an id.".into(),
+            "Times are from the hub's clock.".into(),
+            "No hospital has the patient outside its roster, or in backups of its own.".into(),
+        ];
+
+        if let Some(clearing) = &evidence.clearing {
+            let departed: BTreeSet<SiteId> =
+                clearing.departures.iter().map(|departure| departure.site).collect();
+            checked.push(format!(
+                "Version {} (entry {}) is the first in which every holder's contribution was replaced or withdrawn.",
+                clearing.version,
+                clearing.version_place.position()
+            ));
+            checked.push(format!(
+                "By {fenced_at}, {} of {} had signed that they serve no earlier version.",
+                departed.len(),
+                counted(sites().count(), "hospital")
+            ));
+            trusted.push(
+                "Holders did what they signed, and the hub merged what it logged. \
+                 `tamsin audit --certificate` tests a holder's word by retraining."
+                    .into(),
+            );
+            let lapsed = names(sites().filter(|site| !departed.contains(site)));
+            if !lapsed.is_empty() {
+                let lapsed = lapsed.join(", ");
+                trusted.push(format!(
+                    "{lapsed} did not sign by then. The hub logged that no lease let them serve."
+                ));
+            }
+        }
+        if !silent.is_empty() {
+            trusted.push(format!(
+                "{} did not answer when this was issued. That the rosters shown for them are their latest \
+                 is the hub's word; a certificate fetched once they are back does without it.",
+                silent.join(", ")
+            ));
+        }
+        checked.push(format!(
+            "All this lies on one history of {} ledger entries, signed by a hub and by {}.",
+            evidence.head.head.size,
+            counted(sites().count() - silent.len(), "hospital")
+        ));
+        checked.push(format!("{issuer} issued this file, and nothing in it has changed since."));
+
+        let verdict = format!("Valid: erasure {id} was complete at {completed_at}.");
+        Explanation { verdict, checked, trusted, silent, favourable: true }
+    }
+}
+
+impl Holder {
+    fn explain(&self) -> String {
+        let (site, time) = (self.site, timestamp(self.attestation.place.time_ms()));
+        let retired = self.retirements.iter().map(|retirement| retirement.retired.len()).sum();
+        let replacements: usize =
+            self.retirements.iter().map(|retirement| retirement.replacements.len()).sum();
+        format!(
+            "{site} signed at {time} that it had deleted the patient's records and {} that saw them, \
+             and put {replacements} in their place.",
+            counted(retired, "checkpoint")
+        )
+    }
+}

@@ -1,0 +1,212 @@
+//! The certificate of one erasure.
+//!
+//! Everything hangs from one head of the ledger, signed by the hub and by every site that could be reached.
+//! Facts are tied to it by Merkle proofs, which show other patients' facts only as hashes.
+
+mod check;
+mod explain;
+mod notary;
+
+use std::collections::BTreeMap;
+
+use ed25519_dalek::Signature;
+pub use notary::{Archive, Docket, Notary, Unprovable};
+use serde::{Deserialize, Serialize};
+use tamsin_node::Trust;
+use tamsin_protocol::{
+    Commitment, Departure, Digest, Header, Position, Retirement, SignedHead, SiteId, Token,
+};
+use tamsin_transparency::{Branch, Hash, Head, RosterProof};
+
+use crate::explanation::{names, timestamp};
+use crate::invalid::require;
+use crate::{Content, Explanation, Invalid};
+
+/// Proof that one erasure is complete.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// For people. A verifier works it out again.
+    pub summary: Summary,
+    /// For verifiers.
+    pub evidence: Evidence,
+}
+
+/// What the evidence amounts to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The erasure's id.
+    pub id: Token,
+    /// When the request became durable.
+    pub accepted_at: String,
+    /// When no prediction could owe anything to the patient any more.
+    pub fenced_at: String,
+    /// When the last holder had also purged and retrained.
+    pub completed_at: String,
+    /// The hospitals that held the patient.
+    pub holders: Vec<String>,
+    /// The first version that owes nothing to the patient. With no holder, none ever did.
+    pub first_clean_version: Option<Digest>,
+}
+
+/// What the ledger and the sites say of one erasure.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "only the id and the holders are of use to other crates")]
+pub struct Evidence {
+    pub id: Token,
+    pub head: SignedHead,
+    /// The entry under `head` that is last, and so commits to `rosters`.
+    pub last_entry: Included,
+    pub request: Request,
+    /// One for every site ever admitted, in order.
+    pub rosters: Vec<RosterExcerpt>,
+    /// One for every roster that has the patient, in order.
+    pub holders: Vec<Holder>,
+    /// Absent only if there is no holder.
+    pub clearing: Option<Clearing>,
+    /// For the size of each other head that a site signed, the proof that `head` extends it.
+    pub history: BTreeMap<u64, Vec<Hash>>,
+}
+
+/// An entry's header, and its RFC 9162 inclusion proof under the evidence's head.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Included {
+    header: Header,
+    inclusion: Vec<Hash>,
+}
+
+/// Where in the ledger a fact lies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    entry: Included,
+    /// From the fact to the header's root of facts.
+    branch: Branch,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    taken_by: SiteId,
+    accepted_ms: u64,
+    place: Place,
+}
+
+/// As much of one site's roster as shows whether the patient is on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RosterExcerpt {
+    word: Word,
+    proof: RosterProof,
+}
+
+/// A site's word on its roster.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Word {
+    /// It signed the root together with the evidence's head, so the hub cannot have picked an old roster.
+    Present(Commitment),
+    /// It did not answer. This is what it signed when it last enrolled anyone, if it ever did.
+    Silent(Option<Commitment>),
+}
+
+/// What one hospital that held the patient did.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Which hospital.
+    pub site: SiteId,
+    /// The checkpoints that it deleted, and their replacements.
+    pub retirements: Vec<Retirement>,
+    attestation: Attested,
+    seat: Reseated,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Attested {
+    /// From the patient and the retirements to the root that the holder signed.
+    branch: Branch,
+    head: Head,
+    #[serde(with = "tamsin_transparency::signature")]
+    signature: Signature,
+    place: Place,
+}
+
+/// The change that put a clean contribution, or none, in a holder's seat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Reseated {
+    clean_through: Position,
+    /// The contribution's name, and the hash of its manifest.
+    contribution: Option<(Digest, Digest)>,
+    place: Place,
+}
+
+/// The first clean version, and the fence that put all before it out of service.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clearing {
+    version: Digest,
+    version_place: Place,
+    floor: Position,
+    departures: Vec<Departure>,
+    fence_place: Place,
+}
+
+impl Place {
+    fn position(&self) -> Position {
+        self.entry.header.position
+    }
+
+    fn time_ms(&self) -> u64 {
+        self.entry.header.time_ms
+    }
+}
+
+impl Word {
+    fn root(&self) -> Hash {
+        match self {
+            Self::Present(commitment) | Self::Silent(Some(commitment)) => commitment.root,
+            Self::Silent(None) => Hash::EMPTY,
+        }
+    }
+}
+
+impl Evidence {
+    fn sites(&self) -> impl Iterator<Item = (SiteId, &RosterExcerpt)> {
+        (1..=u16::MAX).map(SiteId).zip(&self.rosters)
+    }
+
+    /// Every head that a site signed, other than the evidence's own.
+    fn earlier_heads(&self) -> impl Iterator<Item = (SiteId, Head)> {
+        let departures = self.clearing.iter().flat_map(|clearing| &clearing.departures);
+        let attestations = self.holders.iter().map(|holder| (holder.site, holder.attestation.head));
+        departures.map(|departure| (departure.site, departure.cosigned.head)).chain(attestations)
+    }
+
+    /// The times are those of the erasure's status: in order, even if the hub's clock jumped back.
+    fn summary(&self) -> Summary {
+        let accepted_ms = self.request.accepted_ms;
+        let fence = self.clearing.as_ref().map_or(&self.request.place, |clearing| &clearing.fence_place);
+        let attestations = self.holders.iter().map(|holder| &holder.attestation.place);
+        let last = attestations.fold(fence, |a, b| std::cmp::max_by_key(a, b, |place| place.position()));
+        let fenced_ms = fence.time_ms().max(accepted_ms);
+        Summary {
+            id: self.id,
+            accepted_at: timestamp(accepted_ms),
+            fenced_at: timestamp(fenced_ms),
+            completed_at: timestamp(last.time_ms().max(fenced_ms)),
+            holders: names(self.holders.iter().map(|holder| holder.site)),
+            first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
+        }
+    }
+}
+
+impl From<Evidence> for Certificate {
+    fn from(evidence: Evidence) -> Self {
+        Self { summary: evidence.summary(), evidence }
+    }
+}
+
+impl Content for Certificate {
+    const FORMAT: &str = "tamsin certificate 1";
+
+    fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {
+        self.evidence.check(issuer, trust)?;
+        require(self.summary == self.evidence.summary(), Invalid::Unproven("its summary is true"))?;
+        Ok(self.explain(issuer))
+    }
+}

@@ -1,0 +1,86 @@
+//! The envelope of every file that a site signs, and the one way in for a verifier.
+
+use ed25519_dalek::{Signature, Signer, VerifyingKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tamsin_node::Trust;
+use tamsin_protocol::SiteId;
+
+use crate::invalid::require;
+use crate::{Certificate, Explanation, Invalid};
+
+/// A kind of document.
+pub trait Content: Serialize + DeserializeOwned {
+    /// Names the kind and the version of its layout.
+    const FORMAT: &str;
+
+    /// Checks all that lies inside the envelope, and says what it shows.
+    fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid>;
+}
+
+/// A document under one site's signature.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    format: String,
+    /// The federation's name.
+    pub origin: String,
+    /// The site that signed.
+    pub issuer: SiteId,
+    /// What it signed.
+    pub content: T,
+    #[serde(with = "tamsin_transparency::signature")]
+    signature: Signature,
+}
+
+impl<T: Content> Signed<T> {
+    /// Signs `content` as it is.
+    pub fn new(content: T, origin: &str, issuer: SiteId, key: &impl Signer<Signature>) -> Self {
+        let signature = key.sign(&Self::statement(origin, issuer, &content));
+        Self { format: T::FORMAT.into(), origin: origin.into(), issuer, content, signature }
+    }
+
+    /// Reads a file, without judging what it says.
+    pub fn parse(json: &[u8]) -> Result<Self, Invalid> {
+        let malformed = |problem: serde_json::Error| Invalid::Malformed(problem.to_string());
+        let format = format_of(json)?;
+        require(format == T::FORMAT, Invalid::Format(format))?;
+        let document: Self = serde_json::from_slice(json).map_err(malformed)?;
+        // Signatures cover the parsed value. Whatever parsing dropped or filled in, at any depth, shows here.
+        let given: Value = serde_json::from_slice(json).map_err(malformed)?;
+        require(serde_json::to_value(&document).map_err(malformed)? == given, Invalid::Uncovered)?;
+        Ok(document)
+    }
+
+    /// Checks every signature and proof, and says what they show.
+    pub fn verify(&self, trust: &Trust) -> Result<Explanation, Invalid> {
+        let Self { origin, issuer, content, signature, .. } = self;
+        require(*origin == trust.origin, Invalid::Origin(origin.clone()))?;
+        let signed =
+            key(trust, *issuer)?.verify_strict(&Self::statement(origin, *issuer, content), signature);
+        require(signed.is_ok(), Invalid::Signature(*issuer, "the whole document"))?;
+        content.check(*issuer, trust)
+    }
+
+    fn statement(origin: &str, issuer: SiteId, content: &T) -> Vec<u8> {
+        postcard::to_stdvec(&(T::FORMAT, origin, issuer, content)).expect("every sequence has a length")
+    }
+}
+
+/// Checks a file of any kind that a site signs.
+pub fn verify(json: &[u8], trust: &Trust) -> Result<Explanation, Invalid> {
+    Signed::<Certificate>::parse(json)?.verify(trust)
+}
+
+fn format_of(json: &[u8]) -> Result<String, Invalid> {
+    #[derive(Deserialize)]
+    struct Labelled {
+        format: String,
+    }
+    let labelled = serde_json::from_slice::<Labelled>(json);
+    labelled.map(|labelled| labelled.format).map_err(|problem| Invalid::Malformed(problem.to_string()))
+}
+
+pub(crate) fn key(trust: &Trust, site: SiteId) -> Result<&VerifyingKey, Invalid> {
+    usize::from(site.0).checked_sub(1).and_then(|index| trust.sites.get(index)).ok_or(Invalid::Stranger(site))
+}

@@ -1,0 +1,48 @@
+//! What a valid document means, in plain words.
+
+use std::fmt;
+
+use serde::Serialize;
+use tamsin_protocol::SiteId;
+
+/// What was checked, and what could not be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Explanation {
+    /// The conclusion.
+    pub verdict: String,
+    /// What signatures and proofs show.
+    pub checked: Vec<String>,
+    /// What rests on somebody's word.
+    pub trusted: Vec<String>,
+    /// Hospitals for which the hub speaks, because they did not confirm their own rosters.
+    pub silent: Vec<String>,
+    /// False for a genuine report of an audit that failed.
+    pub favourable: bool,
+}
+
+impl fmt::Display for Explanation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.verdict)?;
+        for (heading, points) in [("Checked", &self.checked), ("Taken on trust", &self.trusted)] {
+            write!(f, "\n\n{heading}:")?;
+            points.iter().try_for_each(|point| write!(f, "\n  - {point}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// "1 shard", "2 shards".
+pub(crate) fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+pub(crate) fn names(sites: impl IntoIterator<Item = SiteId>) -> Vec<String> {
+    sites.into_iter().map(|site| site.to_string()).collect()
+}
+
+/// RFC 3339, as the HTTP interface writes times.
+pub(crate) fn timestamp(time_ms: u64) -> String {
+    const END_OF_9999_MS: u64 = 253_402_300_799_999;
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms.min(END_OF_9999_MS));
+    humantime::format_rfc3339_millis(time).to_string()
+}
