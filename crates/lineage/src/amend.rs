@@ -1,0 +1,376 @@
+//! Training that keeps only each shard's last checkpoint, its head, for learners whose checkpoint is a sum.
+//!
+//! An erasure subtracts the patient's own stays and a load adds them, so neither costs more than the rows
+//! it concerns. The head has the name and bytes that replaying every slice would have given it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use tamsin_protocol::{ShardHead, Token};
+use tamsin_records::Row;
+
+use crate::checkpoint::{Body, Checkpoint, Leftovers};
+use crate::course::{Ancestry, Content};
+use crate::schedule::Ticket;
+use crate::store::{Chart, Frame, Summary};
+use crate::trainer::{Before, Change, Ended, Job, MEMORY_BUDGET_BYTES, Outlook, Tools, Trainer, Urgency};
+use crate::{Course, Error, Link, Placement};
+
+/// Loads are added in portions of about this many rows, since an erasure may have to wait for one.
+const PORTION_ROWS: u32 = 2048;
+/// An erasure of very many patients is decoded this many at a time.
+const DECODED_AT_ONCE: usize = 512;
+/// How long a head stays in memory only, in case it changes again.
+const SAVE_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+struct Head {
+    checkpoint: Checkpoint,
+    /// What it has of each slice.
+    contents: Vec<Content>,
+}
+
+/// One patient's part in a job: what the head has of them, and what it should have.
+#[derive(Clone)]
+struct Edit {
+    token: Token,
+    old: Option<Frame>,
+    new: Option<Summary>,
+}
+
+/// What a job was given, to be put back if it fails.
+#[derive(Default)]
+struct Pending {
+    edits: Vec<Edit>,
+    erased: BTreeSet<Token>,
+    tickets: Vec<Ticket>,
+    /// It leaves nothing behind.
+    catches_up: bool,
+    /// The shard has started over, so the result is of no use.
+    void: bool,
+}
+
+#[derive(Default)]
+struct Shard {
+    head: Option<Head>,
+    /// The head has caught up with the store since it was begun from nothing.
+    whole: bool,
+    /// The head's file, or else when to write one.
+    saved: Option<Checkpoint>,
+    save_at: Option<Instant>,
+    /// Patients of whom the head, once the pending job is in it, has other records than the store: these.
+    behind: BTreeMap<Token, Option<Frame>>,
+    behind_bytes: usize,
+    /// Those of them who are erased.
+    erased: BTreeSet<Token>,
+    tickets: Vec<Ticket>,
+    pending: Option<Pending>,
+    /// The shard's place in the queue for loads.
+    turn: u64,
+}
+
+impl Shard {
+    fn is_tainted(&self) -> bool {
+        !self.erased.is_empty()
+            || self.pending.as_ref().is_some_and(|job| !job.void && !job.erased.is_empty())
+    }
+
+    fn urgency(&self, now: Instant) -> Option<Urgency> {
+        if !self.erased.is_empty() || (self.whole && !self.tickets.is_empty()) {
+            Some(Urgency::Retraction)
+        } else if !self.tickets.is_empty() {
+            Some(Urgency::Erasure)
+        } else {
+            (!self.whole || !self.behind.is_empty() || self.save_at.is_some_and(|at| at <= now))
+                .then_some(Urgency::Load)
+        }
+    }
+
+    fn put_behind(&mut self, token: Token, old: Option<Frame>) {
+        self.take_behind(token);
+        self.behind_bytes += old.as_ref().map_or(0, Frame::length_bytes);
+        self.behind.insert(token, old);
+    }
+
+    fn take_behind(&mut self, token: Token) -> Option<Frame> {
+        self.behind.remove(&token).flatten().inspect(|old| self.behind_bytes -= old.length_bytes())
+    }
+}
+
+enum Done {
+    Amended(Head),
+    Saved(Checkpoint),
+}
+
+type Outcome = (u32, Result<Done, Error>);
+
+pub(crate) struct Amend {
+    tools: Arc<Tools>,
+    course: Course,
+    shards: Vec<Shard>,
+    turns: u64,
+    outcomes: (Sender<Outcome>, Receiver<Outcome>),
+}
+
+impl Amend {
+    pub fn new(tools: Arc<Tools>, course: Course, leftovers: &mut Leftovers) -> Self {
+        let shards = (0..course.layout.shards).map(|_| Shard::default()).collect();
+        let mut amend = Self { tools, course, shards, turns: 0, outcomes: mpsc::channel() };
+        for number in 0..amend.course.layout.shards {
+            let contents = amend.course.contents(&amend.tools.store.index.read(), number);
+            let ancestry =
+                contents.iter().fold(amend.course.origin(amend.tools.site, number), Ancestry::then);
+            match leftovers.claim(ancestry) {
+                Some(checkpoint) => {
+                    let (saved, head) = (Some(checkpoint.clone()), Some(Head { checkpoint, contents }));
+                    amend.shards[number as usize] = Shard { head, whole: true, saved, ..Shard::default() };
+                }
+                None => amend.start_over(number),
+            }
+        }
+        amend
+    }
+
+    /// Drops a head that is lost, or from which something cannot be subtracted.
+    fn start_over(&mut self, number: u32) {
+        let layout = self.course.layout;
+        let tokens = |slice| Placement { shard: number, slice }.tokens(layout);
+        let index = self.tools.store.index.read();
+        let held = index.entries.range(*tokens(0).start()..=*tokens(layout.slices - 1).end());
+        let shard = &mut self.shards[number as usize];
+        *shard = Shard {
+            behind: held.map(|(&token, _)| (token, None)).collect(),
+            tickets: take(&mut shard.tickets),
+            pending: shard.pending.take().map(|job| Pending { void: true, ..job }),
+            ..Shard::default()
+        };
+    }
+
+    /// Notes what the head has of a patient, unless that is noted already. False if it had to start over.
+    fn fall_behind(&mut self, change: &Change) -> bool {
+        let number = Placement::of(change.token, self.course.layout).shard;
+        let shard = &mut self.shards[number as usize];
+        match &change.before {
+            _ if shard.behind.contains_key(&change.token) => {}
+            Before::Nothing => shard.put_behind(change.token, None),
+            Before::Records(old) => shard.put_behind(change.token, Some(old.clone())),
+            Before::Unknown => {
+                self.start_over(number);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Takes all of a shard's erased patients, or else a portion of its loads.
+    fn next_edits(&mut self, number: u32, urgency: Urgency) -> Pending {
+        let shard = &mut self.shards[number as usize];
+        let index = self.tools.store.index.read();
+        let erased = take(&mut shard.erased);
+        let mut tokens = Vec::from_iter(erased.iter().copied());
+        if urgency > Urgency::Retraction {
+            let mut rows = 0;
+            tokens.extend(shard.behind.keys().take_while(|token| {
+                let has_room = rows < PORTION_ROWS;
+                rows += index.entries.get(token).map_or(0, |entry| entry.summary.rows);
+                has_room
+            }));
+        }
+        let edit = |token| Edit {
+            token,
+            old: shard.take_behind(token),
+            new: index.entries.get(&token).map(|entry| entry.summary),
+        };
+        let edits = tokens.into_iter().map(edit).collect();
+        let catches_up = shard.behind.is_empty();
+        let tickets = if shard.whole || catches_up { take(&mut shard.tickets) } else { Vec::new() };
+        Pending { edits, erased, tickets, catches_up, void: false }
+    }
+
+    fn job(
+        &self,
+        shard: u32,
+        bulk: bool,
+        work: impl FnOnce(&Tools, &Course) -> Result<Done, Error> + Send + 'static,
+    ) -> Job {
+        let (tools, course, outcomes) = (self.tools.clone(), self.course.clone(), self.outcomes.0.clone());
+        // Nobody listens if the workshop is stopping.
+        Job { bulk, work: Box::new(move || drop(outcomes.send((shard, work(&tools, &course))))) }
+    }
+}
+
+impl Trainer for Amend {
+    fn wants_old_records(&self) -> bool {
+        true
+    }
+
+    fn load(&mut self, change: &Change) {
+        self.fall_behind(change);
+    }
+
+    fn erase(&mut self, number: u32, changes: &[Change], ticket: Option<Ticket>) -> Vec<ShardHead> {
+        let head = self.shards[number as usize].head.as_ref().map(|head| head.checkpoint.head());
+        let held: Vec<_> =
+            changes.iter().filter(|change| !matches!(change.before, Before::Nothing)).collect();
+        let subtractable = held.iter().all(|change| self.fall_behind(change));
+        let shard = &mut self.shards[number as usize];
+        shard.tickets.extend(ticket);
+        if held.is_empty() {
+            return Vec::new();
+        }
+        if subtractable {
+            shard.erased.extend(held.iter().map(|change| change.token));
+            // Its deletion can then be made durable while the learner works.
+            shard.saved = None;
+        }
+        head.into_iter().collect()
+    }
+
+    fn lose(&mut self, shard: u32) {
+        self.start_over(shard);
+    }
+
+    fn next_job(&mut self, allowed: Urgency, ready: &dyn Fn(u32) -> bool) -> Option<Job> {
+        let now = Instant::now();
+        let free = (0..).zip(&self.shards).filter(|(_, shard)| shard.pending.is_none());
+        let ranked = free.filter_map(|(number, shard)| Some((shard.urgency(now)?, shard.turn, number)));
+        let (urgency, _, number) =
+            ranked.filter(|&(urgency, _, number)| urgency <= allowed && ready(number)).min()?;
+        let shard = &mut self.shards[number as usize];
+        let head = shard.head.clone();
+        if shard.whole {
+            // Shards that are out of service keep their turn, so that they come back one by one.
+            self.turns += 1;
+            shard.turn = self.turns;
+            if let Some(head) = head.clone().filter(|_| urgency == Urgency::Load && shard.behind.is_empty()) {
+                shard.pending = Some(Pending::default());
+                return Some(self.job(number, false, move |tools, course| {
+                    tools.vault.store(course.layout, &head.checkpoint).map(Done::Saved)
+                }));
+            }
+        }
+        let pending = self.next_edits(number, urgency);
+        let (edits, bulk) = (pending.edits.clone(), urgency > Urgency::Retraction && !pending.catches_up);
+        self.shards[number as usize].pending = Some(pending);
+        Some(self.job(number, bulk, move |tools, course| {
+            amend(tools, course, number, head, &edits).map(Done::Amended)
+        }))
+    }
+
+    fn collect(&mut self) -> Option<Ended> {
+        let (number, done) = self.outcomes.1.try_recv().ok()?;
+        let shard = &mut self.shards[number as usize];
+        let pending = shard.pending.take().expect("a job is pending until it is collected");
+        let mut ended = Ended { shard: number, result: Ok(()), cleared: Vec::new() };
+        match done {
+            _ if pending.void => shard.tickets.extend(pending.tickets),
+            Ok(Done::Saved(saved)) => (shard.saved, shard.save_at) = (Some(saved), None),
+            Ok(Done::Amended(head)) => {
+                ended.cleared =
+                    pending.tickets.iter().map(|&ticket| (ticket, vec![head.checkpoint.head()])).collect();
+                shard.saved = matches!(head.checkpoint.body, Body::Disk(_)).then(|| head.checkpoint.clone());
+                let save_at = shard.save_at.unwrap_or_else(|| Instant::now() + SAVE_DELAY);
+                shard.save_at = shard.saved.is_none().then_some(save_at);
+                shard.whole |= pending.catches_up;
+                shard.head = Some(head);
+            }
+            Err(error) => {
+                pending.edits.into_iter().for_each(|edit| shard.put_behind(edit.token, edit.old));
+                shard.erased.extend(pending.erased);
+                shard.tickets.extend(pending.tickets);
+                match error {
+                    // The store has told us of the change, or soon will.
+                    Error::RecordsGone => return Some(ended),
+                    Error::CheckpointLost | Error::Learner(tamsin_learn::Error::Malformed(_)) => {
+                        self.start_over(number)
+                    }
+                    _ => {}
+                }
+                ended.result = Err(error);
+            }
+        }
+        Some(ended)
+    }
+
+    fn serving(&self, shard: u32) -> Option<&Checkpoint> {
+        let shard = &self.shards[shard as usize];
+        shard.head.as_ref().filter(|_| shard.whole && !shard.is_tainted()).map(|head| &head.checkpoint)
+    }
+
+    fn chain(&self, shard: u32) -> Vec<Link> {
+        self.serving(shard).into_iter().map(Link::from).collect()
+    }
+
+    fn is_training(&self, shard: u32) -> bool {
+        self.shards[shard as usize].pending.as_ref().is_some_and(|job| !job.edits.is_empty())
+    }
+
+    fn is_current(&self) -> bool {
+        let is_current = |shard: &Shard| shard.whole && shard.behind.is_empty() && shard.tickets.is_empty();
+        (0..).zip(&self.shards).all(|(number, shard)| is_current(shard) && !self.is_training(number))
+    }
+
+    fn outlook(&self, ready: &dyn Fn(u32) -> bool) -> Outlook {
+        if (0..).zip(&self.shards).any(|(number, shard)| shard.whole && shard.is_tainted() && ready(number)) {
+            Outlook::Retracting
+        } else {
+            Outlook::Clear
+        }
+    }
+
+    fn capacity(&self) -> u64 {
+        self.course.layout.shards.into()
+    }
+
+    fn saves(&self) -> Vec<Instant> {
+        self.shards.iter().filter_map(|shard| shard.save_at).collect()
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        self.shards.iter().map(|shard| shard.behind_bytes).sum()
+    }
+}
+
+/// The head with `edits` applied. Stays that a correction left alone are not fed to the learner.
+fn amend(
+    tools: &Tools,
+    course: &Course,
+    shard: u32,
+    head: Option<Head>,
+    edits: &[Edit],
+) -> Result<Head, Error> {
+    let learner = course.learner.reversible().expect("only reversible learners are amended");
+    let (mut state, mut contents) = match head {
+        Some(head) => (Arc::unwrap_or_clone(head.checkpoint.state()?), head.contents),
+        None => (course.start(tools.site, shard)?, vec![Content::default(); course.layout.slices as usize]),
+    };
+    for edits in edits.chunks(DECODED_AT_ONCE) {
+        let mut charts = Vec::new();
+        for Edit { token, old, new } in edits {
+            let read = |wanted: Summary| {
+                let frame = tools.store.read(*token)?;
+                frame
+                    .filter(|frame| frame.summary.fingerprint == wanted.fingerprint)
+                    .ok_or(Error::RecordsGone)
+            };
+            let new = new.map(read).transpose()?;
+            let content = &mut contents[Placement::of(*token, course.layout).slice as usize];
+            old.iter().for_each(|old| content.subtract(&old.summary));
+            new.iter().for_each(|new| content.add(&new.summary));
+            charts.push([old, &new].map(|frame| frame.as_ref().map_or_else(Chart::default, Frame::chart)));
+        }
+        let removed: Vec<&[Row]> = charts.iter().flat_map(|[old, new]| old.stays_not_in(new)).collect();
+        let added: Vec<&[Row]> = charts.iter().flat_map(|[old, new]| new.stays_not_in(old)).collect();
+        tools.count_trained(removed.iter().chain(&added).map(|stay| stay.len() as u64).sum());
+        state = learner.amend(state, &removed, &added)?;
+    }
+    let ancestry = contents.iter().fold(course.origin(tools.site, shard), Ancestry::then);
+    let mut checkpoint = Checkpoint::new(&tools.secret, ancestry, state);
+    if checkpoint.length_bytes() * u64::from(course.layout.shards) > MEMORY_BUDGET_BYTES {
+        checkpoint = tools.vault.store(course.layout, &checkpoint)?;
+    }
+    Ok(Head { checkpoint, contents })
+}

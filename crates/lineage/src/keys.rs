@@ -1,0 +1,29 @@
+//! Hashes keyed with the site's secret, which let nobody else test a guess at its records.
+
+use tamsin_protocol::Digest;
+
+/// The site's secret.
+#[derive(Clone)]
+pub(crate) struct Secret(pub [u8; 32]);
+
+impl Secret {
+    /// Hashes `fields` unambiguously, apart from every other `purpose`.
+    pub fn hash(&self, purpose: &str, fields: &[&[u8]]) -> Digest {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for field in [purpose.as_bytes()].iter().chain(fields) {
+            hasher.update(&(field.len() as u64).to_le_bytes()).update(field);
+        }
+        Digest(hasher.finalize().into())
+    }
+
+    /// The first half of [`Self::hash`].
+    pub fn short_hash(&self, purpose: &str, fields: &[&[u8]]) -> u128 {
+        let hash = self.hash(purpose, fields);
+        u128::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
+    }
+
+    /// The digest that the ledger commits to and an audit recomputes.
+    pub fn checkpoint_digest(&self, checkpoint: &[u8]) -> Digest {
+        self.hash("checkpoint", &[checkpoint])
+    }
+}

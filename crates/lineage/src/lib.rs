@@ -1,0 +1,44 @@
+//! A site's records and checkpoints on disk: plan, replay, purge, collect.
+//!
+//! The [`Workshop`] is the way in. Behind it, one thread (`foreman`) makes every decision and hands
+//! all slow work to short-lived threads. An erasure passes through these modules in turn:
+//!
+//! 1. `store` forgets the patient, so that no later training can read them.
+//! 2. `debts` opens a ticket, and each `lineage` retires the checkpoints that saw the patient.
+//! 3. The lineage's trainer makes new ones: `replay` retrains slices in the order that `schedule`
+//!    gives, and `amend` subtracts the patient where the learner can do so exactly.
+//! 4. The foreman reports a contribution, at a moment that `pacing` chooses.
+//! 5. `sweep` overwrites the records and deletes the checkpoints, durably, and the purge is reported.
+
+mod amend;
+mod audit;
+mod checkpoint;
+mod course;
+mod debts;
+mod disk;
+mod error;
+mod foreman;
+mod inbox;
+mod journal;
+mod keys;
+mod lineage;
+mod lineages;
+mod load;
+mod pacing;
+mod placement;
+mod replay;
+mod retry;
+mod schedule;
+mod status;
+mod store;
+mod sweep;
+mod trainer;
+mod workshop;
+
+pub use audit::Audit;
+pub use course::{Course, Keep};
+pub use error::Error;
+pub use load::{Loaded, Patient};
+pub use placement::Placement;
+pub use status::{Link, ShardState, ShardStatus, Status};
+pub use workshop::{Report, Settings, Workshop};

@@ -1,0 +1,122 @@
+//! The lineages that a site keeps at once, and which of them contributes.
+//!
+//! Mostly there is one. A candidate recipe or a new layout is trained beside it, and meanwhile erasures
+//! apply to both.
+
+use std::sync::Arc;
+
+use crate::checkpoint::Leftovers;
+use crate::lineage::{Lineage, LineageId};
+use crate::trainer::Tools;
+use crate::{Course, Keep};
+
+/// What the site has been told to train.
+#[derive(Clone)]
+pub(crate) struct Courses {
+    pub serving: Course,
+    pub candidate: Option<Course>,
+}
+
+pub(crate) struct Lineages {
+    tools: Arc<Tools>,
+    keep: Keep,
+    courses: Courses,
+    /// The first one contributes.
+    pub active: Vec<Lineage>,
+    /// No longer wanted, but their running jobs may yet write files.
+    leaving: Vec<Lineage>,
+    next_id: LineageId,
+}
+
+impl Lineages {
+    /// Resumes from the checkpoints on disk. If these are of another layout, that one contributes at first.
+    pub fn new(tools: Arc<Tools>, keep: Keep, courses: Courses, mut leftovers: Leftovers) -> Self {
+        let serving = courses.serving.clone();
+        let mut lineages = Self { tools, keep, courses, active: Vec::new(), leaving: Vec::new(), next_id: 0 };
+        lineages.add_missing(&mut leftovers);
+        for layout in
+            std::mem::take(&mut leftovers.layouts).into_iter().filter(|&layout| layout != serving.layout)
+        {
+            let earlier = lineages.begin(Course { layout, ..serving.clone() }, &mut leftovers);
+            if earlier.rows_serving() > lineages.contributing().rows_serving() {
+                lineages.active.insert(0, earlier);
+            }
+        }
+        lineages.arrange();
+        lineages
+    }
+
+    pub fn follow(&mut self, courses: Courses) {
+        self.courses = courses;
+        self.add_missing(&mut Leftovers::default());
+        self.arrange();
+    }
+
+    /// Puts the lineage that should contribute first, and dismisses those that are not wanted.
+    pub fn arrange(&mut self) {
+        let Courses { serving, candidate } = &self.courses;
+        let target = self.position(serving).expect("every course has a lineage");
+        if target > 0 && (self.active[target].is_whole() || !self.active[0].course.is_same_model(serving)) {
+            self.active[0].stop_contributing();
+            self.active.swap(0, target);
+        }
+        let is_wanted = |course: &Course| {
+            course.is_same(serving) || candidate.as_ref().is_some_and(|it| course.is_same(it))
+        };
+        self.leaving.extend(self.active.extract_if(1.., |lineage| !is_wanted(&lineage.course)));
+    }
+
+    /// Drops the dismissed lineages whose jobs have all ended, and names them.
+    pub fn drop_dismissed(&mut self) -> Vec<LineageId> {
+        let has_ended = |lineage: &mut Lineage| {
+            lineage.collect();
+            lineage.jobs == 0
+        };
+        self.leaving.extract_if(.., has_ended).map(|lineage| lineage.id).collect()
+    }
+
+    /// Dismissed lineages that are not dropped yet. Whom they saw is no longer tracked, so every purge waits.
+    pub fn leaving(&self) -> impl Iterator<Item = LineageId> {
+        self.leaving.iter().map(|lineage| lineage.id)
+    }
+
+    pub fn contributing(&self) -> &Lineage {
+        &self.active[0]
+    }
+
+    pub fn contributing_mut(&mut self) -> &mut Lineage {
+        &mut self.active[0]
+    }
+
+    pub fn is_candidate_ready(&self) -> bool {
+        let candidate = self.courses.candidate.as_ref().and_then(|candidate| self.position(candidate));
+        candidate.is_some_and(|position| self.active[position].is_whole())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.leaving.is_empty() && self.active.iter().all(Lineage::is_idle) && !self.contributing().has_news()
+    }
+
+    pub fn jobs(&self) -> usize {
+        self.active.iter().chain(&self.leaving).map(|lineage| lineage.jobs).sum()
+    }
+
+    fn position(&self, course: &Course) -> Option<usize> {
+        self.active.iter().position(|lineage| lineage.course.is_same(course))
+    }
+
+    fn add_missing(&mut self, leftovers: &mut Leftovers) {
+        let Courses { serving, candidate } = self.courses.clone();
+        for course in [serving].into_iter().chain(candidate) {
+            if self.position(&course).is_none() {
+                let lineage = self.begin(course, leftovers);
+                self.active.push(lineage);
+            }
+        }
+    }
+
+    fn begin(&mut self, course: Course, leftovers: &mut Leftovers) -> Lineage {
+        self.next_id += 1;
+        Lineage::new(self.next_id, self.tools.clone(), course, self.keep, leftovers)
+    }
+}

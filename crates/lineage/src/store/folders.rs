@@ -1,0 +1,102 @@
+//! The folders that hold segment files: the site's own, and perhaps a mirror of it.
+//!
+//! A segment has a random name, and only the process that made it appends to it. So a place means the
+//! same frame in every folder and in every old copy of one.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::frame::{ALIGNMENT_BYTES, Frame};
+use crate::Error;
+use crate::disk::Disk;
+use crate::keys::Secret;
+
+const FORMAT: &str = "v1";
+
+/// Names a segment file.
+pub(super) type SegmentId = u64;
+
+/// Some bytes of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub(super) segment: SegmentId,
+    pub(super) offset: u32,
+    pub(super) length: u32,
+}
+
+impl Place {
+    pub(super) fn end(&self) -> u64 {
+        u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+pub(super) struct Folders {
+    pub disk: Arc<dyn Disk>,
+    pub secret: Secret,
+    pub paths: Vec<PathBuf>,
+    /// Names the format and the key. Without it, another site's records would be wiped as damage.
+    prefix: String,
+}
+
+impl Folders {
+    pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
+        paths.iter().try_for_each(|path| disk.create_folder(path))?;
+        let prefix = format!("{FORMAT}-{:08x}-", secret.short_hash("folder", &[]) as u32);
+        Ok(Self { disk, secret, paths, prefix })
+    }
+
+    pub fn file(&self, folder: &Path, segment: SegmentId) -> PathBuf {
+        folder.join(format!("{}{segment:016x}", self.prefix))
+    }
+
+    /// A segment's file in each folder.
+    pub fn files(&self, segment: SegmentId) -> impl Iterator<Item = PathBuf> {
+        self.paths.iter().map(move |folder| self.file(folder, segment))
+    }
+
+    pub fn segments(&self, folder: &Path) -> Result<Vec<SegmentId>, Error> {
+        let parse = |name: &String| {
+            let id = name.strip_prefix(&self.prefix).and_then(|id| SegmentId::from_str_radix(id, 16).ok());
+            id.ok_or_else(|| Error::Foreign(folder.join(name)))
+        };
+        self.disk.list(folder)?.iter().map(parse).collect()
+    }
+
+    /// Makes the making and removing of segments durable.
+    pub fn sync_names(&self) -> Result<(), Error> {
+        self.paths.iter().try_for_each(|folder| self.disk.sync(folder))
+    }
+
+    /// The frame at `place` in one copy of its segment, if it is intact.
+    pub fn read(&self, file: &Path, place: Place) -> Result<Option<Frame>, Error> {
+        let bytes = self.disk.read(file, place.offset.into(), place.length as usize)?;
+        Ok(bytes.and_then(|bytes| Frame::parse(&self.secret, &bytes)))
+    }
+
+    /// Visits all of a segment that is not zeros: intact frames, and as `None` the remains of others.
+    pub fn scan(
+        &self,
+        folder: &Path,
+        segment: SegmentId,
+        mut visit: impl FnMut(Place, Option<Frame>),
+    ) -> Result<(), Error> {
+        let bytes = self.disk.read_all(&self.file(folder, segment))?;
+        let place =
+            |start: usize, end: usize| Place { segment, offset: start as u32, length: (end - start) as u32 };
+        let mut remains: Option<Place> = None;
+        let mut start = 0;
+        while start < bytes.len() {
+            let frame = Frame::parse(&self.secret, &bytes[start..]);
+            let end = bytes.len().min(start + frame.as_ref().map_or(ALIGNMENT_BYTES, Frame::length_bytes));
+            if frame.is_some() {
+                remains.take().into_iter().for_each(|remains| visit(remains, None));
+                visit(place(start, end), frame);
+            } else if bytes[start..end].iter().any(|&byte| byte != 0) {
+                remains = Some(place(remains.map_or(start, |remains| remains.offset as usize), end));
+            }
+            start = end;
+        }
+        remains.into_iter().for_each(|remains| visit(remains, None));
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! Which patients the store holds, and where. It lives in memory only, and is rebuilt by a scan.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use tamsin_protocol::Token;
+
+use super::folders::Place;
+use super::frame::Summary;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Entry {
+    pub summary: Summary,
+    pub place: Place,
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    /// Durable frames only.
+    pub entries: BTreeMap<Token, Entry>,
+    /// The sum of the entries' rows.
+    pub rows: u64,
+    /// Patients whose erasure has been ordered.
+    pub suppressed: HashSet<Token>,
+    /// Entries of which no copy is intact.
+    pub damaged: BTreeSet<Token>,
+    /// Entries of which some copy is intact and some copy is not.
+    pub(super) limping: BTreeSet<Token>,
+    /// Frames that no entry points to any more, and that have yet to be wiped.
+    pub(super) dead: Vec<Place>,
+}
+
+impl Index {
+    /// What is held of a patient, unless it is known to be damaged.
+    pub fn intact(&self, token: Token) -> Option<Entry> {
+        self.entries.get(&token).filter(|_| !self.damaged.contains(&token)).copied()
+    }
+
+    /// Returns the entry that this one replaces, whose frame is then dead.
+    pub fn insert(&mut self, token: Token, entry: Entry) -> Option<Entry> {
+        let old = self.remove(token);
+        self.dead.extend(old.map(|old| old.place));
+        self.rows += u64::from(entry.summary.rows);
+        self.entries.insert(token, entry);
+        old
+    }
+
+    /// The caller must see to it that the frame is wiped.
+    pub fn remove(&mut self, token: Token) -> Option<Entry> {
+        let entry = self.entries.remove(&token)?;
+        self.rows -= u64::from(entry.summary.rows);
+        self.damaged.remove(&token);
+        self.limping.remove(&token);
+        Some(entry)
+    }
+
+    /// Has a frame wiped that never became an entry, or is one no longer.
+    pub fn discard(&mut self, place: Place) {
+        self.dead.push(place);
+    }
+}

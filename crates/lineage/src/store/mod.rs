@@ -1,0 +1,244 @@
+//! A site's records: segment files of checksummed frames, one frame for each patient.
+//!
+//! A load appends frames. An erased or superseded frame is overwritten with zeros where it lies, so the
+//! cost of a purge follows the patient's size and not the file's. Compaction wins the space back later.
+//!
+//! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under an
+//! unchanged entry has found damage.
+
+mod chart;
+mod folders;
+mod frame;
+mod index;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use tamsin_protocol::Token;
+
+pub(crate) use self::chart::Chart;
+use self::folders::Folders;
+pub(crate) use self::folders::Place;
+pub(crate) use self::frame::{Frame, Summary};
+pub(crate) use self::index::{Entry, Index};
+use self::writer::Writer;
+use crate::Error;
+use crate::disk::Disk;
+use crate::keys::Secret;
+
+/// How many patients one round of upkeep restores from their other copy.
+const RESTORED_AT_ONCE: usize = 1024;
+
+pub(crate) struct Store {
+    folders: Folders,
+    /// Never held across a file call.
+    pub index: RwLock<Index>,
+    /// Held across file calls, and taken before the index.
+    writer: Mutex<Writer>,
+    next_sequence: AtomicU64,
+    /// Whether the writer may have a duty or a wasteful segment.
+    untidy: AtomicBool,
+}
+
+/// An intact frame that a scan found, perhaps in several folders.
+struct Sighting {
+    sequence: u64,
+    summary: Summary,
+    files: Vec<PathBuf>,
+}
+
+impl Store {
+    /// Indexes the newest intact frame of each patient in any folder, and lists all else for wiping:
+    /// whose a torn or damaged frame was cannot be known, so none may outlive the next purge.
+    pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
+        let folders = Folders::open(disk, secret, paths)?;
+        let mut writer = Writer::default();
+        let mut sightings = BTreeMap::<Token, Vec<(Place, Sighting)>>::new();
+        // What the last process wrote but did not sync is about to be believed, so it must be durable.
+        folders.sync_names()?;
+        for folder in &folders.paths {
+            for id in folders.segments(folder)? {
+                let file = folders.file(folder, id);
+                folders.disk.sync(&file)?;
+                folders.disk.drop_cache(&file)?;
+                let segment = writer.segments.entry(id).or_default();
+                segment.length_bytes = segment.length_bytes.max(folders.disk.length(&file)?);
+                folders.scan(folder, id, |place, frame| {
+                    let Some(Frame { token, sequence, summary, .. }) = frame else {
+                        tracing::warn!(file = %file.display(), bytes = place.length, "found torn or damaged records");
+                        return writer.to_wipe.entry(file.clone()).or_default().push(place);
+                    };
+                    let seen = sightings.entry(token).or_insert_with(|| Vec::with_capacity(1));
+                    match seen.iter_mut().find(|(other, _)| *other == place) {
+                        Some((_, twin)) => twin.files.push(file.clone()),
+                        None => seen.push((place, Sighting { sequence, summary, files: vec![file.clone()] })),
+                    }
+                })?;
+            }
+        }
+        let mut index = Index::default();
+        let mut last_sequence = 0;
+        for (token, mut seen) in sightings {
+            seen.sort_by_key(|(_, sighting)| (sighting.sequence, sighting.files.len()));
+            let (place, newest) = seen.pop().expect("a token is listed with its first sighting");
+            index.insert(token, Entry { summary: newest.summary, place });
+            index.limping.extend((newest.files.len() < folders.paths.len()).then_some(token));
+            writer.segments.entry(place.segment).or_default().live_bytes += u64::from(place.length);
+            last_sequence = last_sequence.max(newest.sequence);
+            for (place, superseded) in seen {
+                superseded
+                    .files
+                    .into_iter()
+                    .for_each(|file| writer.to_wipe.entry(file).or_default().push(place));
+            }
+        }
+        Ok(Self {
+            folders,
+            index: RwLock::new(index),
+            writer: Mutex::new(writer),
+            next_sequence: AtomicU64::new(last_sequence + 1),
+            untidy: AtomicBool::new(true),
+        })
+    }
+
+    /// Encodes a chart as the patient's newest frame.
+    pub fn frame(&self, token: Token, chart: &Chart) -> Frame {
+        Frame::new(&self.folders.secret, token, self.next_sequence.fetch_add(1, Ordering::Relaxed), chart)
+    }
+
+    /// A patient's present records; `None` if there are none, or if they turn out to be damaged.
+    pub fn read(&self, token: Token) -> Result<Option<Frame>, Error> {
+        loop {
+            let Some(entry) = self.index.read().intact(token) else { return Ok(None) };
+            let mut copies: Vec<_> = self
+                .folders
+                .files(entry.place.segment)
+                .map(|file| self.folders.read(&file, entry.place))
+                .collect();
+            let is_intact = |copy: &Result<Option<Frame>, Error>| matches!(copy, Ok(Some(frame)) if frame.summary == entry.summary);
+            if copies.iter().all(is_intact) {
+                return copies.swap_remove(0);
+            }
+            let mut index = self.index.write();
+            if index.entries.get(&token) != Some(&entry) {
+                continue;
+            }
+            if let Some(intact) = copies.iter().position(is_intact) {
+                index.limping.insert(token);
+                return copies.swap_remove(intact);
+            }
+            // A copy that could not be read may yet be intact.
+            copies.into_iter().try_for_each(|copy| copy.map(drop))?;
+            tracing::error!("a patient's records are damaged, and must be sent again");
+            index.damaged.insert(token);
+        }
+    }
+
+    /// The present records of a range of patients, in order of token.
+    pub fn read_range(&self, tokens: RangeInclusive<Token>) -> Result<Vec<Frame>, Error> {
+        let tokens: Vec<Token> = self.index.read().entries.range(tokens).map(|(&token, _)| token).collect();
+        tokens.into_iter().filter_map(|token| self.read(token).transpose()).collect()
+    }
+
+    /// Whether every folder has the patient's frame, as far as is known.
+    pub fn is_fully_held(&self, token: Token) -> bool {
+        !self.index.read().limping.contains(&token)
+    }
+
+    /// Makes the frames of patients who are not suppressed durable, and calls `commit` to put them in the
+    /// index or discard them. No purge runs in between, so none can miss them.
+    pub fn append<T>(
+        &self,
+        mut frames: Vec<Frame>,
+        commit: impl FnOnce(Vec<(Token, Entry)>) -> T,
+    ) -> Result<T, Error> {
+        let mut writer = self.writer.lock();
+        let index = self.index.read();
+        frames.retain(|frame| !index.suppressed.contains(&frame.token));
+        drop(index);
+        let places = writer
+            .append(&self.folders, &frames)
+            .inspect_err(|_| self.untidy.store(true, Ordering::SeqCst))?;
+        let entry = |(frame, place): (&Frame, Place)| (frame.token, Entry { summary: frame.summary, place });
+        Ok(commit(frames.iter().zip(places).map(entry).collect()))
+    }
+
+    /// Wipes `erased` and every other dead frame. On success, the files durably hold only what the index does.
+    pub fn purge(&self, erased: Vec<Place>) -> Result<(), Error> {
+        let mut writer = self.writer.lock();
+        let dead = std::mem::take(&mut self.index.write().dead);
+        erased.into_iter().chain(dead).for_each(|place| writer.wipe(&self.folders, place));
+        let settled = writer.settle(&self.folders);
+        self.untidy.store(settled.is_err() || writer.wasteful().is_some(), Ordering::SeqCst);
+        settled
+    }
+
+    /// Whether [`Self::tidy`] has anything to do.
+    pub fn is_untidy(&self) -> bool {
+        let index = self.index.read();
+        self.untidy.load(Ordering::SeqCst) || !index.dead.is_empty() || !index.limping.is_empty()
+    }
+
+    /// One bounded round of upkeep: restores some lost copies, or else compacts one segment.
+    pub fn tidy(&self) -> Result<(), Error> {
+        self.purge(Vec::new())?;
+        let mut writer = self.writer.lock();
+        let limping: Vec<Token> = self.index.read().limping.iter().take(RESTORED_AT_ONCE).copied().collect();
+        self.untidy.store(true, Ordering::SeqCst);
+        if !limping.is_empty() {
+            self.rewrite(&mut writer, limping)?;
+        } else if let Some(segment) = writer.wasteful() {
+            let inside =
+                |(&token, entry): (&Token, &Entry)| (entry.place.segment == segment).then_some(token);
+            let tokens = self.index.read().entries.iter().filter_map(inside).collect();
+            writer.seal(segment);
+            self.rewrite(&mut writer, tokens)?;
+            writer.remove(segment);
+        }
+        drop(writer);
+        self.purge(Vec::new())
+    }
+
+    /// Moves patients' frames to the end of the active segment.
+    fn rewrite(&self, writer: &mut Writer, tokens: Vec<Token>) -> Result<(), Error> {
+        let frames: Vec<Frame> =
+            tokens.into_iter().filter_map(|token| self.read(token).transpose()).collect::<Result<_, _>>()?;
+        let places = writer.append(&self.folders, &frames)?;
+        let mut index = self.index.write();
+        for (frame, place) in frames.iter().zip(places) {
+            if index.entries.contains_key(&frame.token) {
+                index.insert(frame.token, Entry { summary: frame.summary, place });
+            } else {
+                index.discard(place);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads every byte of every segment, whatever the index says. Returns the patients of whom a frame
+    /// was found, and how many bytes are neither zeros nor part of an intact frame.
+    pub fn survey(&self) -> Result<(BTreeSet<Token>, u64), Error> {
+        let (mut tokens, mut stray_bytes) = (BTreeSet::new(), 0);
+        for folder in &self.folders.paths {
+            let mut surveyed = BTreeSet::new();
+            loop {
+                // Between segments, purges get their turn. Compaction may then move frames to a new one.
+                let _writer = self.writer.lock();
+                let Some(id) = self.folders.segments(folder)?.into_iter().find(|&id| surveyed.insert(id))
+                else {
+                    break;
+                };
+                self.folders.scan(folder, id, |place, frame| match frame {
+                    Some(frame) => tokens.extend([frame.token]),
+                    None => stray_bytes += u64::from(place.length),
+                })?;
+            }
+        }
+        Ok((tokens, stray_bytes))
+    }
+}

@@ -1,0 +1,204 @@
+//! The handle through which a site stores, trains and erases.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use tamsin_protocol::{Contribution, Holding, Purge, SiteId, Token};
+
+use crate::checkpoint::Vault;
+use crate::debts::Debts;
+use crate::disk::{Disk, SystemDisk};
+use crate::foreman::Foreman;
+use crate::inbox::{Inbox, Orders};
+use crate::journal::Journal;
+use crate::keys::Secret;
+use crate::lineages::Courses;
+use crate::load::Loader;
+use crate::store::Store;
+use crate::sweep::Sweeper;
+use crate::trainer::Tools;
+use crate::{Audit, Course, Error, Keep, Link, Loaded, Patient, Placement, Status};
+
+/// Where and how a workshop works.
+#[derive(Clone)]
+pub struct Settings {
+    /// The site's data folder, in which the workshop uses `records`, `checkpoints` and `retired`.
+    pub dir: PathBuf,
+    /// A folder on another disk, for a second copy of the records.
+    pub mirror: Option<PathBuf>,
+    /// Shards of different sites train with different seeds.
+    pub site: SiteId,
+    /// The site's own key, for digests and noise.
+    pub secret: [u8; 32],
+    /// How many shards may train at once.
+    pub threads: usize,
+    /// Which checkpoints to keep; by default the fewest that the learner allows.
+    pub checkpoints: Option<Keep>,
+}
+
+impl Settings {
+    fn record_folders(&self) -> Vec<PathBuf> {
+        [&self.dir].into_iter().chain(&self.mirror).map(|dir| dir.join("records")).collect()
+    }
+}
+
+/// What a workshop has to tell the hubs.
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// What the site's shards can serve now.
+    Contribution {
+        /// It owes nothing to any patient of this order or an earlier one.
+        order: u64,
+        /// The contribution, which may be the same as the last.
+        contribution: Arc<Contribution>,
+    },
+    /// These patients are durably gone from all files, and every lineage has been retrained without them.
+    Purged(Vec<Purge>),
+}
+
+/// A site's records, checkpoints and training threads. Dropping it waits for the slices under way.
+pub struct Workshop {
+    tools: Arc<Tools>,
+    inbox: Arc<Inbox>,
+    loader: Loader,
+    foreman: Option<JoinHandle<()>>,
+    /// Other processes are kept out while these are open.
+    locks: Vec<File>,
+}
+
+impl Workshop {
+    /// Reads what is on disk. Nothing is trained or reported before both [`Self::follow`] and a first
+    /// [`Self::erase`], so that a restored backup is purged before it is used.
+    ///
+    /// `report` is called on the workshop's own thread, and must not wait for the workshop.
+    pub fn open(settings: Settings, report: impl Fn(Report) + Send + Sync + 'static) -> Result<Self, Error> {
+        let locks = settings
+            .record_folders()
+            .iter()
+            .map(|folder| SystemDisk.lock(folder))
+            .collect::<Result<_, _>>()?;
+        let mut workshop = Self::open_on(Arc::new(SystemDisk), settings, Box::new(report))?;
+        workshop.locks = locks;
+        Ok(workshop)
+    }
+
+    pub(crate) fn open_on(
+        disk: Arc<dyn Disk>,
+        settings: Settings,
+        report: Box<dyn Fn(Report) + Send + Sync>,
+    ) -> Result<Self, Error> {
+        let secret = Secret(settings.secret);
+        let store = Store::open(disk.clone(), secret.clone(), settings.record_folders())?;
+        let (vault, leftovers) = Vault::open(disk.clone(), secret.clone(), settings.dir.join("checkpoints"))?;
+        let (journal, notes) = Journal::open(disk, &settings.dir.join("retired"))?;
+        let (site, threads, rows_trained) = (settings.site, settings.threads.max(1), AtomicU64::new(0));
+        let tools = Arc::new(Tools { site, secret, store, vault, threads, rows_trained });
+        let inbox = Arc::new(Inbox::default());
+        let foreman = Foreman {
+            tools: tools.clone(),
+            inbox: inbox.clone(),
+            report,
+            keep: settings.checkpoints.unwrap_or(Keep::Head),
+            debts: Debts::recover(notes),
+            sweeper: Sweeper::new(tools.clone(), journal),
+        };
+        let foreman =
+            thread::Builder::new().name("tamsin-foreman".to_owned()).spawn(|| foreman.run(leftovers));
+        let foreman = Some(foreman.expect("the system has room for a thread"));
+        Ok(Self { tools, inbox, loader: Loader::default(), foreman, locks: Vec::new() })
+    }
+
+    /// Contributes for `serving`, trains `candidate` beside it, and collects all other lineages.
+    ///
+    /// A new layout of the same recipe is trained beside the old one, which contributes until the new one
+    /// is whole; so too if the old one is only found on disk.
+    pub fn follow(&self, serving: Course, candidate: Option<Course>) {
+        self.inbox.post(|requests| requests.courses = Some(Courses { serving, candidate }));
+    }
+
+    /// Orders an erasure and returns at once. From now on, loads suppress these patients.
+    ///
+    /// Orders increase; tokens may be none, repeated or not held. Every order is followed by a
+    /// [`Report::Contribution`] of that order or a later one, and after it every token by a [`Report::Purged`].
+    pub fn erase(&self, order: u64, tokens: Vec<Token>) {
+        self.tools.store.index.write().suppressed.extend(&tokens);
+        self.inbox.post(|requests| Orders { last: order, tokens }.add(&mut requests.orders));
+    }
+
+    /// The ledger has these patients' purges. Until then, erasing them again reports the same retired
+    /// checkpoints, even after a crash.
+    pub fn attested(&self, tokens: &[Token]) {
+        self.inbox.mention(|requests| requests.attested.extend(tokens));
+    }
+
+    /// Stores records, and returns once they are durable. After an error some may be stored; sending them
+    /// all again is safe.
+    pub fn load(&self, patients: Vec<Patient>) -> Result<Loaded, Error> {
+        self.loader.load(&self.tools, &self.inbox, patients)
+    }
+
+    /// What is durable and not known to be damaged, in order of token.
+    pub fn holdings(&self) -> Vec<(Token, Holding)> {
+        let index = self.tools.store.index.read();
+        index
+            .entries
+            .keys()
+            .filter_map(|&token| Some((token, index.intact(token)?.summary.holding())))
+            .collect()
+    }
+
+    /// One patient's entry in [`Self::holdings`].
+    pub fn holding(&self, token: Token) -> Option<Holding> {
+        self.tools.store.index.read().intact(token).map(|entry| entry.summary.holding())
+    }
+
+    /// Where the lineage that contributes has each patient; nowhere if they are not held.
+    pub fn placements(&self, tokens: &[Token]) -> Vec<Vec<Placement>> {
+        let layout = self.inbox.course().map(|course| course.layout);
+        let place = |&token| self.holding(token).and(layout).map(|layout| Placement::of(token, layout));
+        tokens.iter().map(|token| Vec::from_iter(place(token))).collect()
+    }
+
+    /// The workshop at this moment. It is not idle from the moment that a load or an erasure returns.
+    pub fn status(&self) -> Status {
+        let status = self.inbox.status();
+        let (checkpoints, checkpoint_bytes) = self.tools.vault.usage();
+        let rows_trained = self.tools.rows_trained.load(Ordering::Relaxed);
+        let index = self.tools.store.index.read();
+        let (patients, records) = (index.entries.len() as u64, index.rows);
+        Status { patients, records, rows_trained, checkpoints, checkpoint_bytes, ..status }
+    }
+
+    /// The checkpoints that a shard of the contributing lineage has, in order. Waits a moment for the answer.
+    pub fn chain(&self, shard: u32) -> Vec<Link> {
+        let (answer, answered) = mpsc::sync_channel(1);
+        self.inbox.mention(|requests| requests.chains.push((shard, answer)));
+        answered.recv().unwrap_or_default()
+    }
+
+    /// Retrains `shards` (by default all) from nothing, slice by slice, and scans the files. This takes as
+    /// long as training does; `progress` is told the rows of each slice that is done.
+    pub fn audit(&self, shards: Option<&[u32]>, progress: impl Fn(u64) + Sync) -> Result<Audit, Error> {
+        let course = self.inbox.course().ok_or(Error::NotRunning)?;
+        let all: Vec<u32> = (0..course.layout.shards).collect();
+        let audit = crate::audit::audit(&self.tools, &course, shards.unwrap_or(&all), &progress);
+        // It may have come upon damage.
+        self.inbox.post(|_| ());
+        audit
+    }
+}
+
+impl Drop for Workshop {
+    fn drop(&mut self) {
+        self.inbox.mention(|requests| requests.stop = true);
+        // The last handle may be dropped by `report`, on the foreman's own thread.
+        if let Some(foreman) =
+            self.foreman.take().filter(|foreman| foreman.thread().id() != thread::current().id())
+        {
+            drop(foreman.join());
+        }
+    }
+}
