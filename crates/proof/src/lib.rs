@@ -7,6 +7,8 @@ mod certificate;
 mod document;
 mod explanation;
 mod invalid;
+#[cfg(test)]
+mod story;
 
 pub use certificate::{Archive, Certificate, Docket, Evidence, Notary, Summary, Unprovable};
 pub use document::{Content, Signed, verify};

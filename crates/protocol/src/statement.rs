@@ -21,7 +21,8 @@ pub struct SignedHead {
 }
 
 impl SignedHead {
-    pub(crate) fn sign(head: Head, origin: &str, signer: &Signer) -> Self {
+    /// Signs `head`.
+    pub fn sign(head: Head, origin: &str, signer: &Signer) -> Self {
         Self { head, signature: signer.sign(head.text(origin).as_bytes()) }
     }
 
@@ -42,7 +43,8 @@ pub struct Commitment {
 }
 
 impl Commitment {
-    pub(crate) fn sign(root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
+    /// Commits `site` to the roster with this root.
+    pub fn sign(root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
         Self { root, signature: signer.sign(&Self::statement(root, site, origin)) }
     }
 
@@ -75,7 +77,8 @@ pub struct Presence {
 }
 
 impl Presence {
-    pub(crate) fn sign(head: Head, root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
+    /// Answers the roll call at `head`, for the roster with this root.
+    pub fn sign(head: Head, root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
         let signature = signer.sign(&Commitment::renewal(root, head, site, origin));
         Self { cosigned: SignedHead::sign(head, origin, signer), roster: Commitment { root, signature } }
     }
@@ -101,7 +104,8 @@ pub struct Attestation {
 }
 
 impl Attestation {
-    pub(crate) fn sign(purges: Vec<Purge>, head: Head, site: SiteId, origin: &str, signer: &Signer) -> Self {
+    /// Signs for all of `purges` at once.
+    pub fn sign(purges: Vec<Purge>, head: Head, site: SiteId, origin: &str, signer: &Signer) -> Self {
         let root = Self::tree(&purges).root();
         Self { head, purges, root, signature: signer.sign(&Self::statement(root, head, site, origin)) }
     }

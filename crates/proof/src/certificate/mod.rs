@@ -6,6 +6,8 @@
 mod check;
 mod explain;
 mod notary;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,197 @@
+use serde_json::{from_value, to_value, to_vec};
+use tamsin_protocol::Event;
+use tamsin_transparency::Roster;
+
+use super::*;
+use crate::story::*;
+
+/// Held by sites 1 and 3.
+const SHARED: u32 = 15;
+const UNKNOWN: u32 = 1_000;
+
+/// Erases six patients as far as the fence. Site 4 never enrols anyone, and never answers.
+fn cleared() -> Story {
+    let mut story = Story::new();
+    story.enrol(SITES[0], 0..20);
+    story.enrol(SITES[1], 30..50);
+    story.enrol(SITES[2], 20..30);
+    story.enrol(SITES[2], 12..18);
+    story.reseat(SITES[0]);
+    story.request([3, 14, SHARED, 16, 25, UNKNOWN]);
+    story.reseat(SITES[2]);
+    story.reseat(SITES[0]);
+    story
+}
+
+fn completed(mut story: Story) -> Story {
+    story.attest(SITES[0]);
+    story.attest(SITES[2]);
+    story.enrol(SITES[1], 50..55);
+    story
+}
+
+fn story() -> Story {
+    let mut story = cleared();
+    story.fence([0, 1, 2].map(|index| story.departure(SITES[index])));
+    completed(story)
+}
+
+fn evidence() -> Evidence {
+    let story = story();
+    story.evidence(SHARED, &story.roll(&SITES[..3]))
+}
+
+#[test]
+fn a_certificate_says_what_happened_and_what_it_takes_on_trust() {
+    let explanation = judge(evidence()).unwrap();
+    let text = explanation.to_string();
+    for expected in [
+        "was complete at 2027-01-15T08:00:11.000Z",
+        "taken by site-2 and accepted at 2027-01-15T08:00:06.000Z",
+        "held by site-1, site-3 and no other",
+        "site-3 signed at 2027-01-15T08:00:11.000Z that it had deleted the patient's records and 2 checkpoints",
+        "(entry 9) is the first",
+        "By 2027-01-15T08:00:09.000Z, 3 of 4 hospitals had signed",
+        "site-4 did not sign by then",
+    ] {
+        assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
+    }
+    assert_eq!(explanation.silent, ["site-4"]);
+}
+
+#[test]
+fn every_erasure_of_a_batch_has_a_certificate_that_names_no_other_patient() {
+    let story = story();
+    for (number, holders) in [(3, 1), (14, 2), (SHARED, 2), (16, 2), (25, 1), (UNKNOWN, 0)] {
+        let evidence = story.evidence(number, &story.roll(&SITES));
+        assert_eq!(evidence.holders.len(), holders);
+        let (text, bytes) =
+            (to_value(&evidence).unwrap().to_string(), postcard::to_stdvec(&evidence).unwrap());
+        let names =
+            |token: Token| text.contains(&token.to_string()) || bytes.windows(16).any(|seen| seen == token.0);
+        assert_eq!((0..=UNKNOWN).filter(|&other| names(patient(other))).collect::<Vec<_>>(), [number]);
+        assert_eq!(judge(evidence).unwrap().silent, [""; 0]);
+    }
+}
+
+#[test]
+fn there_is_no_evidence_until_the_last_holder_attests() {
+    let mut story = cleared();
+    story.fence([]);
+    story.attest(SITES[0]);
+    assert!(Docket::new(&story.state, patient(3)).is_some());
+    assert!(Docket::new(&story.state, patient(SHARED)).is_none());
+}
+
+#[test]
+fn any_change_to_the_file_is_refused() {
+    let mutants = mutants(&to_value(issue(Certificate::from(evidence()))).unwrap());
+    assert!(mutants.len() > 1_500);
+    for (change, mutant) in mutants {
+        assert!(crate::verify(&to_vec(&mutant).unwrap(), &trust()).is_err(), "{change} went unnoticed");
+    }
+}
+
+/// The outer signature would hide a field that nothing else covers, so here the issuer is in on it.
+#[test]
+fn any_change_is_refused_even_if_the_issuer_signs_it() {
+    let honest = Certificate::from(evidence());
+    let mut tried = 0;
+    for (change, mutant) in mutants(&to_value(&honest).unwrap()) {
+        // What does not survive parsing cannot be signed.
+        let Some(forged) = from_value::<Certificate>(mutant).ok().filter(|forged| *forged != honest) else {
+            continue;
+        };
+        let forged = if forged.summary == honest.summary { forged.evidence.into() } else { forged };
+        assert!(issue(forged).verify(&trust()).is_err(), "{change} went unnoticed");
+        tried += 1;
+    }
+    assert!(tried > 500);
+}
+
+#[test]
+fn another_federations_keys_are_refused() {
+    let certificate = issue(Certificate::from(evidence()));
+    let stranger = key(SiteId(99)).verifying_key();
+    let with = |change: &dyn Fn(&mut Trust)| {
+        let mut trust = trust();
+        change(&mut trust);
+        certificate.verify(&trust).unwrap_err()
+    };
+    assert_eq!(with(&|trust| trust.origin.push('2')), Invalid::Origin(ORIGIN.into()));
+    assert_eq!(with(&|trust| trust.hubs[0] = stranger), Invalid::UnsignedHead);
+    assert_eq!(with(&|trust| trust.sites[2] = stranger), Invalid::Signature(SITES[2], "its roster"));
+    assert_eq!(with(&|trust| trust.sites.push(stranger)), Invalid::Rosters);
+}
+
+/// Hides site 3 as a hub would that holds its own key and the issuer's. The hub writes a new last entry with
+/// `word` as that site's roster, and the other sites cosign it, since they cannot see each other's rosters.
+fn hide_holder(roster: Roster, word: impl Fn(Word) -> Word) -> Result<Explanation, Invalid> {
+    let story = story();
+    let mut roll = story.roll(&SITES);
+    roll.sites[2].roster = roster;
+    let roots = || roll.sites.iter().map(|called| called.roster.root());
+    let header =
+        Header { position: roll.header.position + 1, rosters: Header::rosters_root(roots()), ..roll.header };
+    roll.header = header;
+    roll.tree.push(header.leaf());
+    let head = Head { size: header.position, root: roll.tree.root(), ..roll.head.head };
+    roll.head = SignedHead::sign(head, ORIGIN, &signer(HUB));
+    for (site, member) in story.state.members() {
+        let presence =
+            tamsin_protocol::Presence::sign(head, member.roster.root(), site, ORIGIN, &signer(site));
+        roll.sites[usize::from(site.0) - 1].presence = Some(presence);
+    }
+    let mut evidence = story.evidence(SHARED, &roll);
+    evidence.rosters[2].word = word(evidence.rosters[2].word);
+    let hidden = evidence.holders.remove(1);
+    evidence.history.remove(&hidden.attestation.head.size);
+    judge(evidence)
+}
+
+#[test]
+fn a_hub_that_signs_again_cannot_drop_a_holder() {
+    let site = SITES[2];
+    let mut old = Roster::new(site.0);
+    old.extend(&(20..30).map(|number| patient(number).0).collect::<Vec<_>>());
+    let signed_once = Commitment::sign(old.root(), site, ORIGIN, &signer(site));
+    let forged = Commitment::sign(old.root(), site, ORIGIN, &signer(HUB));
+    let true_roster = story().state.member(site).unwrap().roster.clone();
+
+    assert_eq!(hide_holder(true_roster, |word| word), Err(Invalid::Unattested(site)));
+    assert_eq!(hide_holder(old.clone(), |word| word), Err(Invalid::Rosters));
+    for word in [Word::Present(signed_once), Word::Present(forged), Word::Silent(Some(forged))] {
+        assert_eq!(hide_holder(old.clone(), |_| word), Err(Invalid::Signature(site, "its roster")));
+    }
+    // What remains is to call the holder unreachable, which no file can refute. The verdict then says so.
+    assert_eq!(hide_holder(old, |_| Word::Silent(Some(signed_once))).unwrap().silent, ["site-3"]);
+}
+
+#[test]
+fn a_site_that_was_shown_another_history_gives_the_fork_away() {
+    let (mut story, mut fork) = (cleared(), cleared());
+    story.request([40]);
+    fork.request([41]);
+    story.fence([story.departure(SITES[0]), fork.departure(SITES[1])]);
+    let story = completed(story);
+    assert_eq!(judge(story.evidence(SHARED, &story.roll(&SITES))), Err(Invalid::Fork(SITES[1])));
+}
+
+#[test]
+fn a_fence_may_not_count_a_site_that_still_served() {
+    let mut story = Story::new();
+    story.enrol(SITES[0], [SHARED]);
+    story.request([SHARED]);
+    let early = story.departure(SITES[1]);
+    story.reseat(SITES[0]);
+    story.write([Event::Fence { floor: story.state.floor(), departures: vec![early] }]);
+    story.attest(SITES[0]);
+    let verdict = judge(story.evidence(SHARED, &story.roll(&SITES)));
+    assert_eq!(verdict, Err(Invalid::Unproven("every site reached the fence")));
+}
+
+#[test]
+fn the_issuer_must_itself_have_signed_the_head() {
+    let story = story();
+    assert_eq!(judge(story.evidence(SHARED, &story.roll(&SITES[1..]))), Err(Invalid::AbsentIssuer(ISSUER)));
+}

@@ -1,0 +1,214 @@
+//! A small federation whose ledger the tests write by hand, holding every key.
+
+use ed25519_dalek::SigningKey;
+use serde_json::Value;
+use tamsin_node::Trust;
+use tamsin_protocol::hub::{Called, Roll};
+use tamsin_protocol::{
+    Attestation, Charter, Commitment, Course, Departure, Digest, Entry, Event, Layout, Manifest, Presence,
+    Publication, Purge, Recipe, Request, Retirement, SeatChange, ShardHead, SignedHead, Signer, SiteId,
+    State, Token,
+};
+
+use crate::{Certificate, Content, Docket, Evidence, Explanation, Invalid, Notary, Signed};
+
+pub const ORIGIN: &str = "tamsin/test";
+pub const SITES: [SiteId; 4] = [SiteId(1), SiteId(2), SiteId(3), SiteId(4)];
+pub const ISSUER: SiteId = SiteId(1);
+/// Not a site: stands for the hub where a key is wanted.
+pub const HUB: SiteId = SiteId(0);
+const LAYOUT: Layout = Layout { shards: 2, slices: 3 };
+
+pub fn key(of: SiteId) -> SigningKey {
+    SigningKey::from_bytes(&[of.0 as u8; 32])
+}
+
+pub fn signer(of: SiteId) -> Signer {
+    Box::new(key(of))
+}
+
+pub fn trust() -> Trust {
+    let public = |of| key(of).verifying_key();
+    Trust { origin: ORIGIN.into(), hubs: vec![public(HUB)], sites: SITES.map(public).into() }
+}
+
+pub fn patient(number: u32) -> Token {
+    let hash = Digest::of("patient", &[&number.to_le_bytes()]);
+    Token(std::array::from_fn(|index| hash.0[index]))
+}
+
+fn digest(number: u64) -> Digest {
+    Digest::of("test", &[&number.to_le_bytes()])
+}
+
+pub fn issue<T: Content>(content: T) -> Signed<T> {
+    Signed::new(content, ORIGIN, ISSUER, &key(ISSUER))
+}
+
+/// The verdict on evidence that the issuing site signs without looking.
+pub fn judge(evidence: Evidence) -> Result<Explanation, Invalid> {
+    crate::verify(&serde_json::to_vec(&issue(Certificate::from(evidence))).unwrap(), &trust())
+}
+
+#[derive(Clone)]
+pub struct Story {
+    pub state: State,
+    entries: Vec<Entry>,
+}
+
+impl Story {
+    pub fn new() -> Self {
+        let recipe =
+            Recipe { learner: "mlp".into(), seed: 1, features: String::new(), settings: String::new() };
+        let course = Course { recipe, layout: LAYOUT };
+        let charter = Charter { origin: ORIGIN.into(), sites: trust().sites, course, lease_ms: 5_000 };
+        let mut story = Self { state: State::new(&charter), entries: Vec::new() };
+        story.write([Event::Found(charter)]);
+        story
+    }
+
+    pub fn write(&mut self, events: impl IntoIterator<Item = Event>) {
+        let time_ms = 1_800_000_000_000 + 1_000 * self.state.position();
+        let entry = Entry { time_ms, events: events.into_iter().collect() };
+        self.state.apply(&entry);
+        self.entries.push(entry);
+    }
+
+    pub fn enrol(&mut self, site: SiteId, patients: impl IntoIterator<Item = u32>) {
+        let tokens: Vec<Token> = patients.into_iter().map(patient).collect();
+        let added: Vec<_> = tokens.iter().map(|token| token.0).collect();
+        let root = self.state.member(site).unwrap().roster.root_with(&added);
+        self.write([Event::Enrol {
+            site,
+            tokens,
+            commitment: Commitment::sign(root, site, ORIGIN, &signer(site)),
+        }]);
+    }
+
+    pub fn request(&mut self, patients: impl IntoIterator<Item = u32>) {
+        let accepted_ms = self.entries.last().unwrap().time_ms + 1_000;
+        let requests = patients.into_iter().map(|number| Request { token: patient(number), accepted_ms });
+        self.write([Event::Erase { site: SiteId(2), requests: requests.collect() }]);
+    }
+
+    /// Publishes a version in which `site` is clean of all its duties.
+    pub fn reseat(&mut self, site: SiteId) {
+        let name = digest(self.state.position());
+        let shards = vec![ShardHead { slices: LAYOUT.slices, checkpoint: name }; 2];
+        let manifest = Manifest { recipe: digest(0), shards, rows_serving: 9, rows_held: 9 };
+        let clean_through = self.state.erasures().last_duty(site);
+        let changes = vec![SeatChange { site, clean_through, contribution: Some((name, manifest)) }];
+        self.write([Event::Publish(Publication { name, changes })]);
+    }
+
+    pub fn departure(&self, site: SiteId) -> Departure {
+        Departure { site, cosigned: SignedHead::sign(self.state.head(), ORIGIN, &signer(site)) }
+    }
+
+    pub fn fence(&mut self, departures: impl IntoIterator<Item = Departure>) {
+        self.write([Event::Fence {
+            floor: self.state.floor(),
+            departures: departures.into_iter().collect(),
+        }]);
+    }
+
+    /// Has `site` attest all that it owes, in purges of three patients.
+    pub fn attest(&mut self, site: SiteId) {
+        let erasures = self.state.erasures();
+        let open = erasures.open().map(|(&token, _)| token);
+        let owed: Vec<Token> =
+            open.filter(|&token| erasures.waiting_for(token).any(|by| by == site)).collect();
+        let purge = |(tokens, number): (&[Token], u64)| {
+            let heads =
+                |base| [2, 3].map(|slices| ShardHead { slices, checkpoint: digest(base + number) }).into();
+            let (retired, replacements) = (heads(1 << 32), heads(2 << 32));
+            let retirement =
+                Retirement { recipe: digest(0), layout: LAYOUT, shard: 1, retired, replacements };
+            Purge { tokens: tokens.into(), retirements: vec![retirement] }
+        };
+        let purges = owed.chunks(3).zip(0..).map(purge).collect();
+        let attestation = Attestation::sign(purges, self.state.head(), site, ORIGIN, &signer(site));
+        self.write([Event::Attest { site, attestation }]);
+    }
+
+    /// A roll that the `present` sites answer.
+    pub fn roll(&self, present: &[SiteId]) -> Roll {
+        let head = self.state.head();
+        let sites = self.state.members().map(|(site, member)| Called {
+            roster: member.roster.clone(),
+            commitment: member.commitment,
+            presence: (present.contains(&site))
+                .then(|| Presence::sign(head, member.roster.root(), site, ORIGIN, &signer(site))),
+        });
+        Roll {
+            head: SignedHead::sign(head, ORIGIN, &signer(HUB)),
+            tree: self.state.tree().clone(),
+            header: self.state.header().unwrap(),
+            sites: sites.collect(),
+        }
+    }
+
+    pub fn notary(&self) -> Notary {
+        let entries = self.entries.clone();
+        Notary::new(Box::new(move |position| Ok(entries[position as usize - 1].clone())))
+    }
+
+    pub fn evidence(&self, number: u32, roll: &Roll) -> Evidence {
+        self.notary().evidence(&Docket::new(&self.state, patient(number)).unwrap(), roll).unwrap()
+    }
+}
+
+/// Every document that differs from `value` by one small change, with the path of that change.
+pub fn mutants(value: &Value) -> Vec<(String, Value)> {
+    let mut found: Vec<(String, Value)> = Vec::new();
+    let mut here = |change: &str, mutant: Value| found.push((format!(" {change}"), mutant));
+    here("nulled", if value.is_null() { 0.into() } else { Value::Null });
+    match value {
+        Value::Null => {}
+        Value::Bool(truth) => here("flipped", (!truth).into()),
+        Value::Number(number) => {
+            let number = number.as_u64().unwrap();
+            [number.wrapping_sub(1), number + 1, u64::MAX]
+                .into_iter()
+                .for_each(|other| here("changed", other.into()));
+        }
+        Value::String(text) => {
+            for at in [0, text.len() / 2, text.trim_end_matches('=').len() - 1] {
+                let other = if &text[at..=at] == "1" { "2" } else { "1" };
+                here("changed", format!("{}{other}{}", &text[..at], &text[at + 1..]).into());
+            }
+            here("lengthened", format!("{text} ").into());
+        }
+        Value::Array(items) => {
+            here("padded", [&items[..], &[Value::Null]].concat().into());
+            for (at, item) in items.iter().enumerate() {
+                let spliced = |with: &[Value]| Value::from([&items[..at], with, &items[at + 1..]].concat());
+                found.push((format!("/{at} dropped"), spliced(&[])));
+                found.push((format!("/{at} repeated"), spliced(&[item.clone(), item.clone()])));
+                found.extend(
+                    mutants(item)
+                        .into_iter()
+                        .map(|(path, mutant)| (format!("/{at}{path}"), spliced(&[mutant]))),
+                );
+            }
+        }
+        Value::Object(fields) => {
+            let with = |name: &str, field: Option<Value>| {
+                let mut fields = fields.clone();
+                fields.remove(name);
+                fields.extend(field.map(|field| (name.to_owned(), field)));
+                Value::Object(fields)
+            };
+            here("extended", with("999", Some(Value::Array(Vec::new()))));
+            for (name, field) in fields {
+                found.push((format!("/{name} dropped"), with(name, None)));
+                found.extend(
+                    mutants(field)
+                        .into_iter()
+                        .map(|(path, mutant)| (format!("/{name}{path}"), with(name, Some(mutant)))),
+                );
+            }
+        }
+    }
+    found
+}
