@@ -1,13 +1,15 @@
 //! `tamsin init`.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tamsin_node::{Host, Keep, Plan};
-use tamsin_protocol::{Layout, Recipe};
+use tamsin_protocol::{Layout, Recipe, SiteId};
+use tamsin_worker::{Identity, Launch};
+
+use super::learner;
 
 /// Found a federation: make a folder of settings and keys for each node
 ///
@@ -57,6 +59,9 @@ pub struct RecipeArgs {
     /// What trains each shard
     #[arg(long, value_name = "NAME", default_value = tamsin_learn::DEFAULT_LEARNER)]
     learner: String,
+    /// Train with your own learner, started by a command such as "python -m tamsin.worker my_learner.py"
+    #[arg(long, value_name = "COMMAND", value_parser = learner::launch, conflicts_with_all = ["learner", "settings"])]
+    worker: Option<Launch>,
     /// The root of all randomness in training
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
@@ -71,11 +76,12 @@ pub struct RecipeArgs {
 impl RecipeArgs {
     /// The learner's default recipe with these changes, not yet checked by the learner.
     pub fn recipe(&self) -> Result<Recipe> {
-        let mut recipe = tamsin_learn::default_recipe(&self.learner, self.seed)?;
-        if let Some(path) = &self.features {
-            recipe.features =
-                fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        }
+        let features = learner::features(self.features.as_deref())?;
+        let usual = match &self.worker {
+            Some(worker) => learner::vet(worker, &features)?.recipe(self.seed),
+            None => tamsin_learn::default_recipe(&self.learner, self.seed)?,
+        };
+        let mut recipe = Recipe { features, ..usual };
         if !self.settings.is_empty() {
             let mut settings: toml::Table = recipe.settings.parse()?;
             settings.extend(self.settings.iter().cloned());
@@ -88,7 +94,7 @@ impl RecipeArgs {
 pub fn run(args: Args) -> Result<()> {
     let Args { dir, sites, hubs, lease, base_port, hosts, etcd, checkpoints, .. } = args;
     let recipe = args.recipe.recipe()?;
-    let learner = tamsin_learn::learner(&recipe)?;
+    let learner = tamsin_worker::learner(&recipe, None)?;
     anyhow::ensure!(
         checkpoints != Some(Keep::Head) || learner.reversible().is_some(),
         "{} erases by replaying slices, so it needs --checkpoints every-slice",
@@ -99,6 +105,10 @@ pub fn run(args: Args) -> Result<()> {
         Layout { shards: args.shards.unwrap_or(usual.shards), slices: args.slices.unwrap_or(usual.slices) };
     let plan = Plan { sites, hubs, layout, checkpoints, recipe, lease, base_port, hosts, etcd };
     let directory = tamsin_node::init(&dir, &plan)?;
+    if let Some(worker) = &args.recipe.worker {
+        let identity = Identity::in_recipe(&plan.recipe)?;
+        (1..=sites).try_for_each(|site| worker.install(&dir.join(SiteId(site).to_string()), &identity))?;
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&directory)?);
         return Ok(());

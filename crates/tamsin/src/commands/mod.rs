@@ -3,6 +3,7 @@
 
 mod completions;
 mod init;
+mod learner;
 mod synth;
 mod token;
 mod up;
@@ -32,6 +33,7 @@ commands! {
     Init => init,
     Up => up,
     Verify => verify,
+    Learner => learner,
     Token => token,
     Completions => completions,
 }

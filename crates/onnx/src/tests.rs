@@ -1,0 +1,84 @@
+//! Agreement with onnxruntime is tested in tests/onnxruntime.rs.
+
+use proptest::prelude::*;
+use prost::Message;
+
+use crate::Network;
+use crate::proto::{FLOAT, Graph, Model, Named, Node, Tensor};
+
+/// A model from `x` to `y`, with nodes written like "y Add x b", and the constants `w` (2 x 2), `v` (2 x 1) and `b`.
+fn model(nodes: &[&str], bias: f32) -> Vec<u8> {
+    let node = |text: &&str| {
+        let words: Vec<String> = text.split(' ').map(Into::into).collect();
+        Node {
+            outputs: words[..1].into(),
+            operator: words[1].clone(),
+            inputs: words[2..].into(),
+            attributes: vec![],
+        }
+    };
+    let tensor = |name: &str, dims: &[i64], floats: &[f32]| Tensor {
+        name: name.into(),
+        dims: dims.into(),
+        floats: floats.into(),
+        data_type: FLOAT,
+        ..Tensor::default()
+    };
+    let graph = Graph {
+        nodes: nodes.iter().map(node).collect(),
+        initializers: vec![
+            tensor("w", &[2, 2], &[1.0, -2.0, 3.0, -4.0]),
+            tensor("v", &[2, 1], &[0.5, 9.0]),
+            tensor("b", &[], &[bias]),
+        ],
+        inputs: vec![Named { name: "x".into() }],
+        outputs: vec![Named { name: "y".into() }],
+    };
+    Model { graph: Some(graph) }.encode_to_vec()
+}
+
+const LAYERS: [&str; 3] = ["h Gemm x w b", "r Relu h", "y MatMul r v"];
+
+#[test]
+fn runs_two_layers() {
+    let network = Network::read(&model(&LAYERS, 1.0), 2).unwrap();
+    assert_eq!(network.run(&[1.0, 2.0], &mut Vec::new()), 4.0);
+}
+
+#[test]
+fn says_why_it_refuses() {
+    let check = |nodes: &[&str], bias, inputs, expected| {
+        let refusal = Network::read(&model(nodes, bias), inputs).err().unwrap().to_string();
+        assert!(refusal.contains(expected), "{refusal}");
+    };
+    check(&["h LSTM x", "y MatMul h v"], 1.0, 2, "LSTM is not supported");
+    check(&LAYERS, f32::NAN, 2, "not finite");
+    check(&LAYERS, 1.0, 3, "takes 2 numbers but is given 3");
+    check(&["y Relu x"], 1.0, 2, "one number for each record");
+    check(&["y Add x v"], 1.0, 2, "not matrices");
+    check(&["h Reshape x b", "y MatMul h v"], 1.0, 2, "Reshape is not supported");
+    check(&vec!["y Relu x"; 10_000], 1.0, 1_000, "too large");
+}
+
+proptest! {
+    #[test]
+    fn no_damage_makes_it_panic(damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4)) {
+        let mut bytes = model(&LAYERS, 1.0);
+        for (index, byte) in damage {
+            *index.get_mut(&mut bytes) = byte;
+        }
+        if let Ok(network) = Network::read(&bytes, 2) {
+            network.run(&[1.0, 2.0], &mut Vec::new());
+        }
+    }
+
+    #[test]
+    fn no_graph_makes_it_panic(
+        nodes in prop::collection::vec("[hy] (Gemm|MatMul|Add|Clip|Gather|Transpose|Softmax|(Batch|Layer)Normalization)( [xhwvb]){0,5}", 1..5),
+    ) {
+        let nodes: Vec<&str> = nodes.iter().map(String::as_str).collect();
+        if let Ok(network) = Network::read(&model(&nodes, -1.0), 2) {
+            network.run(&[1.0, 2.0], &mut Vec::new());
+        }
+    }
+}

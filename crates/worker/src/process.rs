@@ -1,0 +1,183 @@
+//! One worker process, and what is said over its standard input and output.
+//!
+//! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the learner's state,
+//! and a payload. The worker speaks first, to say who it is. Then each request, whose payload is a slice as an
+//! Arrow stream, gets one reply, whose payload is an ONNX model. The worker exits when its input ends.
+
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tamsin_learn::{Error, Seed};
+
+use crate::{Identity, Launch};
+
+const PROTOCOL: u32 = 1;
+const MAX_FIELD_BYTES: u64 = 1 << 30;
+
+/// Who reads what a worker prints.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Audience {
+    /// The learner's author. The records are synthetic, so everything is shown.
+    Author,
+    /// A site's log. A learner may print records, so only the kind and place of a failure come back.
+    Site,
+}
+
+/// Where training takes up.
+#[derive(Clone, Copy)]
+pub enum Origin<'a> {
+    /// A new learner.
+    Seed(Seed),
+    /// A new learner, restored.
+    State(&'a [u8]),
+    /// The learner that trained last, as it is. Only `check` uses this, to find what a state leaves out.
+    Memory,
+}
+
+/// What training a slice gives.
+#[derive(Clone, PartialEq)]
+pub struct Trained {
+    pub state: Vec<u8>,
+    pub onnx: Vec<u8>,
+}
+
+#[derive(Deserialize)]
+struct Greeting {
+    protocol: u32,
+    #[serde(default)]
+    identity: serde_json::Value,
+}
+
+#[derive(Serialize)]
+struct Request {
+    origin: &'static str,
+    start_seed: u32,
+    seed: u32,
+    rehearsal: bool,
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    failure: Option<String>,
+}
+
+/// Killed when dropped.
+pub struct Worker {
+    child: Child,
+    link: BufReader<UnixStream>,
+    timeout: Duration,
+    audience: Audience,
+}
+
+impl Worker {
+    pub fn start(launch: &Launch, audience: Audience) -> Result<(Self, Identity), Error> {
+        let [program, arguments @ ..] = &launch.command[..] else {
+            return Err(Error::Training("the worker's command is empty".into()));
+        };
+        let spawn = || {
+            // A socket, unlike a pipe, can time out without a thread to watch it.
+            let (ours, theirs) = UnixStream::pair()?;
+            ours.set_read_timeout(Some(launch.timeout))?;
+            ours.set_write_timeout(Some(launch.timeout))?;
+            let child = Command::new(program)
+                .args(arguments)
+                .current_dir(&launch.directory)
+                .stdin(OwnedFd::from(theirs.try_clone()?))
+                .stdout(OwnedFd::from(theirs))
+                .stderr(if audience == Audience::Author { Stdio::inherit() } else { Stdio::null() })
+                .spawn()?;
+            io::Result::Ok(Self { child, link: BufReader::new(ours), timeout: launch.timeout, audience })
+        };
+        let mut worker =
+            spawn().map_err(|error| Error::Training(format!("cannot run {program:?}: {error}")))?;
+        let (greeting, _): (Greeting, _) =
+            worker.receive().map_err(|error| worker.explain(&error, "starting"))?;
+        match serde_json::from_value(greeting.identity) {
+            Ok(identity) if greeting.protocol == PROTOCOL => Ok((worker, identity)),
+            _ => Err(Error::Training(format!(
+                "the worker speaks protocol {}, and this release speaks {PROTOCOL}",
+                greeting.protocol
+            ))),
+        }
+    }
+
+    /// Trains one slice. After an error the worker must be dropped.
+    pub fn train(&mut self, origin: Origin, slice: &[u8], seed: Seed) -> Result<Trained, Error> {
+        let (origin, start_seed, state): (_, _, &[u8]) = match origin {
+            Origin::Seed(seed) => ("seed", shorten(seed), &[]),
+            Origin::State(state) => ("state", 0, state),
+            Origin::Memory => ("memory", 0, &[]),
+        };
+        let request =
+            Request { origin, start_seed, seed: shorten(seed), rehearsal: self.audience == Audience::Author };
+        match self.send(&request, state, slice).and_then(|()| self.receive()) {
+            Ok((Reply { failure: None }, trained)) => Ok(trained),
+            Ok((Reply { failure: Some(failure) }, _)) => {
+                Err(Error::Training(format!("the learner raised {failure:.200}")))
+            }
+            Err(error) => Err(self.explain(&error, "training")),
+        }
+    }
+
+    /// Whether it is still there. A scheduler may end a worker that has been idle.
+    pub fn is_running(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(None))
+    }
+
+    fn send(&mut self, request: &Request, state: &[u8], payload: &[u8]) -> io::Result<()> {
+        let mut message = Vec::new();
+        for field in [&serde_json::to_vec(request)?, state, payload] {
+            message.extend((field.len() as u64).to_le_bytes());
+            message.extend(field);
+        }
+        self.link.get_mut().write_all(&message)
+    }
+
+    fn receive<Header: DeserializeOwned>(&mut self) -> io::Result<(Header, Trained)> {
+        let header = serde_json::from_slice(&self.field()?).map_err(|_| ErrorKind::InvalidData)?;
+        Ok((header, Trained { state: self.field()?, onnx: self.field()? }))
+    }
+
+    fn field(&mut self) -> io::Result<Vec<u8>> {
+        let mut length = [0; size_of::<u64>()];
+        self.link.read_exact(&mut length)?;
+        let length = Some(u64::from_le_bytes(length)).filter(|length| *length <= MAX_FIELD_BYTES);
+        let mut field = vec![0; length.ok_or(ErrorKind::InvalidData)? as usize];
+        self.link.read_exact(&mut field)?;
+        Ok(field)
+    }
+
+    fn explain(&self, error: &io::Error, doing: &str) -> Error {
+        Error::Training(match error.kind() {
+            ErrorKind::WouldBlock | ErrorKind::TimedOut => {
+                format!(
+                    "the worker hung while {doing}: no answer in {}",
+                    humantime::format_duration(self.timeout)
+                )
+            }
+            ErrorKind::InvalidData => {
+                format!("the worker wrote something else to its standard output while {doing}")
+            }
+            _ if self.audience == Audience::Author => format!("the worker crashed while {doing}"),
+            _ => format!("the worker crashed while {doing}; `tamsin learner check` shows what it prints"),
+        })
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        // These fail only if it has already gone.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Every library takes a seed of 32 bits, and not all take more.
+fn shorten([a, b, c, d, ..]: Seed) -> u32 {
+    u32::from_le_bytes([a, b, c, d])
+}

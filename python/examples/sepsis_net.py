@@ -1,0 +1,35 @@
+"""A complete PyTorch learner. Try it: tamsin learner check "python -m tamsin.worker sepsis_net.py" """
+
+from collections.abc import Sequence
+
+import torch
+from torch import nn
+
+from tamsin import Slice
+from tamsin.pytorch import Stateful, TorchLearner
+
+EPOCHS = 4
+BATCH_ROWS = 32
+
+
+class SepsisNet(TorchLearner):
+    def __init__(self, inputs: Sequence[str], seed: int) -> None:
+        super().__init__(inputs, seed)
+        output = nn.Linear(16, 1)
+        nn.init.constant_(output.bias, -3.9)  # About one hour in fifty is septic.
+        self.network = nn.Sequential(nn.Linear(len(inputs), 16), nn.ReLU(), nn.Dropout(0.1), output)
+        self.optimizer = torch.optim.Adam(self.network.parameters(), lr=0.001)
+
+    def stateful(self) -> list[Stateful]:
+        return [self.network, self.optimizer]
+
+    def train(self, data: Slice, seed: int) -> None:
+        torch.manual_seed(seed)  # For the shuffle and the dropout.
+        inputs, labels = torch.from_numpy(data.inputs), torch.from_numpy(data.labels)
+        for _ in range(EPOCHS):
+            for batch in torch.randperm(len(labels)).split(BATCH_ROWS):
+                logits = self.network(inputs[batch])[:, 0]
+                loss = nn.functional.binary_cross_entropy_with_logits(logits, labels[batch])
+                self.optimizer.zero_grad()
+                loss.backward()
+                self.optimizer.step()

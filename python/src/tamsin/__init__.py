@@ -1,0 +1,20 @@
+"""Talk to a Tamsin site, or bring your own learner.
+
+Nothing here imports a numerical library, so that a worker can configure them before they load.
+"""
+
+from tamsin.client import Client, Erasure, Loaded, Prediction, Predictions, TamsinError, Unavailable, verify
+from tamsin.learner import Learner, Slice
+
+__all__ = [
+    "Client",
+    "Erasure",
+    "Learner",
+    "Loaded",
+    "Prediction",
+    "Predictions",
+    "Slice",
+    "TamsinError",
+    "Unavailable",
+    "verify",
+]

@@ -1,0 +1,234 @@
+"""A site's HTTP interface, in terms of data frames."""
+
+from __future__ import annotations
+
+import io
+import json
+import subprocess
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+from typing import Any, Literal, Protocol
+
+import requests
+
+State = Literal["accepted", "fenced", "complete"]
+
+_STATES: list[State] = ["accepted", "fenced", "complete"]
+_PARQUET = "application/vnd.apache.parquet"
+_MAX_IDS = 50_000
+# Well within a site's 64 MiB even if nothing compresses.
+_LOAD_ROWS = 100_000
+_POLL_SECONDS = 0.2
+
+
+class Frame(Protocol):
+    """A pandas or Polars frame, or an Arrow table."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
+
+
+class TamsinError(Exception):
+    """A refusal, with the site's reason."""
+
+
+class Unavailable(TamsinError):
+    """Not done, and safe to try again."""
+
+
+@dataclass(frozen=True)
+class Loaded:
+    """What became of the rows. Those of erased patients are suppressed."""
+
+    stored: int
+    unchanged: int
+    suppressed: int
+
+
+@dataclass(frozen=True)
+class Prediction:
+    risk: float
+    model_version: str
+    shards_serving: int
+    shards_total: int
+
+
+@dataclass(frozen=True)
+class Predictions:
+    risks: list[float] = field(repr=False)
+    model_version: str
+
+
+@dataclass(frozen=True)
+class Erasure:
+    id: str
+    state: State
+    waiting_for: list[str]
+    due_at: datetime
+
+
+class Client:
+    """One site. Whatever the site says is safe to retry is retried for `patience` seconds."""
+
+    def __init__(
+        self,
+        url: str,
+        *,
+        token: str,
+        ca: str | Path | None = None,
+        patience: float = 30,
+        timeout: float = 300,
+    ) -> None:
+        self._url = url.rstrip("/")
+        self._ca = str(ca) if ca else True
+        self._patience = patience
+        self._timeout = timeout
+        self._session = requests.Session()
+        self._session.headers["Authorization"] = f"Bearer {token}"
+
+    @classmethod
+    def from_cluster(cls, folder: str | Path, site: str = "site-1") -> Client:
+        """A site of the federation that `tamsin init` made in `folder`, with its admin token."""
+        folder = Path(folder)
+        cluster = json.loads((folder / "cluster.json").read_text())
+        node = {node["name"]: node for node in cluster["nodes"]}[site]
+        return cls(
+            node["url"], token=(folder / node["token_file"]).read_text().strip(), ca=folder / cluster["ca"]
+        )
+
+    def load(self, records: Frame) -> Loaded:
+        """Stores labelled records. A large frame goes in pieces; if one is refused, those before it stay."""
+        table = _table(records)
+        pieces = (table.slice(start, _LOAD_ROWS) for start in range(0, len(table), _LOAD_ROWS))
+        replies = [self._send_table("/v1/records", piece) for piece in pieces]
+        return Loaded(
+            *(sum(reply[count] for reply in replies) for count in ("stored", "unchanged", "suppressed"))
+        )
+
+    def predict(self, hours: Iterable[Mapping[str, float | None]]) -> Prediction:
+        """The risk at the last of one stay's hours, such as `[{"hour": 1, "HR": 92.0}]`. NaN is missing."""
+        known = [{name: value for name, value in hour.items() if value == value} for hour in hours]
+        reply = self._call("POST", "/v1/predict", json={"hours": known}).json()
+        return Prediction(
+            reply["risk"], reply["model_version"], reply["shards_serving"], reply["shards_total"]
+        )
+
+    def predict_frame(self, records: Frame) -> Predictions:
+        """A risk for each row, from that stay's rows up to that hour, all by one version."""
+        reply = self._send_table("/v1/predict/batch", _table(records))
+        return Predictions(reply["risks"], reply["model_version"])
+
+    def erase(
+        self, patient_ids: Sequence[str], *, wait: State = "complete", timeout: float = 600
+    ) -> list[Erasure]:
+        """Asks for patients to be erased, and waits. After a `TimeoutError` the requests still stand."""
+        if isinstance(patient_ids, str):
+            raise TypeError("patient_ids must be a list of ids, not one id")
+        receipts = self._in_batches("/v1/erasures", "patient_ids", patient_ids)
+        return self.wait([receipt["id"] for receipt in receipts], state=wait, timeout=timeout)
+
+    def erasures(self, ids: Sequence[str]) -> list[Erasure | None]:
+        """Where each erasure stands, or None for an unknown id."""
+        return [
+            found
+            and Erasure(
+                found["id"], found["state"], found["waiting_for"], datetime.fromisoformat(found["due_at"])
+            )
+            for found in self._in_batches("/v1/erasures/lookup", "ids", ids)
+        ]
+
+    def wait(self, ids: Sequence[str], *, state: State = "complete", timeout: float = 600) -> list[Erasure]:
+        """Returns once every erasure has reached `state`."""
+        for _ in _polls(timeout):
+            erasures = [erasure for erasure in self.erasures(ids) if erasure]
+            if len(erasures) < len(ids):
+                raise TamsinError("there is no such erasure")
+            behind = [erasure for erasure in erasures if _STATES.index(erasure.state) < _STATES.index(state)]
+            if not behind:
+                return erasures
+        sites = sorted({site for erasure in behind for site in erasure.waiting_for})
+        raise TimeoutError(f"{len(behind)} erasures are not yet {state}; waiting for {', '.join(sites)}")
+
+    def certificate(self, erasure_id: str) -> bytes:
+        """The proof of a complete erasure, to keep and to `verify`."""
+        return self._call("GET", f"/v1/erasures/{erasure_id}/certificate").content
+
+    def status(self) -> dict[str, Any]:
+        """The site's state. `trouble` says why a learner is failing."""
+        return dict(self._call("GET", "/v1/status").json())
+
+    def settle(self, timeout: float = 600) -> None:
+        """Returns once this site has trained all its records and serves the result."""
+        for _ in _polls(timeout):
+            if (status := self.status())["settled"]:
+                return
+        raise TimeoutError(f"{status['site']} has not settled: {status['trouble'] or 'it is still training'}")
+
+    def _in_batches(self, route: str, key: str, ids: Sequence[str]) -> list[Any]:
+        ids = list(ids)
+        batches = (ids[start : start + _MAX_IDS] for start in range(0, len(ids), _MAX_IDS))
+        return [
+            item
+            for batch in batches
+            for item in self._call("POST", route, json={key: batch}).json()["erasures"]
+        ]
+
+    def _send_table(self, route: str, table: Any) -> Any:
+        import pyarrow.parquet
+
+        body = io.BytesIO()
+        pyarrow.parquet.write_table(table, body)
+        return self._call("POST", route, data=body.getvalue(), headers={"Content-Type": _PARQUET}).json()
+
+    def _call(self, method: str, route: str, **options: Any) -> requests.Response:
+        # Every route is idempotent, so a request whose fate is unknown can be sent again too.
+        for _ in _polls(self._patience):
+            try:
+                reply = self._session.request(
+                    method, self._url + route, verify=self._ca, timeout=self._timeout, **options
+                )
+            except requests.exceptions.SSLError:
+                raise
+            except requests.ConnectionError:
+                reason = f"cannot reach {self._url}"
+                continue
+            if reply.ok:
+                return reply
+            is_problem = reply.headers.get("Content-Type") == "application/problem+json"
+            reason = reply.json()["detail"] if is_problem else f"HTTP {reply.status_code}"
+            if reply.status_code != 503:
+                raise TamsinError(reason)
+            time.sleep(float(reply.headers.get("Retry-After", 0)))
+        raise Unavailable(reason)
+
+
+def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tamsin") -> str:
+    """Checks a certificate offline with `tamsin verify`, and returns its account of what it proves.
+
+    Raises `TamsinError` unless the certificate is valid.
+    """
+    done = subprocess.run(
+        [program, "verify", "/dev/stdin", "--trust", trust], input=certificate, capture_output=True
+    )
+    if done.returncode != 0:
+        raise TamsinError(done.stderr.decode().strip())
+    return done.stdout.decode()
+
+
+def _table(records: Frame) -> Any:
+    import pyarrow
+
+    table = pyarrow.table(records)
+    # A filtered pandas frame brings its row numbers along.
+    return table.drop_columns([name for name in table.column_names if name.startswith("__index_level_")])
+
+
+def _polls(seconds: float) -> Iterator[None]:
+    """Yields at once, and then now and again until the time is up."""
+    deadline = time.monotonic() + seconds
+    yield
+    while time.monotonic() < deadline:
+        time.sleep(_POLL_SECONDS)
+        yield

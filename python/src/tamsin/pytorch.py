@@ -1,0 +1,134 @@
+"""Saving, restoring and exporting for a PyTorch learner."""
+
+import copy
+import io
+import json
+import warnings
+from abc import abstractmethod
+from collections.abc import Mapping, Sequence
+from typing import Any, Protocol
+
+import numpy as np
+import onnx
+import torch
+from numpy.typing import NDArray
+
+from tamsin.learner import Learner
+
+# With more threads, sums are split among them, and the bits depend on how many there are.
+torch.set_num_threads(1)
+torch.use_deterministic_algorithms(True)
+
+# Tracing takes as long as training a small slice, so each architecture is traced once. These hold no weights.
+_graphs: dict[tuple[type, int], bytes] = {}
+
+
+class Stateful(Protocol):
+    """A module, optimizer or scheduler."""
+
+    def state_dict(self) -> Mapping[str, Any]: ...
+
+    def load_state_dict(self, state_dict: Any, /) -> Any: ...
+
+
+class TorchLearner(Learner):
+    """A learner that has only to build its network, train it, and list what has state.
+
+    All that the network learns must be in its parameters and buffers.
+    """
+
+    network: torch.nn.Module
+    """Maps rows by inputs to rows by 1 of logits."""
+
+    def __init__(self, inputs: Sequence[str], seed: int) -> None:
+        self.inputs = inputs
+        torch.manual_seed(seed)
+
+    @abstractmethod
+    def stateful(self) -> Sequence[Stateful]:
+        """Everything that training changes: the network, its optimizer, any scheduler."""
+
+    def save(self) -> bytes:
+        return _dump([part.state_dict() for part in self.stateful()])
+
+    def restore(self, state: bytes) -> None:
+        for part, saved in zip(self.stateful(), _load(state), strict=True):
+            part.load_state_dict(saved)
+
+    def export(self) -> bytes:
+        key = (type(self), len(self.inputs))
+        if key not in _graphs:
+            _graphs[key] = _trace(self.network, len(self.inputs))
+        model = onnx.load_from_string(_graphs[key])
+        weights = self.network.state_dict(prefix="0.")
+        for name in [given.name for given in model.graph.input[1:]]:
+            model.graph.initializer.append(onnx.numpy_helper.from_array(_array(weights[name]), name))
+        del model.graph.input[1:]
+        return bytes(model.SerializeToString())
+
+
+def _trace(network: torch.nn.Module, width: int) -> bytes:
+    """The network and a sigmoid as a graph whose weights are further inputs."""
+    blank = torch.nn.Sequential(copy.deepcopy(network), torch.nn.Sigmoid()).cpu().eval()
+    # The exporter merges weights that are equal, so each gets a value of its own.
+    for number, tensor in enumerate(blank.state_dict().values(), start=1):
+        tensor.fill_(number)
+    file: Any = io.BytesIO()
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+        torch.onnx.export(
+            blank,
+            (torch.zeros(1, width),),
+            file,
+            input_names=["inputs"],
+            output_names=["risk"],
+            opset_version=17,
+            export_params=False,
+            do_constant_folding=False,
+            dynamo=False,
+        )
+    return bytes(file.getvalue())
+
+
+def _array(tensor: torch.Tensor) -> NDArray[Any]:
+    return tensor.numpy(force=True)
+
+
+def _dump(tree: object) -> bytes:
+    """A line of JSON, then the tensors' bytes. Unlike a pickle, it depends on values alone and runs no code."""
+    tensors: list[bytes] = []
+
+    def encode(value: object) -> object:
+        match value:
+            case torch.Tensor():
+                array = _array(value)
+                tensors.append(array.tobytes())
+                return {"tensor": [array.dtype.str, array.shape]}
+            case Mapping():
+                return {"dict": [[key, encode(item)] for key, item in value.items()]}
+            case tuple():
+                return {"tuple": [encode(item) for item in value]}
+            case list():
+                return [encode(item) for item in value]
+        return value
+
+    return b"".join([json.dumps(encode(tree)).encode(), b"\n", *tensors])
+
+
+def _load(state: bytes) -> Any:
+    stream = io.BytesIO(state)
+
+    def decode(value: Any) -> Any:
+        match value:
+            case {"tensor": [dtype, shape]}:
+                array = np.empty(shape, dtype)
+                stream.readinto(array.reshape(-1).data)
+                return torch.from_numpy(array)
+            case {"dict": items}:
+                return {key: decode(item) for key, item in items}
+            case {"tuple": items}:
+                return tuple(map(decode, items))
+            case list():
+                return list(map(decode, value))
+        return value
+
+    return decode(json.loads(stream.readline()))

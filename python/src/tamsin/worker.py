@@ -1,0 +1,141 @@
+"""Trains slices for a site: `python -m tamsin.worker my_learner.py`.
+
+Everything comes in on standard input and goes out on standard output, and nothing is written to a disk.
+The protocol is described in crates/worker/src/process.rs.
+"""
+
+import importlib
+import inspect
+import json
+import os
+import random
+import struct
+import sys
+import traceback
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from tamsin.fingerprint import fingerprint
+from tamsin.learner import Learner, Slice
+
+PROTOCOL = 1
+LENGTH = struct.Struct("<Q")
+
+# Numerical libraries choose their order of summation by thread count and processor unless told otherwise.
+REPRODUCIBLE = {
+    "OMP_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_CBWR": "AVX2,STRICT",
+    "ATEN_CPU_CAPABILITY": "avx2",
+    "CUBLAS_WORKSPACE_CONFIG": ":4096:8",
+}
+
+
+def main() -> None:
+    if len(sys.argv) != 2:
+        sys.exit("usage: python -m tamsin.worker my_learner.py")
+    # Whatever the learner prints goes to standard error, where it cannot corrupt a reply.
+    replies = os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    os.environ.update(REPRODUCIBLE)
+    sys.dont_write_bytecode = True
+
+    file = Path(sys.argv[1]).resolve()
+    identity = {"name": file.stem, "fingerprint": fingerprint(file)}
+    trainer = Trainer(load(file))
+    send(replies, {"protocol": PROTOCOL, "identity": identity})
+    while (message := receive(sys.stdin.buffer)) is not None:
+        request, state, arrow = message
+        try:
+            trained = trainer.train(request, state, arrow)
+        except Exception as error:
+            send(replies, {"failure": describe(error, file, in_full=request["rehearsal"])})
+        else:
+            send(replies, {}, *trained)
+
+
+def load(file: Path) -> type[Learner]:
+    """The one learner that `file` defines."""
+    sys.path.insert(0, str(file.parent))
+    module = importlib.import_module(file.stem)
+    found: list[type[Learner]] = [
+        kind
+        for _, kind in inspect.getmembers(module, inspect.isclass)
+        if issubclass(kind, Learner) and kind.__module__ == module.__name__
+    ]
+    if len(found) != 1:
+        sys.exit(f"{file.name} must define exactly one subclass of tamsin.Learner, not {len(found)}")
+    return found[0]
+
+
+class Trainer:
+    """Answers requests. At a site each slice gets a new learner, so nothing passes from shard to shard."""
+
+    def __init__(self, kind: type[Learner]) -> None:
+        self.kind = kind
+        self.rehearsed: Learner | None = None
+
+    def train(self, request: dict[str, Any], state: bytes, arrow: bytes) -> tuple[bytes, bytes]:
+        names, data = read_slice(arrow)
+        if request["origin"] == "memory" and self.rehearsed is not None:
+            learner = self.rehearsed
+        else:
+            learner = self.kind(names, request["start_seed"])
+        if request["origin"] == "state":
+            learner.restore(state)
+        if request["rehearsal"]:
+            self.rehearsed = learner
+            scramble_generators()
+        learner.train(data, request["seed"])
+        return learner.save(), learner.export()
+
+
+def read_slice(arrow: bytes) -> tuple[list[str], Slice]:
+    import pyarrow.ipc
+
+    batch = pyarrow.ipc.open_stream(arrow).read_next_batch()
+    names = batch.schema.metadata[b"names"].decode().split("\n")
+    inputs, labels, stays = (
+        column.to_numpy(zero_copy_only=False, writable=True)
+        for column in (batch["inputs"].values, batch["label"], batch["stay"])
+    )
+    return names, Slice(inputs.reshape(-1, len(names)), labels, stays)
+
+
+def scramble_generators() -> None:
+    """Makes sure that a learner which relies on a generator that it did not seed shows it."""
+    import numpy
+
+    random.seed()
+    numpy.random.seed()
+    if torch := sys.modules.get("torch"):
+        torch.seed()
+
+
+def describe(error: Exception, file: Path, *, in_full: bool) -> str:
+    """The kind and place of an error. Its message may quote a record, so only a rehearsal shows that."""
+    if in_full:
+        traceback.print_exception(error)
+    frames = traceback.extract_tb(error.__traceback__)
+    place = ([frame for frame in frames if Path(frame.filename).is_relative_to(file.parent)] or frames)[-1]
+    return f"{type(error).__name__} at {Path(place.filename).name}:{place.lineno}"
+
+
+def send(stream: BinaryIO, header: dict[str, Any], state: bytes = b"", payload: bytes = b"") -> None:
+    fields = (json.dumps(header).encode(), state, payload)
+    stream.write(b"".join(LENGTH.pack(len(field)) + field for field in fields))
+    stream.flush()
+
+
+def receive(stream: BinaryIO) -> tuple[dict[str, Any], bytes, bytes] | None:
+    """The next request, or None once the site has gone."""
+    try:
+        header, state, payload = [stream.read(*LENGTH.unpack(stream.read(LENGTH.size))) for _ in range(3)]
+    except struct.error:
+        return None
+    return json.loads(header), state, payload
+
+
+if __name__ == "__main__":
+    main()

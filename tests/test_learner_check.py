@@ -1,0 +1,75 @@
+"""`tamsin learner check` passes the example, and catches each way in which we spoil it."""
+
+import json
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from tamsin.fingerprint import fingerprint
+
+ROOT = Path(__file__).parent.parent
+EXAMPLE = (ROOT / "python/examples/sepsis_net.py").read_text()
+SEEDING = "torch.manual_seed(seed)  # For the shuffle and the dropout."
+SHUFFLE = "torch.randperm(len(labels)"
+
+# For each flaw: the edits that plant it, and words from the trial that must fail and from its finding.
+FLAWS = {
+    "none": ([], None),
+    "unseeded dropout": (
+        [(SEEDING, "order = torch.Generator().manual_seed(seed)"), (SHUFFLE, f"{SHUFFLE}, generator=order")],
+        ("two processes", "not seeded"),
+    ),
+    "forgotten optimizer": (
+        [("[self.network, self.optimizer]", "[self.network]")],
+        ("resumes from a checkpoint", "optimizer's state"),
+    ),
+    "scaler fitted on the first shard": (
+        [
+            ("EPOCHS = 4", "EPOCHS = 4\nFITTED = {}"),
+            ("(data.inputs)", "(data.inputs - FITTED.setdefault('mean', data.inputs.mean(0)))"),
+        ],
+        ("shard that the worker trained before", "risks differ by up to"),
+    ),
+    "unsupported layer": ([("nn.ReLU()", "nn.LogSoftmax(1)")], ("can serve", "LogSoftmax is not supported")),
+}
+
+
+@pytest.fixture(scope="module")
+def checks(tmp_path_factory):
+    def check(flaw, folder):
+        source = EXAMPLE
+        for old, new in FLAWS[flaw][0]:
+            assert old in source
+            source = source.replace(old, new)
+        (folder / "net.py").write_text(source)
+        worker = f"{sys.executable} -m tamsin.worker net.py"
+        command = [ROOT / "target/debug/tamsin", "learner", "check", "--json", worker]
+        return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE)
+
+    # Each check starts four workers, which spend their time importing PyTorch.
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 4)) as pool:
+        return {flaw: pool.submit(check, flaw, tmp_path_factory.mktemp("learner")) for flaw in FLAWS}
+
+
+@pytest.mark.parametrize("flaw", FLAWS)
+def test_check(checks, flaw):
+    done, expected = checks[flaw].result(), FLAWS[flaw][1]
+    last = json.loads(done.stdout)["findings"][-1]
+    if expected:
+        assert done.returncode == 1 and expected[0] in last["trial"] and expected[1] in last["fault"], last
+    else:
+        assert done.returncode == 0 and last["fault"] is None
+
+
+def test_the_fingerprint_covers_modules_beside_the_learner_and_their_libraries(tmp_path):
+    (tmp_path / "net.py").write_text("import json\nfrom layers import block")
+    (tmp_path / "layers.py").write_text("import torch")
+    (tmp_path / "unrelated.py").write_text("import pandas")
+    before = fingerprint(tmp_path / "net.py")
+    assert set(before) == {"net.py", "layers.py", "torch", "numpy", "python", "tamsin"}
+
+    (tmp_path / "layers.py").write_text("import torch\nWIDTH = 2")
+    assert {item for item, _ in before.items() ^ fingerprint(tmp_path / "net.py").items()} == {"layers.py"}
