@@ -68,8 +68,8 @@ pub struct SiteConfig {
     pub lease: Duration,
     /// It refuses predictions when a smaller share of the federation's records is serving.
     pub min_serving_share: f64,
-    /// How it divides its patients.
-    pub layout: Layout,
+    /// How it divides its patients, if not as the federation does.
+    pub layout: Option<Layout>,
     /// Which checkpoints it keeps; none leaves that to the learner.
     pub checkpoints: Option<Keep>,
     /// How many threads train.
@@ -128,7 +128,7 @@ impl SiteConfig {
             secret: keys::read(&folder.join(files::SITE_SECRET))?,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
-            layout: settings.layout(),
+            layout: settings.training.layout,
             checkpoints: settings.training.checkpoints,
             threads: settings.training.threads.map_or_else(default_threads, |threads| threads.get().into()),
             listen: settings.https.listen,

@@ -4,6 +4,7 @@
 //! folder and only an operator's commands change them. All that a running node writes lies under `data/`.
 
 pub mod access;
+pub mod clock;
 mod config;
 mod directory;
 mod error;
@@ -15,6 +16,7 @@ pub mod link;
 mod settings;
 pub mod tls;
 mod trust;
+pub mod wire;
 
 pub use config::{HubConfig, Node, SiteConfig};
 pub use directory::{Directory, Listing, NodeRole};

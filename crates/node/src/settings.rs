@@ -66,8 +66,7 @@ pub struct Site {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Training {
-    pub shards: u32,
-    pub slices: u32,
+    pub layout: Option<Layout>,
     pub checkpoints: Option<Keep>,
     pub threads: Option<NonZero<u8>>,
 }
@@ -125,10 +124,6 @@ fn default_certificate_lifetime() -> Duration {
 }
 
 impl Site {
-    pub fn layout(&self) -> Layout {
-        Layout { shards: self.training.shards, slices: self.training.slices }
-    }
-
     pub fn check(&self, hubs: usize) -> Result<(), Error> {
         require(self.hubs.len() == hubs, format_args!("`hubs` must list the {hubs} of trust.json"))?;
         require((0.0..=1.0).contains(&self.min_serving_share), "min_serving_share must be from 0 to 1")?;
@@ -136,7 +131,7 @@ impl Site {
             let has_port = hub.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
             require(has_port, format_args!("the hub address {hub:?} must have the form host:port"))?;
         }
-        check_lease(self.lease).and(check_layout(self.layout())).and(self.https.check())
+        check_lease(self.lease).and(self.training.layout.map_or(Ok(()), check_layout)).and(self.https.check())
     }
 }
 

@@ -136,6 +136,17 @@ pub enum ToSite {
     Reply(CallId, Reply),
 }
 
+impl ToSite {
+    /// Whether any head in it is signed by `hub`.
+    pub fn is_authentic(&self, hub: &VerifyingKey, origin: &str) -> bool {
+        match self {
+            Self::Welcome(welcome) => welcome.head.is_by(hub, origin),
+            Self::Head { head, .. } => head.is_by(hub, origin),
+            _ => true,
+        }
+    }
+}
+
 /// All that a site needs to catch up, whatever its disk remembers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {

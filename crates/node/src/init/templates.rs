@@ -34,9 +34,9 @@ lease = "{lease}"
 # mirror = "/mnt/second-disk/tamsin"
 
 [training]
-# How this hospital divides its patients. After a change, the old layout serves until the new one is whole.
-shards = {shards}
-slices = {slices}
+# How this hospital divides its patients, if not as the federation does. After a change, the old layout
+# serves until the new one is whole.
+# layout = {{ shards = {shards}, slices = {slices} }}
 
 # "every-slice" keeps a checkpoint after each slice. "head" keeps only each shard's last, which is enough
 # for a learner that can subtract a patient exactly. By default it is whichever suits the learner.

@@ -39,7 +39,7 @@ fn a_folder_moved_alone_has_all_that_was_planned() {
     drop(founded);
 
     let (site, hub) = (elsewhere.site(2), elsewhere.hub(2));
-    assert_eq!((site.layout, site.lease, site.checkpoints), (plan.layout, plan.lease, plan.checkpoints));
+    assert_eq!((site.layout, site.lease, site.checkpoints), (None, plan.lease, plan.checkpoints));
     assert_eq!(site.hubs, ["127.0.0.1:7109", "[2001:db8::2]:7113", "127.0.0.1:7117"]);
     assert_eq!((&hub.recipe, &hub.trust), (&plan.recipe, &site.trust));
     assert!(matches!(hub.ledger.backend, Backend::Member(member) if member.tls.key.exists()));
@@ -102,7 +102,12 @@ fn broken_settings_are_explained() {
     check("site-1/site.toml", "format = 1", "format = 2\nnovelty = 1", "it has format 2");
     check("site-1/trust.json", "\"format\": 1", "\"format\": 2", "it has format 2");
     check("site-1/site.toml", "# threads", "treads", "unknown field `treads`");
-    check("site-1/site.toml", "shards = 4", "shards = 0", "site.toml is not valid: shards and slices");
+    check(
+        "site-1/site.toml",
+        "# layout = { shards = 4",
+        "layout = { shards = 0",
+        "site.toml is not valid: shards and slices",
+    );
     check("site-1/site.toml", "site = 1", "site = 2", "mixed up");
     check("site-1/token.key", "\n", "0", "64 hexadecimal digits");
     check("hub-1/hub.toml", "\"5s\"", "5", "line 9");

@@ -4,6 +4,7 @@
 mod completions;
 mod init;
 mod learner;
+mod run;
 mod synth;
 mod token;
 mod up;
@@ -31,6 +32,7 @@ macro_rules! commands {
 commands! {
     Synth => synth,
     Init => init,
+    Run => run,
     Up => up,
     Verify => verify,
     Learner => learner,

@@ -1,0 +1,68 @@
+//! Answers to sites' queries. The rules hand a query over only after a ledger write that followed it.
+
+use tamsin_ledger::Ledger;
+use tamsin_protocol::hub::{Hub, LinkId};
+use tamsin_protocol::{Answer, CallId, Digest, Entry, Event, Millis, Query, Reply, SiteId, State};
+
+/// No query is held longer than this.
+const WAIT_MAX_MS: Millis = 30_000;
+
+/// A query that has not been answered yet.
+pub(crate) struct Question {
+    pub(crate) link: LinkId,
+    pub(crate) call: CallId,
+    site: SiteId,
+    query: Query,
+    asked_at: Millis,
+    /// How many of the erasures that it waits for have got there. Stages only move forward.
+    reached: usize,
+}
+
+impl Question {
+    pub(crate) fn new(link: LinkId, site: SiteId, call: CallId, query: Query, now: Millis) -> Self {
+        Self { link, call, site, query, asked_at: now, reached: 0 }
+    }
+
+    /// Whether there is no reason to hold it any longer.
+    pub(crate) fn is_due(&mut self, state: &State, now: Millis) -> bool {
+        let Query::Erasures { tokens, wait: Some((stage, wait_ms)) } = &self.query else { return true };
+        let has_reached =
+            |token: &&_| state.erasures().get(**token).is_none_or(|erasure| erasure.stage() >= *stage);
+        self.reached += tokens[self.reached..].iter().take_while(has_reached).count();
+        self.reached == tokens.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
+    }
+
+    pub(crate) fn answer(&self, rules: &Hub, ledger: &dyn Ledger) -> Reply {
+        let state = rules.state();
+        let answer = match &self.query {
+            Query::Erasures { tokens, .. } => {
+                Ok(Some(Answer::Erasures(tokens.iter().map(|&token| state.status(token)).collect())))
+            }
+            Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
+            Query::Contribution(name) => manifest(state, ledger, self.site, *name),
+        };
+        match answer {
+            Ok(answer) => Reply::Answer(answer.unwrap_or(Answer::NotFound)),
+            Err(error) => Reply::Unavailable(error.to_string()),
+        }
+    }
+}
+
+fn manifest(
+    state: &State,
+    ledger: &dyn Ledger,
+    site: SiteId,
+    name: Digest,
+) -> Result<Option<Answer>, crate::Error> {
+    let history = state.member(site).map_or(&[][..], |member| &member.contributions);
+    let Some(&(position, _)) = history.iter().rfind(|(_, seated)| *seated == Some(name)) else {
+        return Ok(None);
+    };
+    let changes =
+        Entry::from_bytes(&ledger.archived(position)?)?.events.into_iter().flat_map(|event| match event {
+            Event::Publish(publication) => publication.changes,
+            _ => Vec::new(),
+        });
+    let seated = changes.filter(|change| change.site == site).find_map(|change| change.contribution);
+    Ok(seated.map(|(_, manifest)| Answer::Contribution(manifest)))
+}

@@ -1,0 +1,204 @@
+//! The loop that feeds the rules and carries out what they decide.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed25519_dalek::VerifyingKey;
+use tamsin_ledger::Ledger;
+use tamsin_node::{HubConfig, clock};
+use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
+use tamsin_protocol::{Charter, Course, Entry, Part, Position, Recipe, Reply, State, ToHub, ToSite};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::answers::Question;
+use crate::learners::Learners;
+use crate::merging::{self, Job};
+use crate::{Error, INPUTS_MAX, scribe};
+
+/// The rules hear of the passing of time at least this often.
+const TICK: Duration = Duration::from_millis(20);
+/// Queries beyond this many are answered at once, instead of being held.
+const QUESTIONS_MAX: usize = 20_000;
+
+pub(crate) enum Input {
+    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>),
+    Disconnected(LinkId),
+    Message(LinkId, Box<ToHub>),
+    Rejected(LinkId, String),
+    Read { entries: Vec<Entry>, length: Position, pulse: u64 },
+    Written,
+    Overtaken,
+    Merged(Position, Vec<Part>),
+    Inspect(Box<dyn FnOnce(&Hub) + Send>),
+    Failed(Error),
+}
+
+pub(crate) struct Driver {
+    rules: Hub,
+    ledger: Arc<dyn Ledger>,
+    learners: Arc<Learners>,
+    /// The recipe that `learners` was last prepared for.
+    recipe: Option<Recipe>,
+    merging: std::sync::mpsc::Sender<Job>,
+    inputs: mpsc::Sender<Input>,
+    outboxes: HashMap<LinkId, mpsc::Sender<ToSite>>,
+    questions: Vec<Question>,
+    reading: bool,
+    caught_up: bool,
+    leading: bool,
+}
+
+impl Driver {
+    pub(crate) async fn open(
+        config: &HubConfig,
+        learners: &Arc<Learners>,
+        inputs: &mpsc::Sender<Input>,
+    ) -> Result<Self, Error> {
+        let charter = Charter {
+            origin: config.trust.origin.clone(),
+            sites: config.trust.sites.clone(),
+            course: Course { recipe: config.recipe.clone(), layout: config.layout },
+            lease_ms: config.lease.as_millis() as u64,
+        };
+        let state = State::new(&charter);
+        let settings = Settings {
+            index: config.index,
+            hubs: config.trust.hubs.len() as u8,
+            run: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
+            charter,
+            signer: Box::new(config.signing_key.clone()),
+        };
+        Ok(Self {
+            rules: Hub::new(settings, state, clock::now()),
+            ledger: tamsin_ledger::open(config.ledger.clone()).await?,
+            learners: Arc::clone(learners),
+            recipe: None,
+            merging: merging::start(Arc::clone(learners), inputs.clone())?,
+            inputs: inputs.clone(),
+            outboxes: HashMap::new(),
+            questions: Vec::new(),
+            reading: false,
+            caught_up: false,
+            leading: false,
+        })
+    }
+
+    pub(crate) async fn run(mut self, inbox: &mut mpsc::Receiver<Input>) -> Error {
+        let mut batch = Vec::new();
+        loop {
+            self.advance();
+            _ = timeout(TICK, inbox.recv_many(&mut batch, INPUTS_MAX)).await;
+            for input in batch.drain(..) {
+                if let Err(error) = self.handle(input) {
+                    return error;
+                }
+            }
+        }
+    }
+
+    fn handle(&mut self, input: Input) -> Result<(), Error> {
+        let now = clock::now();
+        match input {
+            Input::Connected(link, key, outbox) => {
+                self.outboxes.insert(link, outbox);
+                self.rules.connect(link, *key);
+            }
+            Input::Disconnected(link) => self.close(link),
+            Input::Message(link, message) => self.rules.receive(now, link, *message),
+            Input::Rejected(link, reason) => self.rules.reject(link, reason),
+            Input::Read { entries, length, pulse } => {
+                self.rules.observe(now, &entries, pulse);
+                (self.reading, self.caught_up) = (false, self.rules.state().position() >= length);
+            }
+            Input::Written => {
+                self.rules.set_hubs_voting(self.ledger.voting());
+                self.rules.written(now);
+                self.prepare_learner();
+                self.carry_out();
+            }
+            Input::Overtaken => {
+                self.rules.overtaken(now);
+                self.caught_up = false;
+            }
+            Input::Merged(id, parts) => self.rules.merged(id, parts),
+            Input::Inspect(look) => look(&self.rules),
+            Input::Failed(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self) {
+        if self.caught_up
+            && !self.reading
+            && let Some(write) = self.rules.draft(clock::now(), clock::wall_ms())
+        {
+            self.spawn(scribe::write(Arc::clone(&self.ledger), write));
+        }
+        if self.rules.is_following() && !self.reading {
+            self.reading = true;
+            self.spawn(scribe::read(
+                Arc::clone(&self.ledger),
+                self.rules.state().position() + 1,
+                self.caught_up,
+            ));
+        }
+        if self.leading != self.rules.is_leading() {
+            self.leading = !self.leading;
+            tracing::info!(position = self.rules.state().position(), leading = self.leading, "changed role");
+            _ = self.merging.send(Job::Forget);
+        }
+        self.carry_out();
+    }
+
+    fn carry_out(&mut self) {
+        let now = clock::now();
+        for output in self.rules.take_outputs() {
+            match output {
+                Output::Send(link, message) => self.send(link, message),
+                Output::Close(link) => self.close(link),
+                Output::Merge(merge) => _ = self.merging.send(Job::Merge(merge)),
+                Output::Answer(link, site, call, query) => {
+                    self.questions.push(Question::new(link, site, call, query, now))
+                }
+            }
+        }
+        let crowded = self.questions.len() > QUESTIONS_MAX;
+        let due =
+            self.questions.extract_if(.., |question| crowded || question.is_due(self.rules.state(), now));
+        let replies: Vec<(LinkId, _, Reply)> = due
+            .map(|question| (question.link, question.call, question.answer(&self.rules, &*self.ledger)))
+            .collect();
+        replies.into_iter().for_each(|(link, call, reply)| self.send(link, ToSite::Reply(call, reply)));
+    }
+
+    /// Offers are checked by the learner, so it must exist before any site hears of its recipe.
+    fn prepare_learner(&mut self) {
+        let recipe = &self.rules.state().courses().serving.recipe;
+        if self.recipe.as_ref() != Some(recipe) {
+            if let Err(error) = self.learners.prepare(recipe) {
+                tracing::error!(%error, "this hub cannot build the federation's learner");
+            }
+            self.recipe = Some(recipe.clone());
+        }
+    }
+
+    fn send(&mut self, link: LinkId, message: ToSite) {
+        if self.outboxes.get(&link).is_some_and(|outbox| outbox.try_send(message).is_err()) {
+            self.close(link);
+        }
+    }
+
+    fn close(&mut self, link: LinkId) {
+        self.outboxes.remove(&link);
+        self.questions.retain(|question| question.link != link);
+        self.rules.disconnect(link);
+    }
+
+    fn spawn(&self, work: impl Future<Output = Result<Input, Error>> + Send + 'static) {
+        let inputs = self.inputs.clone();
+        tokio::spawn(async move { _ = inputs.send(work.await.unwrap_or_else(Input::Failed)).await });
+    }
+}

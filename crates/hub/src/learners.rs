@@ -1,0 +1,32 @@
+//! The learners of the recipes that the ledger has named.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tamsin_learn::{Error, Learner};
+use tamsin_protocol::{Contribution, Digest, Recipe};
+
+#[derive(Default)]
+pub(crate) struct Learners(Mutex<BTreeMap<Digest, Arc<dyn Learner>>>);
+
+impl Learners {
+    pub(crate) fn prepare(&self, recipe: &Recipe) -> Result<Arc<dyn Learner>, Error> {
+        let name = recipe.name();
+        if let Some(learner) = self.lock().get(&name) {
+            return Ok(Arc::clone(learner));
+        }
+        let learner = tamsin_learn::learner(recipe)?;
+        self.lock().insert(name, Arc::clone(&learner));
+        Ok(learner)
+    }
+
+    /// Refuses a contribution that must not reach a bedside.
+    pub(crate) fn check(&self, contribution: &Contribution) -> Result<(), Error> {
+        let learner = self.lock().get(&contribution.manifest.recipe).cloned();
+        learner.ok_or_else(|| Error::Recipe("this hub cannot build its learner".into()))?.check(contribution)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Digest, Arc<dyn Learner>>> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}

@@ -1,0 +1,179 @@
+//! Messages on a link.
+//!
+//! A message is a few *blobs*: an envelope, then those parts of its model or contribution that the
+//! last such message did not have. A blob is a frame with its length and then frames with its bytes,
+//! so that a slow link shows signs of life all through a large one. An empty frame is a keepalive.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tamsin_protocol::{Digest, Part, ToHub, ToSite};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::link::{FrameReader, FrameWriter};
+
+/// The first byte of every envelope.
+const FORMAT: u8 = 1;
+const FRAME_BYTES: usize = 256 << 10;
+/// The most bytes of one message, with all its parts.
+const MESSAGE_BYTES_MAX: usize = 512 << 20;
+const KEEPALIVE: Duration = Duration::from_secs(1);
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+
+/// How many messages may wait for a link. A peer that falls further behind is cut off, and catches
+/// up from a new welcome.
+pub const OUTBOX_MESSAGES: usize = 8_192;
+
+/// A message that may carry parts. Each that does supersedes the one before.
+pub trait Message: Serialize + DeserializeOwned {
+    /// The parts, if it is of the kind that has them.
+    fn parts(&self) -> Option<&[Part]>;
+    /// Puts them back.
+    fn set_parts(&mut self, parts: Vec<Part>);
+}
+
+impl Message for ToHub {
+    fn parts(&self) -> Option<&[Part]> {
+        if let Self::Offer { contribution, .. } = self { Some(&contribution.parts) } else { None }
+    }
+
+    fn set_parts(&mut self, parts: Vec<Part>) {
+        if let Self::Offer { contribution, .. } = self {
+            Arc::make_mut(contribution).parts = parts;
+        }
+    }
+}
+
+impl Message for ToSite {
+    fn parts(&self) -> Option<&[Part]> {
+        if let Self::Version { version, .. } = self { Some(&version.parts) } else { None }
+    }
+
+    fn set_parts(&mut self, parts: Vec<Part>) {
+        if let Self::Version { version, .. } = self {
+            version.parts = parts;
+        }
+    }
+}
+
+fn invalid(problem: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, problem.into())
+}
+
+/// Sends all that is put in `outbox`, until it is closed or the link breaks.
+pub async fn send_all<M: Message>(mut frames: FrameWriter, mut outbox: mpsc::Receiver<M>) -> io::Result<()> {
+    let mut peer_has = HashSet::new();
+    let mut batch = Vec::new();
+    loop {
+        match timeout(KEEPALIVE, outbox.recv_many(&mut batch, OUTBOX_MESSAGES)).await {
+            Ok(0) => return Ok(()),
+            Ok(_) => {}
+            Err(_) => frames.feed(&[]).await?,
+        }
+        let newest = batch.iter().rposition(|message| message.parts().is_some());
+        for (index, message) in batch.drain(..).enumerate() {
+            let parts = match message.parts() {
+                Some(_) if Some(index) != newest => continue,
+                parts => parts,
+            };
+            let digests: Vec<Digest> = parts.unwrap_or_default().iter().map(Part::digest).collect();
+            let envelope = postcard::to_stdvec(&(FORMAT, &message, &digests)).map_err(io::Error::other)?;
+            send_blob(&mut frames, &envelope).await?;
+            if let Some(parts) = parts {
+                for part in parts.iter().filter(|part| !peer_has.contains(&part.digest())) {
+                    send_blob(&mut frames, part.bytes()).await?;
+                }
+                peer_has = digests.into_iter().collect();
+            }
+        }
+        frames.flush().await?;
+    }
+}
+
+async fn send_blob(frames: &mut FrameWriter, blob: &[u8]) -> io::Result<()> {
+    frames.feed(&u32::try_from(blob.len()).map_err(io::Error::other)?.to_le_bytes()).await?;
+    for chunk in blob.chunks(FRAME_BYTES) {
+        frames.feed(chunk).await?;
+    }
+    Ok(())
+}
+
+/// Reads an envelope: a message without its parts, and their digests.
+pub fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Digest>)> {
+    match envelope {
+        [FORMAT, rest @ ..] => {
+            postcard::from_bytes(rest).map_err(|_| invalid("the peer sent a malformed message"))
+        }
+        _ => Err(invalid(format!(
+            "the peer does not speak wire format {FORMAT}; run the same release on both"
+        ))),
+    }
+}
+
+/// The receiving end of a link.
+pub struct Inbox {
+    frames: FrameReader,
+    last_parts: HashMap<Digest, Part>,
+}
+
+impl Inbox {
+    /// Reads messages from `frames`.
+    pub fn new(mut frames: FrameReader) -> Self {
+        frames.limit(FRAME_BYTES);
+        Self { frames, last_parts: HashMap::new() }
+    }
+
+    /// The next message. It fails when the link closes, breaks or falls silent.
+    pub async fn receive<M: Message>(&mut self) -> io::Result<M> {
+        let mut room = MESSAGE_BYTES_MAX;
+        let (mut message, digests) = open_envelope::<M>(&self.blob(&mut room).await?)?;
+        if message.parts().is_some() {
+            let mut parts = Vec::new();
+            for digest in digests {
+                let part = match self.last_parts.get(&digest) {
+                    Some(part) => take(&mut room, part.bytes().len()).map(|()| part.clone())?,
+                    None => Part::new(self.blob(&mut room).await?),
+                };
+                if part.digest() != digest {
+                    return Err(invalid("a part does not match its digest"));
+                }
+                parts.push(part);
+            }
+            self.last_parts = parts.iter().map(|part| (part.digest(), part.clone())).collect();
+            message.set_parts(parts);
+        }
+        Ok(message)
+    }
+
+    async fn blob(&mut self, room: &mut usize) -> io::Result<Bytes> {
+        let length = loop {
+            match *self.frame().await? {
+                [] => {}
+                [a, b, c, d] => break u32::from_le_bytes([a, b, c, d]) as usize,
+                _ => return Err(invalid("the peer sent a malformed frame")),
+            }
+        };
+        take(room, length)?;
+        // Copied, so that a part that lives long does not pin the link's buffer.
+        let mut blob = BytesMut::with_capacity(length);
+        while blob.len() < length {
+            blob.extend_from_slice(&self.frame().await?);
+        }
+        if blob.len() == length { Ok(blob.freeze()) } else { Err(invalid("a blob is longer than announced")) }
+    }
+
+    async fn frame(&mut self) -> io::Result<Bytes> {
+        timeout(SILENCE_MAX, self.frames.recv()).await??.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+    }
+}
+
+fn take(room: &mut usize, bytes: usize) -> io::Result<()> {
+    *room = room.checked_sub(bytes).ok_or_else(|| invalid("the peer sent a message that is too large"))?;
+    Ok(())
+}

@@ -1,0 +1,234 @@
+//! The loop that feeds the rules and carries out what they decide.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tamsin_learn::Learner;
+use tamsin_lineage::{Report, Workshop};
+use tamsin_node::clock;
+use tamsin_protocol::site::{Disk, Errand, Outcome, Output, Site, Trouble};
+use tamsin_protocol::{
+    CallId, Course, Courses, Digest, Holding, Layout, Position, Reply, Request, SignedHead, ToHub, ToSite,
+    Token,
+};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::journal::{self, Journal};
+use crate::links::LinkId;
+use crate::serving::Installer;
+
+/// The rules hear of the passing of time at least this often.
+const TICK: Duration = Duration::from_millis(50);
+const BATCH_INPUTS: usize = 1_024;
+
+type Waiter = oneshot::Sender<Outcome>;
+
+pub(crate) enum Input {
+    Greeted(LinkId, mpsc::Sender<ToHub>),
+    Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
+    Disconnected(LinkId),
+    Errand(Errand, Waiter),
+    Report(Report),
+    Released(Position),
+    Layout(Option<Layout>),
+    With(Box<dyn FnOnce(&mut Site) + Send>),
+}
+
+struct Save {
+    head: SignedHead,
+    requests: Vec<Request>,
+    then: Option<(Waiter, Outcome)>,
+}
+
+struct Shelves {
+    workshop: Arc<Workshop>,
+    requests_path: PathBuf,
+}
+
+impl Disk for Shelves {
+    fn holdings(&self) -> Vec<(Token, Holding)> {
+        self.workshop.holdings()
+    }
+
+    fn holds(&self, token: Token) -> bool {
+        self.workshop.holding(token).is_some()
+    }
+
+    fn requests(&self) -> Vec<Request> {
+        // To go on would be to vouch for a ledger that may lack them.
+        journal::read_requests(&self.requests_path).expect("a site that cannot read its journal must stop")
+    }
+}
+
+pub(crate) struct Driver {
+    rules: Site,
+    disk: Shelves,
+    installer: Installer,
+    saves: std::sync::mpsc::Sender<Save>,
+    leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
+    waiters: HashMap<CallId, Waiter>,
+    /// The site's own choice, which overrules that of any course.
+    layout: Option<Layout>,
+    courses: Option<Courses>,
+    learners: HashMap<Digest, Arc<dyn Learner>>,
+    logged_trouble: Option<Trouble>,
+}
+
+impl Driver {
+    pub(crate) fn start(
+        site: &crate::Site,
+        rules: Site,
+        journal: Journal,
+        inbox: mpsc::UnboundedReceiver<Input>,
+    ) -> io::Result<()> {
+        let (saves, queue) = std::sync::mpsc::channel();
+        let driver = Self {
+            rules,
+            disk: Shelves {
+                workshop: Arc::clone(&site.workshop),
+                requests_path: journal.requests_path().into(),
+            },
+            installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
+            saves,
+            leader: None,
+            waiters: HashMap::new(),
+            layout: site.config.layout,
+            courses: None,
+            learners: HashMap::new(),
+            logged_trouble: None,
+        };
+        std::thread::Builder::new().name("journal".into()).spawn(move || save_all(journal, &queue))?;
+        let runtime = tokio::runtime::Handle::current();
+        std::thread::Builder::new()
+            .name("driver".into())
+            .spawn(move || runtime.block_on(driver.run(inbox)))?;
+        Ok(())
+    }
+
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) {
+        let mut batch = Vec::new();
+        loop {
+            _ = timeout(TICK, inbox.recv_many(&mut batch, BATCH_INPUTS)).await;
+            for input in batch.drain(..) {
+                self.handle(input);
+                self.carry_out();
+            }
+            self.rules.advance(clock::now(), &self.disk);
+            self.carry_out();
+            if self.logged_trouble.as_ref() != self.rules.trouble() {
+                self.logged_trouble = self.rules.trouble().cloned();
+                self.logged_trouble.iter().for_each(|trouble| tracing::error!("{trouble}"));
+            }
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        let leader = self.leader.as_ref().map(|(link, _)| *link);
+        match input {
+            Input::Greeted(link, outbox) => {
+                self.leader = Some((link, outbox));
+                self.rules.greeted();
+            }
+            Input::Message(link, message, _place) if Some(link) == leader => {
+                self.rules.receive(clock::now(), *message, &self.disk);
+            }
+            Input::Disconnected(link) if Some(link) == leader => self.hang_up(),
+            Input::Message(..) | Input::Disconnected(_) => {}
+            Input::Errand(errand, waiter) => {
+                _ = self.waiters.insert(self.rules.submit(clock::now(), errand), waiter)
+            }
+            Input::Report(Report::Contribution { order, contribution }) => {
+                self.rules.contributed(order, contribution)
+            }
+            Input::Report(Report::Purged(purges)) => self.rules.purged(purges),
+            Input::Released(position) => self.rules.released(position),
+            Input::Layout(layout) => {
+                self.layout = layout;
+                self.follow();
+            }
+            Input::With(work) => work(&mut self.rules),
+        }
+    }
+
+    fn carry_out(&mut self) {
+        for output in self.rules.take_outputs() {
+            match output {
+                Output::Send(message) => {
+                    if self.leader.as_ref().is_some_and(|(_, outbox)| outbox.try_send(message).is_err()) {
+                        self.hang_up();
+                    }
+                }
+                Output::Hangup => self.hang_up(),
+                Output::Finish(id, outcome) => {
+                    _ = self.waiters.remove(&id).map(|waiter| waiter.send(outcome))
+                }
+                Output::Save { head, requests, then } => {
+                    let then = then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
+                    _ = self.saves.send(Save { head, requests, then });
+                }
+                Output::Follow(courses) => {
+                    self.courses = Some(courses);
+                    self.follow();
+                }
+                Output::Erase { order, tokens } => self.disk.workshop.erase(order, tokens),
+                Output::Forget(tokens) => self.disk.workshop.attested(&tokens),
+                Output::Install { version, until } => {
+                    let learner = self.learners.get(&version.recipe).cloned();
+                    self.installer.install(version, learner, until);
+                }
+                Output::Extend { floor, until } => self.installer.extend(floor, until),
+                Output::Withdraw => self.installer.withdraw(),
+            }
+        }
+    }
+
+    fn hang_up(&mut self) {
+        self.leader = None;
+        self.rules.disconnected();
+    }
+
+    fn follow(&mut self) {
+        let Some(Courses { serving, candidate }) = self.courses.clone() else { return };
+        if let Some(serving) = self.prepare(serving) {
+            let candidate = candidate.and_then(|candidate| self.prepare(candidate));
+            self.disk.workshop.follow(serving, candidate);
+        }
+    }
+
+    fn prepare(&mut self, Course { recipe, layout }: Course) -> Option<tamsin_lineage::Course> {
+        let name = recipe.name();
+        let learner = match self.learners.get(&name) {
+            Some(learner) => Arc::clone(learner),
+            None => tamsin_learn::learner(&recipe)
+                .inspect_err(
+                    |error| tracing::error!(%error, "this site cannot build the federation's learner"),
+                )
+                .ok()?,
+        };
+        self.learners.insert(name, Arc::clone(&learner));
+        Some(tamsin_lineage::Course { recipe, learner, layout: self.layout.unwrap_or(layout) })
+    }
+}
+
+/// Saves all that is waiting with one write, and only then lets the clients hear.
+fn save_all(mut journal: Journal, queue: &std::sync::mpsc::Receiver<Save>) {
+    while let Ok(Save { mut head, mut requests, then }) = queue.recv() {
+        let mut waiters = Vec::from_iter(then);
+        for later in queue.try_iter() {
+            head = later.head;
+            requests.extend(later.requests);
+            waiters.extend(later.then);
+        }
+        let saved = journal.save(head, &requests, !waiters.is_empty());
+        let failure = saved.err().map(|error| format!("this site cannot write its journal: {error}"));
+        failure.iter().for_each(|failure| tracing::error!("{failure}"));
+        for (waiter, outcome) in waiters {
+            _ = waiter
+                .send(failure.clone().map_or(outcome, |failure| Outcome::Reply(Reply::Unavailable(failure))));
+        }
+    }
+}

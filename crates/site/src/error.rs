@@ -1,0 +1,78 @@
+//! Why a site will not do something. No text here ever holds an id or a measurement.
+
+use std::io;
+use std::path::PathBuf;
+
+use tamsin_protocol::{Answer, Reply};
+
+/// Why a request was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// It is safe to try again.
+    #[error("{reason}")]
+    Unavailable {
+        /// What stands in the way.
+        reason: String,
+    },
+    /// The ledger has no such thing.
+    #[error("there is no such thing")]
+    NotFound,
+    /// The erasure has no certificate yet.
+    #[error("the erasure is not complete yet")]
+    NotComplete,
+    /// It is against the rules.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Error {
+    /// A refusal that is safe to retry.
+    pub fn unavailable(reason: impl Into<String>) -> Self {
+        Self::Unavailable { reason: reason.into() }
+    }
+
+    pub(crate) fn stopping() -> Self {
+        Self::unavailable("the site is stopping")
+    }
+}
+
+/// For a reply other than the one hoped for.
+impl From<Reply> for Error {
+    fn from(reply: Reply) -> Self {
+        match reply {
+            Reply::Unavailable(reason) => Self::Unavailable { reason },
+            Reply::Forbidden(reason) => Self::Invalid(reason),
+            _ => Self::unavailable("the hub's reply does not fit the request"),
+        }
+    }
+}
+
+/// For an answer other than the one hoped for.
+impl From<Answer> for Error {
+    fn from(answer: Answer) -> Self {
+        Reply::Answer(answer).into()
+    }
+}
+
+impl From<tamsin_lineage::Error> for Error {
+    fn from(error: tamsin_lineage::Error) -> Self {
+        Self::unavailable(error.to_string())
+    }
+}
+
+/// Why a site cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its records cannot be opened.
+    #[error(transparent)]
+    Records(#[from] tamsin_lineage::Error),
+    /// Its journal cannot be opened.
+    #[error("cannot use {0}: {1}")]
+    Journal(PathBuf, io::Error),
+    /// The system refused it a thread.
+    #[error("cannot start a thread: {0}")]
+    Thread(#[from] io::Error),
+    /// The system refused it randomness.
+    #[error("cannot draw a random number: {0}")]
+    Random(getrandom::Error),
+}

@@ -1,0 +1,169 @@
+//! The site's own memory of the ledger: its newest head, and the erasure requests that it has seen.
+//!
+//! The head exposes a ledger that was rolled back; the requests are what such a ledger is recovered
+//! from. Both files are arrays of fixed-size, checksummed records, so damage costs only the record hit.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tamsin_protocol::{Request, SignedHead};
+
+use crate::StartError;
+
+/// The first byte of every record.
+const FORMAT: u8 = 1;
+const CHECKSUM_BYTES: usize = 8;
+const REQUEST_BYTES: usize = 36;
+/// A block each, so that a torn write of one slot cannot touch another.
+const SLOT_BYTES: usize = 4_096;
+/// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
+const LAZY_SLOT: u64 = 2;
+
+pub(crate) struct Journal {
+    heads: File,
+    requests: File,
+    requests_path: PathBuf,
+    requests_end: u64,
+    requests_unsynced: bool,
+    /// Counts heads written. Sizes cannot order them, because a recovery makes the ledger shorter.
+    sequence: u64,
+    durable_slot: u64,
+}
+
+impl Journal {
+    pub(crate) fn open(data_dir: &Path) -> Result<(Self, Option<SignedHead>), StartError> {
+        let dir = data_dir.join("journal");
+        Self::open_in(&dir).map_err(|error| StartError::Journal(dir, error))
+    }
+
+    fn open_in(dir: &Path) -> io::Result<(Self, Option<SignedHead>)> {
+        fs::create_dir_all(dir)?;
+        let open = |path: &Path| File::options().write(true).create(true).truncate(false).open(path);
+        let (heads_path, requests_path) = (dir.join("heads"), dir.join("requests"));
+        let (heads, requests) = (open(&heads_path)?, open(&requests_path)?);
+        // What an earlier run wrote and did not sync is about to be relied on.
+        heads.sync_all()?;
+        requests.sync_all()?;
+        dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())?;
+
+        let slots: Vec<Option<(u64, SignedHead)>> =
+            fs::read(&heads_path)?.chunks(SLOT_BYTES).map(decode).collect::<io::Result<_>>()?;
+        let sequence_in = |slot: usize| slots.get(slot).copied().flatten().map(|(sequence, _)| sequence);
+        let newest = slots.iter().flatten().max_by_key(|(sequence, _)| *sequence);
+        let journal = Self {
+            requests_end: requests.metadata()?.len().next_multiple_of(REQUEST_BYTES as u64),
+            requests_unsynced: false,
+            sequence: newest.map_or(0, |&(sequence, _)| sequence),
+            durable_slot: u64::from(sequence_in(1) > sequence_in(0)),
+            heads,
+            requests,
+            requests_path,
+        };
+        Ok((journal, newest.map(|&(_, head)| head)))
+    }
+
+    /// Writes, and if `durable` also waits for the disk. After a failure the same may be saved again.
+    pub(crate) fn save(&mut self, head: SignedHead, requests: &[Request], durable: bool) -> io::Result<()> {
+        if !requests.is_empty() {
+            let records: Vec<u8> =
+                requests.iter().flat_map(|request| encode(request, REQUEST_BYTES)).collect();
+            self.requests.write_all_at(&records, self.requests_end)?;
+            self.requests_end += records.len() as u64;
+            self.requests_unsynced = true;
+        }
+        self.sequence += 1;
+        let slot = if durable { 1 - self.durable_slot } else { LAZY_SLOT };
+        self.heads.write_all_at(&encode(&(self.sequence, head), SLOT_BYTES), slot * SLOT_BYTES as u64)?;
+        if durable {
+            if std::mem::take(&mut self.requests_unsynced) {
+                self.requests.sync_data()?;
+            }
+            self.heads.sync_data()?;
+            self.durable_slot = slot;
+        }
+        Ok(())
+    }
+
+    /// Where [`read_requests`] finds them.
+    pub(crate) fn requests_path(&self) -> &Path {
+        &self.requests_path
+    }
+}
+
+/// Every intact request.
+pub(crate) fn read_requests(path: &Path) -> io::Result<Vec<Request>> {
+    fs::read(path)?.chunks(REQUEST_BYTES).filter_map(|record| decode(record).transpose()).collect()
+}
+
+fn encode(value: &impl Serialize, record_bytes: usize) -> Vec<u8> {
+    let mut record = vec![0; record_bytes];
+    let (body, checksum) = record.split_at_mut(record_bytes - CHECKSUM_BYTES);
+    postcard::to_slice(&(FORMAT, value), body).expect("a record has room for the largest value");
+    checksum.copy_from_slice(&blake3::hash(body).as_bytes()[..CHECKSUM_BYTES]);
+    record
+}
+
+/// Nothing for a record that is torn or damaged; an error for an intact one that cannot be understood.
+fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
+    let intact = record
+        .split_last_chunk::<CHECKSUM_BYTES>()
+        .filter(|(body, checksum)| blake3::hash(body).as_bytes().starts_with(*checksum));
+    match intact {
+        None => Ok(None),
+        Some(([FORMAT, rest @ ..], _)) => postcard::from_bytes(rest).map(Some).map_err(io::Error::other),
+        Some(_) => Err(io::Error::other(format!("it is not in format {FORMAT}; a newer release wrote it"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_protocol::Token;
+    use tamsin_transparency::{Hash, Head};
+
+    use super::*;
+
+    fn head(size: u64) -> SignedHead {
+        let signature = ed25519_dalek::Signature::from_bytes(&[7; 64]);
+        SignedHead { head: Head { size, root: Hash([1; 32]), floor: 0 }, signature }
+    }
+
+    fn request(number: u8) -> Request {
+        Request { token: Token([number; 16]), accepted_ms: u64::MAX }
+    }
+
+    fn flip(path: &Path, offset: usize) {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+
+    #[test]
+    fn the_last_head_wins_even_if_smaller_and_a_damaged_one_gives_way_to_the_one_before() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut journal, none) = Journal::open(dir.path()).unwrap();
+        assert_eq!(none, None);
+        for (size, durable) in [(8, true), (9, true), (3, false)] {
+            journal.save(head(size), &[], durable).unwrap();
+        }
+        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(3)));
+        flip(&dir.path().join("journal/heads"), LAZY_SLOT as usize * SLOT_BYTES + 5);
+        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(9)));
+    }
+
+    #[test]
+    fn damage_and_a_torn_tail_cost_only_the_requests_hit() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut journal, _) = Journal::open(dir.path()).unwrap();
+        journal.save(head(1), &[request(1), request(2), request(3)], true).unwrap();
+        flip(journal.requests_path(), 3);
+        journal.requests.set_len(3 * REQUEST_BYTES as u64 - 5).unwrap();
+
+        let (mut journal, _) = Journal::open(dir.path()).unwrap();
+        journal.save(head(2), &[request(4)], true).unwrap();
+        assert_eq!(read_requests(journal.requests_path()).unwrap(), [request(2), request(4)]);
+    }
+}

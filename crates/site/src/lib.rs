@@ -1,0 +1,246 @@
+//! The site daemon: thin I/O around [`tamsin_protocol::site`].
+//!
+//! One thread, the `driver`, owns the rules. Around it, `links` talks to the hubs, `journal` saves
+//! requests, the [`Workshop`] keeps records and trains, and `serving` holds the model. A prediction
+//! touches only the last of these, and takes no lock.
+
+mod driver;
+mod error;
+mod journal;
+mod links;
+mod serving;
+mod status;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use driver::{Driver, Input};
+pub use error::{Error, StartError};
+use journal::Journal;
+pub use serving::Served;
+use serving::Serving;
+pub use status::Status;
+use tamsin_learn::Model;
+use tamsin_lineage::{Patient, Placement, Workshop};
+use tamsin_node::SiteConfig;
+use tamsin_protocol::hub::CALL_TOKENS_MAX;
+use tamsin_protocol::site::{self as rules, Errand, Outcome};
+use tamsin_protocol::{Answer, Decree, ErasureStatus, Layout, Lessee, Query, Reply, SiteId, Stage, Token};
+use tamsin_records::{PatientId, Stay};
+use tokio::sync::{mpsc, oneshot};
+
+/// What became of the rows of a load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Loaded {
+    /// New or corrected.
+    pub stored: u64,
+    /// Held already.
+    pub unchanged: u64,
+    /// Of erased patients.
+    pub suppressed: u64,
+}
+
+/// A running site.
+#[derive(Clone)]
+pub struct Site {
+    config: Arc<SiteConfig>,
+    workshop: Arc<Workshop>,
+    serving: Arc<Serving>,
+    /// Each sender waits for its reply or is paced by its source, which bounds this queue.
+    inputs: mpsc::UnboundedSender<Input>,
+}
+
+impl Site {
+    /// Opens the site's disk and starts to look for a hub. Needs a Tokio runtime.
+    pub fn start(config: SiteConfig) -> Result<Self, StartError> {
+        let (inputs, inbox) = mpsc::unbounded_channel();
+        let reports = inputs.clone();
+        let workshop = Workshop::open(workshop_settings(&config), move |report| {
+            _ = reports.send(Input::Report(report))
+        })?;
+        let (journal, head) = Journal::open(&config.data_dir)?;
+        let settings = rules::Settings {
+            lessee: Lessee { site: config.id, run: getrandom::u64().map_err(StartError::Random)? },
+            origin: config.trust.origin.clone(),
+            signer: Box::new(config.signing_key.clone()),
+            secret: config.secret,
+            lease_ms: config.lease.as_millis() as u64,
+        };
+        let serving = Arc::new(Serving::new(config.min_serving_share));
+        let site = Self { config: Arc::new(config), workshop: Arc::new(workshop), serving, inputs };
+        Driver::start(&site, rules::Site::new(settings, head), journal, inbox)?;
+        links::start(&site.config, &site.inputs);
+        Ok(site)
+    }
+
+    /// The site's settings and keys.
+    pub fn config(&self) -> &SiteConfig {
+        &self.config
+    }
+
+    /// The site's records and checkpoints.
+    pub fn workshop(&self) -> &Workshop {
+        &self.workshop
+    }
+
+    /// Runs `ask` on the model. This is the only way to one, and yields nothing without a live lease.
+    pub fn predict<T>(&self, ask: impl Fn(&dyn Model) -> T) -> Result<Served<T>, Error> {
+        self.serving.predict(ask)
+    }
+
+    /// Stores records, and returns once they and the ledger's note of them are durable.
+    pub async fn load(&self, stays: Vec<Stay>) -> Result<Loaded, Error> {
+        let mut patients: BTreeMap<Token, Vec<Stay>> = BTreeMap::new();
+        for stay in stays {
+            patients.entry(self.config.token_key.token(&stay.patient)).or_default().push(stay);
+        }
+        let mut total = Loaded::default();
+        while !patients.is_empty() {
+            let tokens: Vec<Token> = patients.keys().copied().take(CALL_TOKENS_MAX).collect();
+            let admitted = match self.run(Errand::Admit(tokens.clone())).await? {
+                Outcome::Admitted(admitted) => admitted,
+                Outcome::Reply(reply) => return Err(reply.into()),
+            };
+            let admitted: Vec<Patient> = (admitted.into_iter())
+                .filter_map(|(token, confirmed)| {
+                    Some(Patient { token, stays: patients.remove(&token)?, confirmed })
+                })
+                .collect();
+            let erased = tokens.iter().filter_map(|token| patients.remove(token)).flatten();
+            total.suppressed += erased.map(|stay| stay.rows.len() as u64).sum::<u64>();
+
+            let workshop = Arc::clone(&self.workshop);
+            let loaded = tokio::task::spawn_blocking(move || workshop.load(admitted))
+                .await
+                .map_err(|_| Error::stopping())??;
+            self.done(Errand::Confirm(loaded.holdings)).await?;
+            total.stored += loaded.stored;
+            total.unchanged += loaded.unchanged;
+            total.suppressed += loaded.suppressed;
+        }
+        Ok(total)
+    }
+
+    /// Accepts erasures, durably here and on a quorum of hubs, and then waits for a stage if asked to.
+    pub async fn erase(
+        &self,
+        ids: &[PatientId],
+        wait: Option<(Stage, Duration)>,
+    ) -> Result<Vec<ErasureStatus>, Error> {
+        let tokens = self.tokens(ids);
+        let accepted = match self.call(Errand::Erase(tokens.clone())).await? {
+            Reply::Accepted(statuses) if statuses.iter().map(|status| &status.token).eq(&tokens) => statuses,
+            other => return Err(other.into()),
+        };
+        let Some((stage, limit)) =
+            wait.filter(|(stage, _)| accepted.iter().any(|status| status.stage < *stage))
+        else {
+            return Ok(accepted);
+        };
+        // The requests are durable whatever happens now, so a failed wait must not look like a refusal.
+        let waiting = self.statuses(tokens, Some((stage, limit.as_millis() as u64)));
+        let later =
+            tokio::time::timeout(limit + Duration::from_millis(500), waiting).await.ok().and_then(Result::ok);
+        Ok(later.and_then(|later| later.into_iter().collect()).unwrap_or(accepted))
+    }
+
+    /// The status of erasures, as of some moment during the call.
+    pub async fn lookup(&self, tokens: Vec<Token>) -> Result<Vec<Option<ErasureStatus>>, Error> {
+        let mut statuses = Vec::with_capacity(tokens.len());
+        for tokens in tokens.chunks(CALL_TOKENS_MAX) {
+            statuses.extend(self.statuses(tokens.to_vec(), None).await?);
+        }
+        Ok(statuses)
+    }
+
+    /// Asks the leading hub a question.
+    pub async fn ask(&self, query: Query) -> Result<Answer, Error> {
+        match self.call(Errand::Query(query)).await? {
+            Reply::Answer(Answer::NotFound) => Err(Error::NotFound),
+            Reply::Answer(answer) => Ok(answer),
+            other => Err(other.into()),
+        }
+    }
+
+    /// Gives an operator's order to the whole federation.
+    pub async fn govern(&self, decree: Decree) -> Result<(), Error> {
+        self.done(Errand::Govern(decree)).await
+    }
+
+    /// Consents to going on with a ledger that was rolled back, without the `excused` sites.
+    pub async fn recover(&self, excused: Vec<SiteId>) -> Result<(), Error> {
+        self.with_rules(|rules| rules.recover(excused)).await
+    }
+
+    /// Trains a new layout beside the old one, which serves until the new one is whole.
+    pub fn set_layout(&self, layout: Option<Layout>) {
+        _ = self.inputs.send(Input::Layout(layout));
+    }
+
+    /// Where patients are trained; nowhere if this site holds nothing of them.
+    pub fn placements(&self, ids: &[PatientId]) -> Vec<Vec<Placement>> {
+        self.workshop.placements(&self.tokens(ids))
+    }
+
+    /// Uses the site's rules between two of their steps. Be quick.
+    pub async fn with_rules<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut rules::Site) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (reply, result) = oneshot::channel();
+        _ = self.inputs.send(Input::With(Box::new(move |rules| _ = reply.send(work(rules)))));
+        result.await.map_err(|_| Error::stopping())
+    }
+
+    fn tokens(&self, ids: &[PatientId]) -> Vec<Token> {
+        ids.iter().map(|id| self.config.token_key.token(id)).collect()
+    }
+
+    async fn statuses(
+        &self,
+        tokens: Vec<Token>,
+        wait: Option<(Stage, u64)>,
+    ) -> Result<Vec<Option<ErasureStatus>>, Error> {
+        let asked = tokens.len();
+        match self.ask(Query::Erasures { tokens, wait }).await? {
+            Answer::Erasures(statuses) if statuses.len() == asked => Ok(statuses),
+            other => Err(other.into()),
+        }
+    }
+
+    async fn done(&self, errand: Errand) -> Result<(), Error> {
+        match self.call(errand).await? {
+            Reply::Done => Ok(()),
+            other => Err(other.into()),
+        }
+    }
+
+    async fn call(&self, errand: Errand) -> Result<Reply, Error> {
+        match self.run(errand).await? {
+            Outcome::Reply(reply) => Ok(reply),
+            Outcome::Admitted(_) => unreachable!("only `load` asks for admission"),
+        }
+    }
+
+    async fn run(&self, errand: Errand) -> Result<Outcome, Error> {
+        let (reply, outcome) = oneshot::channel();
+        _ = self.inputs.send(Input::Errand(errand, reply));
+        outcome.await.map_err(|_| Error::stopping())
+    }
+}
+
+fn workshop_settings(config: &SiteConfig) -> tamsin_lineage::Settings {
+    use tamsin_lineage::Keep;
+    tamsin_lineage::Settings {
+        dir: config.data_dir.clone(),
+        mirror: config.mirror.clone(),
+        site: config.id,
+        secret: config.secret,
+        threads: config.threads,
+        checkpoints: config.checkpoints.map(|keep| match keep {
+            tamsin_node::Keep::Head => Keep::Head,
+            tamsin_node::Keep::EverySlice => Keep::EverySlice,
+        }),
+    }
+}

@@ -1,0 +1,87 @@
+//! One task for each hub. All stay connected, and whichever hub last said that it leads is listened to.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tamsin_node::link::{self, FrameReader};
+use tamsin_node::wire::{self, Inbox};
+use tamsin_node::{SiteConfig, Trust};
+use tamsin_protocol::{ToHub, ToSite};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep};
+
+use crate::driver::Input;
+
+const BACKOFF_MIN: Duration = Duration::from_millis(20);
+/// Well within a lease, so that a site is back before a restarted hub gives up on it.
+const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// A hub's messages beyond this many wait on the link until the driver has caught up.
+const MESSAGES_MAX: usize = 256;
+
+/// Names one connection to one hub.
+pub(crate) type LinkId = u64;
+
+pub(crate) fn start(config: &Arc<SiteConfig>, inputs: &mpsc::UnboundedSender<Input>) {
+    for hub in 1..=config.hubs.len() as u8 {
+        tokio::spawn(keep_linked(Arc::clone(config), hub, inputs.clone()));
+    }
+}
+
+async fn keep_linked(config: Arc<SiteConfig>, hub: u8, inputs: mpsc::UnboundedSender<Input>) {
+    static LINKS: AtomicU64 = AtomicU64::new(0);
+    let mut backoff = BACKOFF_MIN;
+    while !inputs.is_closed() {
+        let (link, dialled_at) = (LINKS.fetch_add(1, Ordering::Relaxed), Instant::now());
+        match converse(&config, hub, link, &inputs).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(hub, %error, "dropped a link")
+            }
+            ended => tracing::debug!(hub, ?ended, "a link ended"),
+        }
+        _ = inputs.send(Input::Disconnected(link));
+        backoff = if dialled_at.elapsed() > BACKOFF_MAX { BACKOFF_MIN } else { BACKOFF_MAX.min(2 * backoff) };
+        // Jitter, so that the sites of a hub that comes back do not all dial at once.
+        sleep(backoff / 2 + backoff * (getrandom::u32().unwrap_or(0) % 128) / 256).await;
+    }
+}
+
+async fn converse(
+    config: &SiteConfig,
+    hub: u8,
+    link: LinkId,
+    inputs: &mpsc::UnboundedSender<Input>,
+) -> io::Result<()> {
+    let (reader, writer) = link::dial(config, hub).await?;
+    let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
+    tokio::select! {
+        ended = wire::send_all(writer, queue) => ended,
+        ended = receive_all(&config.trust, hub, link, reader, outbox, inputs) => ended,
+    }
+}
+
+async fn receive_all(
+    trust: &Trust,
+    hub: u8,
+    link: LinkId,
+    reader: FrameReader,
+    outbox: mpsc::Sender<ToHub>,
+    inputs: &mpsc::UnboundedSender<Input>,
+) -> io::Result<()> {
+    let invalid = |problem| io::Error::new(io::ErrorKind::InvalidData, problem);
+    let mut inbox = Inbox::new(reader);
+    let ToSite::Greeting = inbox.receive().await? else {
+        return Err(invalid("the hub spoke before it greeted"));
+    };
+    _ = inputs.send(Input::Greeted(link, outbox));
+    let room = Arc::new(Semaphore::new(MESSAGES_MAX));
+    loop {
+        let message: ToSite = inbox.receive().await?;
+        if !message.is_authentic(&trust.hubs[usize::from(hub) - 1], &trust.origin) {
+            return Err(invalid("a head is not signed by the hub"));
+        }
+        let place = Arc::clone(&room).acquire_owned().await.map_err(io::Error::other)?;
+        _ = inputs.send(Input::Message(link, Box::new(message), place));
+    }
+}

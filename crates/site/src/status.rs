@@ -1,0 +1,53 @@
+//! What a site says of itself. It needs no hub.
+
+use tamsin_protocol::Digest;
+use tamsin_protocol::site::Trouble;
+
+use crate::{Error, Site};
+
+/// A site's state at one moment.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// Why a prediction would be refused now, if it would.
+    pub refusal: Option<Error>,
+    /// The newest version that the site has, leased or not.
+    pub version: Option<Digest>,
+    /// Nothing is left to train, purge or publish, and that version has the site's latest contribution.
+    pub settled: bool,
+    /// Whether the site is in session with a leading hub.
+    pub connected: bool,
+    /// Whether it lacks records that it once confirmed.
+    pub records_missing: bool,
+    /// How many hubs are voting, as last heard.
+    pub hubs_voting: u32,
+    /// What an operator should know about its dealings with the hubs.
+    pub trouble: Option<Trouble>,
+    /// Its records, checkpoints and training.
+    pub workshop: tamsin_lineage::Status,
+}
+
+impl Site {
+    /// How the site is doing.
+    pub async fn status(&self) -> Result<Status, Error> {
+        // The workshop first: once it is idle, its last report is ahead of this question in the queue.
+        let workshop = self.workshop.status();
+        let serving = std::sync::Arc::clone(&self.serving);
+        self.with_rules(move |rules| {
+            let installed = serving.installed();
+            let settled_at = installed
+                .filter(|installed| installed.leased && workshop.idle)
+                .map(|installed| installed.position);
+            Status {
+                refusal: serving.predict(|_| ()).err(),
+                version: installed.map(|installed| installed.name),
+                settled: settled_at.is_some() && settled_at == rules.settled_at(),
+                connected: rules.is_connected(),
+                records_missing: rules.records_missing(workshop.patients),
+                hubs_voting: rules.hubs_voting(),
+                trouble: rules.trouble().cloned(),
+                workshop,
+            }
+        })
+        .await
+    }
+}

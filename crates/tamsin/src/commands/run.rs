@@ -1,0 +1,54 @@
+use std::path::PathBuf;
+use std::thread::available_parallelism;
+
+use tamsin_hub::Hub;
+use tamsin_node::Node;
+use tamsin_site::Site;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Network threads beyond this many only add wake-ups; slow work has threads of its own.
+const SITE_THREADS_MAX: usize = 4;
+const HUB_THREADS_MAX: usize = 16;
+
+/// Run one node in the foreground
+///
+/// A node may be stopped or killed at any moment: all that it has confirmed is already durable.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, such as DIR/site-1
+    node: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let node = Node::open(&args.node)?;
+    let threads_max = if matches!(node, Node::Hub(_)) { HUB_THREADS_MAX } else { SITE_THREADS_MAX };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(available_parallelism().map_or(1, usize::from).min(threads_max))
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            failure = serve(node) => failure,
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    });
+    // The node's own threads still use the runtime, and end with the process.
+    std::mem::forget(runtime);
+    outcome
+}
+
+async fn serve(node: Node) -> anyhow::Result<()> {
+    match node {
+        Node::Site(config) => {
+            let _site = Site::start(config)?;
+            std::future::pending().await
+        }
+        Node::Hub(config) => {
+            let (_hub, failure) = Hub::start(&config).await?;
+            Err(failure.await.into())
+        }
+    }
+}
