@@ -1,7 +1,10 @@
 //! Features, learners and merging; pure and deterministic.
 
+pub mod curvature;
 pub mod ensemble;
 pub mod features;
+#[cfg(test)]
+mod fixtures;
 mod learner;
 pub mod metrics;
 mod mlp;

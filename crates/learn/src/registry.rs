@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Layout, Recipe};
 
 use crate::features::DEFAULT_FEATURES;
-use crate::{Error, Learner, mlp};
+use crate::{Error, Learner, curvature, mlp};
 
 /// The learner that a federation gets unless it asks for another.
 pub const DEFAULT_LEARNER: &str = "curvature";
@@ -20,12 +20,20 @@ struct Entry {
     build: fn(&Recipe) -> Result<Arc<dyn Learner>, Error>,
 }
 
-const ENTRIES: &[Entry] = &[Entry {
-    name: "mlp",
-    settings: mlp::DEFAULT_SETTINGS,
-    layout: Layout { shards: 20, slices: 50 },
-    build: |recipe| Ok(Arc::new(mlp::Mlp::new(recipe)?)),
-}];
+const ENTRIES: &[Entry] = &[
+    Entry {
+        name: "curvature",
+        settings: curvature::DEFAULT_SETTINGS,
+        layout: Layout { shards: 4, slices: 64 },
+        build: |recipe| Ok(Arc::new(curvature::Curvature::new(recipe)?)),
+    },
+    Entry {
+        name: "mlp",
+        settings: mlp::DEFAULT_SETTINGS,
+        layout: Layout { shards: 20, slices: 50 },
+        build: |recipe| Ok(Arc::new(mlp::Mlp::new(recipe)?)),
+    },
+];
 
 fn entry(name: &str) -> Result<&'static Entry, Error> {
     ENTRIES.iter().find(|entry| entry.name == name).ok_or_else(|| {

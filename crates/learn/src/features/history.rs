@@ -26,7 +26,7 @@ pub(super) enum Summary {
     Low,
     Spread,
     Seen,
-    Staleness,
+    Freshness,
     Count,
     Rate,
 }
@@ -43,7 +43,7 @@ impl Summary {
             "low" => Self::Low,
             "spread" => Self::Spread,
             "seen" => Self::Seen,
-            "staleness" => Self::Staleness,
+            "freshness" => Self::Freshness,
             "count" => Self::Count,
             "rate" => Self::Rate,
             _ => return None,
@@ -157,8 +157,8 @@ impl<'a> History<'a> {
             Summary::Low => self.low[lane],
             Summary::Spread => self.spread[lane],
             Summary::Seen => f32::from(seen),
-            Summary::Staleness if seen => saturate(self.age_hours[lane], HALF_STALE_HOURS),
-            Summary::Staleness => 2.0,
+            Summary::Freshness if seen => 2.0 - saturate(self.age_hours[lane], HALF_STALE_HOURS),
+            Summary::Freshness => 0.0,
             Summary::Count => saturate(self.count[lane], HALF_COUNT),
             Summary::Rate => saturate(self.rate[lane], HALF_COUNT / 2.0),
         }

@@ -4,6 +4,8 @@ mod file;
 mod history;
 mod signal;
 
+use std::ops::Range;
+
 use tamsin_records::Row;
 
 pub use self::history::History;
@@ -71,6 +73,18 @@ impl Features {
     /// The inputs' names in order, such as `HR.last`.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.inputs.iter().map(|input| input.name.as_str())
+    }
+
+    /// Each signal's name, and which inputs summarise it.
+    pub fn signals(&self) -> impl Iterator<Item = (&str, Range<usize>)> {
+        let start = |signal| self.inputs.partition_point(|input| input.signal < signal);
+        let numbered = self.signals.iter().enumerate();
+        numbered.map(move |(number, signal)| (signal.name.as_str(), start(number)..start(number + 1)))
+    }
+
+    /// Where `value`, in the unit of this input's signal, lies on the input's scale.
+    pub fn scale(&self, input: usize, value: f32) -> f32 {
+        self.signals[self.inputs[input].signal].scale(value)
     }
 
     /// The history of a stay that has not begun.

@@ -20,9 +20,9 @@ fn check(stay: &[Row], expected: &[(&str, f32)]) {
 #[test]
 fn values_are_scaled_by_their_range_and_carried_forward() {
     let stay = [row(1, &[("HR", 60.0), ("WBC", 4.5)]), row(2, &[("WBC", 11.0)]), row(8, &[("HR", 120.0)])];
-    check(&stay, &[("HR.last", 2.0), ("HR.rise", 3.0), ("HR.high", 2.0), ("HR.staleness", 0.0)]);
-    check(&stay, &[("WBC.last", 1.0), ("WBC.step", 2.0), ("WBC.staleness", 1.0), ("WBC.count", 0.5)]);
-    check(&stay, &[("Lactate.last", 0.0), ("Lactate.seen", 0.0), ("Lactate.staleness", 2.0)]);
+    check(&stay, &[("HR.last", 2.0), ("HR.rise", 3.0), ("HR.high", 2.0), ("HR.freshness", 2.0)]);
+    check(&stay, &[("WBC.last", 1.0), ("WBC.step", 2.0), ("WBC.freshness", 1.0), ("WBC.count", 0.5)]);
+    check(&stay, &[("Lactate.last", 0.0), ("Lactate.seen", 0.0), ("Lactate.freshness", 0.0)]);
 }
 
 #[test]

@@ -1,33 +1,14 @@
 use tamsin_protocol::{Manifest, ShardHead};
-use tamsin_records::MEASUREMENT_COUNT;
 
 use super::*;
 use crate::features::DEFAULT_FEATURES;
+use crate::fixtures::{FEATURES, absurd_stay, stay};
 use crate::metrics;
 
-/// The golden digests rest on these, so that the shipped features and settings can change.
-const FEATURES: &str = r#"
-    format = 1
-    signal = [
-        { name = "HR", normal = [60, 100], summaries = ["last", "rise"] },
-        { name = "Temp", normal = [36, 38], summaries = ["last", "seen"] },
-    ]"#;
 const SETTINGS: &str = "width = 32\nepochs = 8\nbatch_rows = 16\nlearning_rate = 0.01";
 
 fn mlp(features: &str, settings: &str) -> Result<Mlp, Error> {
     Mlp::new(&Recipe { learner: "mlp".into(), seed: 0, features: features.into(), settings: settings.into() })
-}
-
-/// A stay that is septic while its temperature is far from normal either way, which no line separates.
-fn stay(seed: u8) -> Vec<Row> {
-    let mut random = ChaCha8Rng::from_seed([seed; 32]);
-    let row = |hour| {
-        let mut values = [f32::NAN; MEASUREMENT_COUNT];
-        values[0] = (50 + random.next_u32() % 70) as f32;
-        values[2] = 34.0 + (random.next_u32() % 60) as f32 / 10.0;
-        Row { hour, values, label: Some((values[2] - 37.0).abs() > 2.4) }
-    };
-    (0..50).map(row).collect()
 }
 
 fn trained(mlp: &Mlp, stays: &[Vec<Row>]) -> Vec<u8> {
@@ -86,12 +67,7 @@ fn shards_weigh_as_their_rows_and_empty_ones_are_left_out() {
 #[test]
 fn absurd_records_give_a_probability() {
     let mlp = mlp(DEFAULT_FEATURES, &SETTINGS.replace("0.01", "0.1")).unwrap();
-    let extremes = [f32::MAX, f32::MIN, 0.0, f32::MIN_POSITIVE, f32::NAN];
-    let row = |hour: u32| {
-        let values = std::array::from_fn(|column| extremes[(column * hour as usize) % extremes.len()]);
-        Row { hour: hour * 20_000_000, values, label: Some(hour.is_multiple_of(2)) }
-    };
-    let absurd: Vec<Row> = (0..200).map(row).collect();
+    let absurd = absurd_stay();
     let model = mlp.model(&parts(&mlp, &[std::slice::from_ref(&absurd)])).unwrap();
     assert!(model.risks(&absurd).iter().all(|risk| (0.0..=1.0).contains(risk)));
 }

@@ -1,0 +1,105 @@
+//! Expands an hour's inputs into the terms that the model weighs.
+
+use super::settings::{Settings, refusal};
+use crate::Error;
+use crate::features::Features;
+
+/// Terms are whole numbers, and this one stands for 1.
+pub(super) const ONE: f32 = 32.0;
+/// No term is further from zero than this.
+pub(super) const TERM_LIMIT: f32 = 127.0;
+
+/// Bounds a checkpoint at 16 MB, and a merge at about a second.
+const TERMS_MAX: usize = 2000;
+/// Adding this to a small float rounds it to a whole number, which the float's low bits then spell.
+pub(super) const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
+
+/// The terms in order: a constant, each input, each bend's ramps, and each product of two factors.
+pub(super) struct Basis {
+    bends: Vec<Ramp>,
+    factors: Vec<Ramp>,
+    width: usize,
+}
+
+/// A straight line in the sum of some inputs, level beyond both its ends.
+struct Ramp {
+    inputs: Vec<usize>,
+    ends: [f32; 2],
+    slope: f32,
+    start: f32,
+}
+
+impl Ramp {
+    fn new(
+        features: &Features,
+        of: &[String],
+        own_unit: bool,
+        span: [f32; 2],
+        onto: [f32; 2],
+    ) -> Result<Self, Error> {
+        let find = |name: &String| {
+            let found = features.names().position(|input| input == name);
+            found.ok_or_else(|| refusal(format!("the features file has no input {name:?}")))
+        };
+        let inputs = of.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+        let scale = |end, input| if own_unit { features.scale(input, end) } else { end };
+        let ends: [f32; 2] = span.map(|end| inputs.iter().map(|input| scale(end, *input)).sum());
+        let slope = (onto[1] - onto[0]) / (ends[1] - ends[0]);
+        if !(ends[0] < ends[1] && slope.is_finite() && ends.iter().chain(&onto).all(|end| end.abs() < 1e6)) {
+            return Err(refusal(format!("{span:?} is not a rising span of {of:?}")));
+        }
+        Ok(Self { inputs, ends, slope, start: onto[0] })
+    }
+
+    fn at(&self, inputs: &[f32]) -> f32 {
+        let sum: f32 = self.inputs.iter().map(|input| inputs[*input]).sum();
+        self.start + self.slope * (sum.clamp(self.ends[0], self.ends[1]) - self.ends[0])
+    }
+}
+
+impl Basis {
+    pub fn new(features: &Features, settings: &Settings) -> Result<Self, Error> {
+        let normal = vec![0.0; features.width()];
+        let mut bends = Vec::new();
+        for bend in &settings.bend {
+            for input in bend.inputs.chunks(1) {
+                for span in bend.knots.array_windows() {
+                    let mut ramp = Ramp::new(features, input, bend.own_unit, *span, [0.0, bend.height])?;
+                    // Terms that are zero for a normal value give least away, and stay clear of the limit.
+                    ramp.start -= ramp.at(&normal);
+                    bends.push(ramp);
+                }
+            }
+        }
+        let factors = settings.factor.values();
+        let factors =
+            factors.map(|factor| Ramp::new(features, &factor.of, factor.own_unit, factor.span, factor.onto));
+        let factors = factors.collect::<Result<Vec<_>, _>>()?;
+        let width = 1 + features.width() + bends.len() + factors.len() * (factors.len() + 1) / 2;
+        if width > TERMS_MAX {
+            return Err(refusal(format!("they make {width} terms, and the most is {TERMS_MAX}")));
+        }
+        Ok(Self { bends, factors, width })
+    }
+
+    /// How many terms an hour has.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    /// Replaces `terms` with those of these inputs.
+    pub fn expand(&self, inputs: &[f32], terms: &mut Vec<f32>) {
+        terms.clear();
+        terms.push(1.0);
+        // Ever flatter away from normal, since least squares would let extreme values dominate.
+        terms.extend(inputs.iter().map(|input| 1.5 * input / (1.0 + input.abs() / 3.0)));
+        terms.extend(self.bends.iter().map(|ramp| ramp.at(inputs)));
+        let factors: Vec<f32> = self.factors.iter().map(|ramp| ramp.at(inputs)).collect();
+        for (number, factor) in factors.iter().enumerate() {
+            terms.extend(factors[..=number].iter().map(|other| 0.5 * factor * other));
+        }
+        for term in terms {
+            *term = ((*term * ONE).clamp(-TERM_LIMIT, TERM_LIMIT) + ROUNDER) - ROUNDER;
+        }
+    }
+}
