@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tamsin_node::Trust;
-use tamsin_protocol::SiteId;
+use tamsin_protocol::{Admission, SiteId};
 
 use crate::invalid::require;
 use crate::{Certificate, Explanation, Invalid};
@@ -14,6 +14,9 @@ use crate::{Certificate, Explanation, Invalid};
 pub trait Content: Serialize + DeserializeOwned {
     /// Names the kind and the version of its layout.
     const FORMAT: &str;
+
+    /// How the sites that it names joined, for those that are not founders.
+    fn admissions(&self) -> &[Admission];
 
     /// Checks all that lies inside the envelope, and says what it shows.
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid>;
@@ -56,6 +59,7 @@ impl<T: Content> Signed<T> {
     pub fn verify(&self, trust: &Trust) -> Result<Explanation, Invalid> {
         let Self { origin, issuer, content, signature, .. } = self;
         require(*origin == trust.origin, Invalid::Origin(origin.clone()))?;
+        let trust = &with_newcomers(trust, content.admissions())?;
         let signed =
             key(trust, *issuer)?.verify_strict(&Self::statement(origin, *issuer, content), signature);
         require(signed.is_ok(), Invalid::Signature(*issuer, "the whole document"))?;
@@ -70,6 +74,16 @@ impl<T: Content> Signed<T> {
 /// Checks a file of any kind that a site signs.
 pub fn verify(json: &[u8], trust: &Trust) -> Result<Explanation, Invalid> {
     Signed::<Certificate>::parse(json)?.verify(trust)
+}
+
+/// Extends `founders` by each site that an earlier one vouched for.
+fn with_newcomers(founders: &Trust, admissions: &[Admission]) -> Result<Trust, Invalid> {
+    let mut trust = founders.clone();
+    for admission in admissions {
+        let newcomer = admission.vouched_key(key(&trust, admission.inviter)?, &trust.origin);
+        trust.sites.push(newcomer.ok_or(Invalid::Signature(admission.inviter, "an invitation"))?);
+    }
+    Ok(trust)
 }
 
 fn format_of(json: &[u8]) -> Result<String, Invalid> {

@@ -135,6 +135,7 @@ impl Story {
     pub fn roll(&self, present: &[SiteId]) -> Roll {
         let head = self.state.head();
         let sites = self.state.members().map(|(site, member)| Called {
+            admission: member.admission,
             roster: member.roster.clone(),
             commitment: member.commitment,
             presence: (present.contains(&site))

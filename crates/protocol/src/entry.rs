@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::{
-    Attestation, Commitment, Course, Digest, Manifest, Millis, Position, Seal, SignedHead, SiteId, Token,
+    Admission, Attestation, Commitment, Course, Digest, Invitation, Manifest, Millis, Position, Seal,
+    SignedHead, SiteId, Token,
 };
 
 /// The first byte of every entry.
@@ -122,6 +123,8 @@ pub enum Event {
     Halt { site: SiteId },
     /// All that `site` remembers is in this log again.
     Vouch { site: SiteId },
+    /// A newcomer becomes the next site.
+    Admit(Admission),
 }
 
 /// The terms on which a federation starts.
@@ -195,6 +198,8 @@ pub enum Decree {
     Abandon,
     /// Serves the candidate, and drops what served before.
     Switch,
+    /// Lets one more hospital join.
+    Invite(Invitation),
 }
 
 /// A leaf of an entry's own Merkle tree.

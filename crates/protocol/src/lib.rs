@@ -5,6 +5,7 @@
 //! the time as arguments, and hand back things to send and to save, so the daemons and the simulator
 //! run the very same rules.
 
+mod admission;
 mod entry;
 pub mod hub;
 mod message;
@@ -16,6 +17,7 @@ pub mod site;
 mod state;
 mod statement;
 
+pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
 pub use entry::{
     Charter, Decree, Departure, Entry, Event, Fact, Header, Lessee, Publication, Request, SeatChange,
     UnreadableEntry,

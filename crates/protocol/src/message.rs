@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
 use crate::{
-    Answer, Attestation, Commitment, Contribution, Courses, Decree, Digest, ErasureStatus, Lessee, Millis,
-    Part, Position, Presence, Query, Request, Seal, SignedHead, SiteId, Token,
+    Admitted, Answer, Application, Attestation, Commitment, Contribution, Courses, Decree, Denial, Digest,
+    ErasureStatus, Lessee, Millis, Part, Position, Presence, Query, Request, Seal, SignedHead, SiteId, Token,
 };
 
 /// Matches a reply to its call.
@@ -34,6 +34,8 @@ pub enum ToHub {
     Attest(Attestation),
     /// Something that wants a [`Reply`].
     Call(CallId, Call),
+    /// In place of a hello, from a hospital that is not a site yet.
+    Apply(Application),
 }
 
 impl ToHub {
@@ -53,6 +55,9 @@ impl ToHub {
             Self::Present(presence) => presence.is_by(site, key, origin),
             Self::Attest(attestation) => attestation.is_by(site, key, origin),
             Self::Call(_, Call::Enrol { commitment, .. }) => commitment.is_by(site, key, origin),
+            Self::Call(_, Call::Govern(Decree::Invite(invitation))) => invitation.is_by(key, origin),
+            // Only the ledger knows whose signature an application needs.
+            Self::Apply(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Offer { .. } | Self::Call(..) => true,
         }
     }
@@ -134,6 +139,8 @@ pub enum ToSite {
     Rejected(String),
     /// The outcome of a call.
     Reply(CallId, Reply),
+    /// The outcome of an application, after which the link closes.
+    Decision(Result<Admitted, Denial>),
 }
 
 impl ToSite {

@@ -16,7 +16,7 @@ pub use notary::{Archive, Docket, Notary, Unprovable};
 use serde::{Deserialize, Serialize};
 use tamsin_node::Trust;
 use tamsin_protocol::{
-    Commitment, Departure, Digest, Header, Position, Retirement, SignedHead, SiteId, Token,
+    Admission, Commitment, Departure, Digest, Header, Position, Retirement, SignedHead, SiteId, Token,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
 
@@ -59,6 +59,8 @@ pub struct Evidence {
     /// The entry under `head` that is last, and so commits to `rosters`.
     pub last_entry: Included,
     pub request: Request,
+    /// One for every site that joined after the founding, in order.
+    pub admissions: Vec<Admission>,
     /// One for every site ever admitted, in order.
     pub rosters: Vec<RosterExcerpt>,
     /// One for every roster that has the patient, in order.
@@ -205,6 +207,10 @@ impl From<Evidence> for Certificate {
 
 impl Content for Certificate {
     const FORMAT: &str = "tamsin certificate 1";
+
+    fn admissions(&self) -> &[Admission] {
+        &self.evidence.admissions
+    }
 
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {
         self.evidence.check(issuer, trust)?;

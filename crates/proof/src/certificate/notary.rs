@@ -141,6 +141,7 @@ impl Notary {
             head: roll.head,
             last_entry: included(roll, roll.header),
             request: Request { taken_by, accepted_ms, place },
+            admissions: roll.sites.iter().filter_map(|site| site.admission).collect(),
             rosters: rosters.collect(),
             clearing: if holders.is_empty() { None } else { Some(self.clearing(roll, docket)?) },
             holders,

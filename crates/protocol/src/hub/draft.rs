@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::term::{Session, Term};
 use crate::{
-    Call, CallId, Commitment, Decree, Event, Hello, Lessee, Millis, Query, Reply, Request, SiteId, State,
-    Token,
+    Admission, Call, CallId, Commitment, Decree, Denial, Event, Hello, Lessee, Millis, Query, Reply, Request,
+    SiteId, State, Token,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -23,6 +23,7 @@ pub(super) enum Promise {
     Reply(CallId, Reply),
     Statuses(CallId, Vec<Token>),
     Answer(CallId, Query),
+    Decision(Result<Box<Admission>, Denial>),
 }
 
 /// An entry in the making. It is judged against the state before it, plus what it holds itself.
@@ -53,6 +54,7 @@ impl Term {
             {
                 draft.push(attestation);
             }
+            self.draft_applications(&mut draft);
         }
         self.draft_calls(&mut draft);
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
@@ -83,6 +85,21 @@ impl Term {
             {
                 self.promises.push((session.link, Promise::Welcome(hello)));
             }
+        }
+    }
+
+    fn draft_applications(&mut self, draft: &mut Draft) {
+        while draft.has_room()
+            && let Some((link, (key, application))) = self.applicants.pop_first()
+        {
+            let verdict = application.judge(draft.state, key, draft.wall_ms);
+            if let Ok(admission) = verdict
+                && draft.state.admitted(admission).is_none()
+            {
+                draft.push(Event::Admit(admission));
+                draft.sealed = true;
+            }
+            self.promises.push((link, Promise::Decision(verdict.map(Box::new))));
         }
     }
 
@@ -136,7 +153,10 @@ impl Draft<'_> {
                 Reply::Forbidden("too many patients in one call".into())
             }
             Call::Vouch { excused } if halted => {
-                self.events.extend(excused.into_iter().chain([site]).map(|site| Event::Vouch { site }));
+                // A removed hospital speaks for what it remembers, and has no say over others.
+                self.events.extend(
+                    excused.into_iter().filter(|_| !removed).chain([site]).map(|site| Event::Vouch { site }),
+                );
                 self.sealed = true;
                 Reply::Done
             }

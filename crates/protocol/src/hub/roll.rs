@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tamsin_transparency::{Roster, Tree};
 
 use super::GRACE_MS;
-use crate::{Commitment, Header, Millis, Position, Presence, SignedHead, SiteId, State};
+use crate::{Admission, Commitment, Header, Millis, Position, Presence, SignedHead, SiteId, State};
 
 /// A roll is used for this long, so that a site that has come back is soon heard again.
 const FRESH_MS: Millis = 3_000;
@@ -29,6 +29,8 @@ pub struct Roll {
 
 /// One site in a [`Roll`].
 pub struct Called {
+    /// How it joined, unless it is a founder.
+    pub admission: Option<Admission>,
     /// Its roster.
     pub roster: Roster,
     /// What it signed when that last grew.
@@ -76,6 +78,7 @@ impl Rolls {
     pub(super) fn open(&mut self, state: &State, now: Millis, head: SignedHead, awaited: BTreeSet<SiteId>) {
         let Some(header) = state.header() else { return };
         let sites = state.members().map(|(_, member)| Called {
+            admission: member.admission,
             roster: member.roster.clone(),
             commitment: member.commitment,
             presence: None,

@@ -11,8 +11,8 @@ use super::roll::{Roll, Rolls};
 use super::seats::Seats;
 use super::{GRACE_MS, LinkId, Output};
 use crate::{
-    Call, CallId, Decree, Event, Hello, Lessee, Millis, Position, Reply, SignedHead, Signer, SiteId, State,
-    ToHub, ToSite, Welcome,
+    Application, Call, CallId, Decree, Denial, Event, Hello, Lessee, Millis, Position, Reply, SignedHead,
+    Signer, SiteId, State, ToHub, ToSite, Welcome,
 };
 
 /// Calls beyond this many, from one site, are turned away.
@@ -51,6 +51,7 @@ pub(super) struct Term {
     pub(super) sessions: BTreeMap<SiteId, Session>,
     sites: BTreeMap<LinkId, SiteId>,
     pub(super) ungreeted: Vec<LinkId>,
+    pub(super) applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
     pub(super) leases: Leases,
     pub(super) seats: Seats,
     rolls: Rolls,
@@ -71,6 +72,7 @@ impl Term {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
             ungreeted: links,
+            applicants: BTreeMap::new(),
             leases: Leases::inherit(state, now),
             seats: Seats::new(state, now),
             rolls: Rolls::default(),
@@ -110,6 +112,7 @@ impl Term {
     }
 
     pub(super) fn forget(&mut self, link: LinkId) {
+        self.applicants.remove(&link);
         if let Some(site) = self.sites.remove(&link) {
             self.sessions.remove(&site);
         }
@@ -137,6 +140,10 @@ impl Term {
     ) {
         let site = match (&message, self.site_at(link)) {
             (ToHub::Hello(hello), None) => hello.lessee.site,
+            (ToHub::Apply(application), None) => {
+                self.applicants.insert(link, (*key, *application));
+                return;
+            }
             (ToHub::Hello(_), Some(_)) | (_, None) => return self.close(outputs, link),
             (_, Some(site)) => site,
         };
@@ -159,6 +166,7 @@ impl Term {
         let session = self.sessions.get_mut(&site).expect("`sites` lists only live sessions");
         let in_order = match message {
             ToHub::Hello(_) | ToHub::Ping => true,
+            ToHub::Apply(_) => false,
             _ if !session.is_welcome() => false,
             ToHub::Ask { asked_at } => {
                 session.asked_at = Some(asked_at);
@@ -308,13 +316,19 @@ impl Term {
     fn keep(&mut self, written: &Written, outputs: &mut Vec<Output>, link: LinkId, promise: Promise) {
         let Written { state, now, hubs_voting, .. } = *written;
         let Some(site) = self.site_at(link) else {
-            if matches!(promise, Promise::Greet) {
-                outputs.push(Output::Send(link, ToSite::Greeting));
+            match promise {
+                Promise::Greet => outputs.push(Output::Send(link, ToSite::Greeting)),
+                Promise::Decision(verdict) => {
+                    let decision =
+                        verdict.and_then(|admission| state.admitted(*admission).ok_or(Denial::Unknown));
+                    outputs.extend([Output::Send(link, ToSite::Decision(decision)), Output::Close(link)]);
+                }
+                _ => {}
             }
             return;
         };
         let message = match promise {
-            Promise::Greet => return,
+            Promise::Greet | Promise::Decision(_) => return,
             Promise::Welcome(hello) => return self.welcome(state, outputs, link, &hello),
             Promise::Answer(id, query) => return outputs.push(Output::Answer(link, site, id, query)),
             Promise::Grant(lessee, asked_at) => {

@@ -135,7 +135,9 @@ impl Session {
                 self.save(core, Vec::new());
             }
             ToSite::Reply(id, reply) => return self.replied(core, id, reply),
-            ToSite::Greeting | ToSite::Welcome(_) | ToSite::Diverged => return Err(None),
+            ToSite::Greeting | ToSite::Welcome(_) | ToSite::Diverged | ToSite::Decision(_) => {
+                return Err(None);
+            }
         }
         Ok(())
     }

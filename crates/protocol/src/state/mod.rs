@@ -11,8 +11,8 @@ use tamsin_transparency::{Hash, Head, Roster, Tree};
 
 use crate::overview::Coverage;
 use crate::{
-    Charter, Commitment, Courses, Decree, Digest, Entry, ErasureStatus, Event, Header, Lessee, Listing,
-    Millis, Position, Publication, SiteId, Token,
+    Admission, Admitted, Charter, Commitment, Courses, Decree, Digest, Entry, ErasureStatus, Event, Header,
+    Invitation, Lessee, Listing, Millis, Position, Publication, SiteId, Token,
 };
 
 /// A site's place in the newest version.
@@ -35,6 +35,8 @@ pub struct Seat {
 pub struct Member {
     /// Its identity.
     pub key: VerifyingKey,
+    /// How it joined, unless it is a founder.
+    pub admission: Option<Admission>,
     /// Whether an operator has removed it.
     pub removed: bool,
     /// Every token that it has ever enrolled. None can be enrolled after its erasure, so this
@@ -63,6 +65,8 @@ pub struct State {
     lease_ms: Millis,
     courses: Courses,
     members: Vec<Member>,
+    /// By ticket, with who issued each.
+    invitations: BTreeMap<[u8; 32], (SiteId, Invitation)>,
     lessees: BTreeSet<Lessee>,
     erasures: Erasures,
     versions: BTreeMap<Digest, Position>,
@@ -84,6 +88,7 @@ impl State {
             lease_ms: charter.lease_ms,
             courses: Courses { serving: charter.course.clone(), candidate: None },
             members: Vec::new(),
+            invitations: BTreeMap::new(),
             lessees: BTreeSet::new(),
             erasures: Erasures::default(),
             versions: BTreeMap::new(),
@@ -95,7 +100,7 @@ impl State {
             rosters_roots: Vec::new(),
             header: None,
         };
-        charter.sites.iter().for_each(|&key| state.admit(key));
+        charter.sites.iter().for_each(|&key| state.admit(key, None));
         state
     }
 
@@ -104,7 +109,7 @@ impl State {
         let position = self.position() + 1;
         let mut rosters = self.header.map(|header| header.rosters);
         for event in &entry.events {
-            if matches!(event, Event::Enrol { .. }) {
+            if matches!(event, Event::Enrol { .. } | Event::Admit(_)) {
                 rosters = None;
             }
             self.apply_event(position, event);
@@ -152,7 +157,13 @@ impl State {
             Event::Attest { site, attestation } => {
                 attestation.tokens().for_each(|token| self.erasures.attest(position, *site, token));
             }
-            Event::Govern { decree, .. } => self.govern(decree),
+            Event::Govern { site, decree } => self.govern(*site, decree),
+            Event::Admit(admission) => {
+                let inviter = self.member(admission.inviter).map(|inviter| inviter.key);
+                if let Some(key) = inviter.and_then(|inviter| admission.vouched_key(&inviter, &self.origin)) {
+                    self.admit(key, Some(*admission));
+                }
+            }
             Event::Halt { site } => {
                 if !self.is_halted() {
                     let members = self.members().filter(|(_, member)| !member.removed);
@@ -169,11 +180,12 @@ impl State {
         }
     }
 
-    fn admit(&mut self, key: VerifyingKey) {
+    fn admit(&mut self, key: VerifyingKey, admission: Option<Admission>) {
         let seat = Seat { shards: self.courses.serving.layout.shards, ..Seat::default() };
         let roster = Roster::new(self.members.len() as u16 + 1);
         self.members.push(Member {
             key,
+            admission,
             removed: false,
             roster,
             commitment: None,
@@ -197,8 +209,11 @@ impl State {
         }
     }
 
-    fn govern(&mut self, decree: &Decree) {
+    fn govern(&mut self, by: SiteId, decree: &Decree) {
         match decree {
+            Decree::Invite(invitation) => {
+                _ = self.invitations.entry(invitation.ticket).or_insert((by, *invitation))
+            }
             Decree::Remove(site) => self.member_mut(*site).removed = true,
             Decree::Propose(course) => self.courses.candidate = Some(course.clone()),
             Decree::Abandon => self.courses.candidate = None,
@@ -246,6 +261,17 @@ impl State {
     /// Every site ever admitted, in order.
     pub fn members(&self) -> impl Iterator<Item = (SiteId, &Member)> {
         (1..).map(SiteId).zip(&self.members)
+    }
+
+    /// The invitation with this ticket, and who issued it.
+    pub(crate) fn invitation(&self, ticket: &[u8; 32]) -> Option<&(SiteId, Invitation)> {
+        self.invitations.get(ticket)
+    }
+
+    /// What the holder of this admission is told, if it is in the ledger.
+    pub(crate) fn admitted(&self, admission: Admission) -> Option<Admitted> {
+        let (site, _) = self.members().find(|(_, member)| member.admission == Some(admission))?;
+        Some(Admitted { site, masked_token_key: self.invitation(&admission.ticket)?.1.masked_token_key })
     }
 
     /// The processes that may hold a lease.
