@@ -121,6 +121,11 @@ impl<W: Write> CsvWriter<W> {
         self.output.write_all(line)
     }
 
+    /// The output so far.
+    pub fn output(&self) -> &W {
+        &self.output
+    }
+
     /// Flushes and returns the output.
     pub fn finish(mut self) -> io::Result<W> {
         self.output.flush()?;

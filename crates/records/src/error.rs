@@ -87,6 +87,8 @@ pub enum Fault {
     OutOfOrder,
     #[error("appears twice")]
     Repeated,
+    #[error("an earlier row has the same patient, encounter and hour, but other values")]
+    Contradicts,
 }
 
 impl Fault {

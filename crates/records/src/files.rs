@@ -1,9 +1,13 @@
 //! Records in files and folders.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
-use crate::{Batch, BatchBuilder, Column, Error, Labels, Record, delimited, parquet};
+use crate::{Batch, BatchBuilder, Column, Error, Fault, Labels, Record, delimited, parquet};
+
+const PROGRESS_ROWS: u64 = 10_000;
 
 enum Kind {
     Csv,
@@ -64,4 +68,53 @@ pub fn read_file(path: &Path, labels: Labels) -> Result<Batch, Error> {
         scan(&file, labels, |record| batch.push(record))?;
     }
     batch.finish()
+}
+
+/// Finds whatever a site would refuse in `files`, were they one request, and otherwise counts their rows.
+///
+/// It keeps a few bytes for each stay, and for each row only of those stays whose hours are out of order.
+pub fn check_files(files: &[PathBuf], progress: impl Fn(u64)) -> Result<u64, (&Path, Error)> {
+    let hasher = RandomState::new();
+    let stay_of = |record: Record| hasher.hash_one((record.patient, record.encounter));
+    let (mut last_hours, mut disordered, mut rows) = (HashMap::new(), HashSet::new(), 0);
+    scan_each(files, |_, record| {
+        let stay = stay_of(record);
+        if last_hours.insert(stay, record.row.hour).is_some_and(|last| last >= record.row.hour) {
+            disordered.insert(stay);
+        }
+        rows += 1;
+        if rows % PROGRESS_ROWS == 0 {
+            progress(PROGRESS_ROWS);
+        }
+        Ok(())
+    })?;
+    if !disordered.is_empty() {
+        let mut contents = HashMap::new();
+        scan_each(files, |row, record| {
+            let stay = stay_of(record);
+            let content = hasher.hash_one((record.row.values.map(f32::to_bits), record.row.label));
+            let earlier =
+                disordered.contains(&stay).then(|| contents.insert((stay, record.row.hour), content));
+            match earlier.flatten() {
+                Some(earlier) if earlier != content => Err(Fault::Contradicts.at(row, Column::Hour)),
+                _ => Ok(()),
+            }
+        })?;
+    }
+    Ok(rows)
+}
+
+/// Hands `sink` each record with its row number in its file.
+fn scan_each(
+    files: &[PathBuf],
+    mut sink: impl FnMut(u64, Record) -> Result<(), Error>,
+) -> Result<(), (&Path, Error)> {
+    files.iter().try_for_each(|file| {
+        let mut row = 0;
+        let numbered = |record: Record| {
+            row += 1;
+            sink(row, record)
+        };
+        scan(file, Labels::Required, numbered).map_err(|error| (file.as_path(), error))
+    })
 }

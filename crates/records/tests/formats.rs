@@ -139,3 +139,17 @@ proptest! {
         _ = parse_question(&damaged(to_question(&stays[0].rows)));
     }
 }
+
+#[test]
+fn files_are_checked_as_if_they_were_one_request() {
+    let folder = tempfile::tempdir().unwrap();
+    let check = |second: &str| {
+        for (name, lines) in [("a.csv", "p,e,1,80,0\np,e,2,81,0\n"), ("b.csv", second)] {
+            std::fs::write(folder.path().join(name), format!("{HEADER}{lines}")).unwrap();
+        }
+        let files = list_files(folder.path()).unwrap();
+        check_files(&files, |_| ()).map_err(|(file, error)| (file.ends_with("b.csv"), error.row()))
+    };
+    assert_eq!(check("q,e,1,70,0\np,e,1,80,0\n"), Ok(4));
+    assert_eq!(check("q,e,1,70,0\np,e,1,79,0\n"), Err((true, Some(2))));
+}

@@ -2,7 +2,9 @@
 
 mod commands;
 mod exit;
+mod interrupt;
 mod progress;
+mod target;
 
 use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;

@@ -1,5 +1,6 @@
 //! Synthetic hospitals, clusters of real processes, and the benchmark.
 
+pub mod bench;
 mod cluster;
 mod dice;
 mod drive;

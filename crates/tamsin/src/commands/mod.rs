@@ -1,9 +1,13 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is the command's help, and a
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their work.
 
+mod bench;
 mod completions;
+mod erase;
 mod init;
 mod learner;
+mod load;
+mod predict;
 mod run;
 mod synth;
 mod token;
@@ -37,5 +41,9 @@ commands! {
     Verify => verify,
     Learner => learner,
     Token => token,
+    Load => load,
+    Predict => predict,
+    Erase => erase,
+    Bench => bench,
     Completions => completions,
 }

@@ -1,6 +1,6 @@
 //! A federation of real processes on this machine, and the faults that can befall it.
 
-mod disk;
+pub(crate) mod disk;
 mod ports;
 mod process;
 

@@ -1,0 +1,213 @@
+//! `tamsin load`
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use tamsin_client::shapes::{Loaded, MAX_BODY_BYTES};
+use tamsin_client::{Client, retry};
+use tamsin_fhir::{Mapping, read_export};
+use tamsin_records::{CsvWriter, Format, Labels, Record, Stay, check_files, list_files, scan};
+use tokio::runtime::Runtime;
+
+use crate::progress;
+use crate::target::{PATIENCE, Target};
+
+/// A request ends with the first patient who takes it past this size.
+const REQUEST_BYTES: usize = 8 << 20;
+
+/// Send records to a hospital's site: CSV, Parquet, PhysioNet .psv or a FHIR bulk export
+///
+/// Everything is checked before anything is sent, so bad input changes nothing. Loading again is harmless.
+/// Given a whole federation, each file or folder named site-1, site-2, ... goes to the site of that name.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tamsin load net/site-1 icu.parquet training_setA/
+  tamsin load net records/
+  tamsin load net/site-1 export/ --fhir-labels labels.csv")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Files, or folders of them, of any size
+    #[arg(required = true)]
+    paths: Vec<PathBuf>,
+    /// Read FHIR NDJSON, labelled by this CSV file of patient_id,encounter_id,sepsis_onset
+    #[arg(long, value_name = "FILE")]
+    fhir_labels: Option<PathBuf>,
+    /// Your own LOINC codes and units [default: those that ship]
+    #[arg(long, value_name = "FILE", requires = "fhir_labels")]
+    fhir_mapping: Option<PathBuf>,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// What one site is to get.
+enum Source {
+    Files(Vec<PathBuf>),
+    Stays(Vec<Stay>),
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let sites = args.target.sites()?;
+    let sources = match &args.fhir_labels {
+        Some(labels) => {
+            ensure!(
+                sites.len() == 1,
+                "an export belongs to one hospital; name its folder, such as DIR/site-1"
+            );
+            vec![Source::Stays(read_fhir(&args.paths, labels, args.fhir_mapping.as_deref())?)]
+        }
+        None => share_out(&args.paths, &sites)?.into_iter().map(Source::Files).collect(),
+    };
+
+    let bar = progress::bar("records checked", None);
+    let rows = sources.par_iter().map(|source| source.check(&bar)).sum::<Result<u64>>();
+    bar.finish_and_clear();
+    let bar = progress::bar("records loaded", Some(rows.context("nothing was loaded")?));
+    let runtime = Runtime::new()?;
+    let upload = |(site, source): (&Client, &Source)| {
+        let mut upload = Upload::new(site, &runtime, &bar)?;
+        source.each(|record| upload.push(record))?;
+        upload.finish()
+    };
+    let loads = sites.par_iter().zip(&sources).with_max_len(1).map(upload).collect::<Result<Vec<_>>>();
+    bar.finish_and_clear();
+
+    let total = loads
+        .context("the load is unfinished; it is safe to run again")?
+        .into_iter()
+        .fold(Loaded::default(), add);
+    if args.json {
+        println!("{}", serde_json::to_string(&total)?);
+    } else {
+        let Loaded { stored, unchanged, suppressed } = total;
+        println!(
+            "{stored} records stored, {unchanged} unchanged, {suppressed} suppressed because the patient was erased."
+        );
+    }
+    Ok(())
+}
+
+fn add(a: Loaded, b: Loaded) -> Loaded {
+    Loaded {
+        stored: a.stored + b.stored,
+        unchanged: a.unchanged + b.unchanged,
+        suppressed: a.suppressed + b.suppressed,
+    }
+}
+
+/// The files for each site.
+fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
+    let mut shares = vec![Vec::new(); sites.len()];
+    for path in paths {
+        let files = list_files(path).with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(
+            !files.is_empty(),
+            "{} has no .csv, .parquet or .psv file; FHIR needs --fhir-labels",
+            path.display()
+        );
+        for file in files {
+            let owner = |part: &Path| {
+                sites.iter().position(|site| part.file_stem().is_some_and(|stem| stem == site.name()))
+            };
+            let within = file.ancestors().take_while(|part| part.starts_with(path));
+            match if sites.len() == 1 { Some(0) } else { within.filter_map(owner).next() } {
+                Some(site) => shares[site].push(file),
+                None => eprintln!("Skipping {}, which is not named after a site.", file.display()),
+            }
+        }
+    }
+    ensure!(
+        shares.iter().any(|files| !files.is_empty()),
+        "say whose records these are: name a site, such as DIR/site-1"
+    );
+    Ok(shares)
+}
+
+fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: Option<&Path>) -> Result<Vec<Stay>> {
+    let mut files = Vec::new();
+    for path in paths {
+        match path.read_dir() {
+            Ok(entries) => {
+                let is_ndjson = |file: &PathBuf| file.extension().is_some_and(|ending| ending == "ndjson");
+                files.extend(entries.flatten().map(|entry| entry.path()).filter(is_ndjson));
+            }
+            Err(_) => files.push(path.clone()),
+        }
+    }
+    ensure!(!files.is_empty(), "found no .ndjson file");
+    files.sort();
+    let export = read_export(&files, labels, &mapping.map(Mapping::read).transpose()?.unwrap_or_default())?;
+    if export.unlabelled_observations > 0 {
+        eprintln!(
+            "Skipping {} observations of encounters that have no label.",
+            export.unlabelled_observations
+        );
+    }
+    Ok(export.stays)
+}
+
+impl Source {
+    /// How many records there are, if all are good.
+    fn check(&self, bar: &ProgressBar) -> Result<u64> {
+        match self {
+            Self::Files(files) => check_files(files, |rows| bar.inc(rows))
+                .map_err(|(file, error)| anyhow!("{}: {error}", file.display())),
+            Self::Stays(stays) => Ok(stays.iter().map(|stay| stay.rows.len() as u64).sum()),
+        }
+    }
+
+    fn each(&self, mut sink: impl FnMut(Record) -> Result<()>) -> Result<()> {
+        match self {
+            Self::Files(files) => files.iter().try_for_each(|file| scan(file, Labels::Required, &mut sink)),
+            Self::Stays(stays) => stays.iter().flat_map(Stay::records).try_for_each(sink),
+        }
+    }
+}
+
+/// Cuts a stream of records into requests to one site.
+struct Upload<'a> {
+    site: &'a Client,
+    runtime: &'a Runtime,
+    bar: &'a ProgressBar,
+    body: CsvWriter<Vec<u8>>,
+    last_patient: String,
+    total: Loaded,
+}
+
+impl<'a> Upload<'a> {
+    fn new(site: &'a Client, runtime: &'a Runtime, bar: &'a ProgressBar) -> Result<Self> {
+        let body = CsvWriter::new(Vec::new())?;
+        Ok(Self { site, runtime, bar, body, last_patient: String::new(), total: Loaded::default() })
+    }
+
+    fn push(&mut self, record: Record) -> Result<()> {
+        // A patient's records travel together if they can, so that the site trains on them once.
+        let same_patient = record.patient == self.last_patient;
+        if self.body.output().len() > if same_patient { MAX_BODY_BYTES / 2 } else { REQUEST_BYTES } {
+            self.send()?;
+        }
+        if !same_patient {
+            record.patient.clone_into(&mut self.last_patient);
+        }
+        Ok(self.body.write(record)?)
+    }
+
+    fn send(&mut self) -> Result<()> {
+        let body = Bytes::from(std::mem::replace(&mut self.body, CsvWriter::new(Vec::new())?).finish()?);
+        let loaded = self.runtime.block_on(retry(PATIENCE, || self.site.load(Format::Csv, body.clone())))?;
+        self.bar.inc(loaded.stored + loaded.unchanged + loaded.suppressed);
+        self.total = add(self.total, loaded);
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Loaded> {
+        if !self.last_patient.is_empty() {
+            self.send()?;
+        }
+        Ok(self.total)
+    }
+}

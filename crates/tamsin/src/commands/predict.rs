@@ -1,0 +1,96 @@
+//! `tamsin predict`
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tamsin_client::{Client, retry};
+use tamsin_protocol::Digest;
+use tamsin_records::{Labels, parse_question, read_file};
+
+use crate::progress;
+use crate::target::{PATIENCE, Target};
+
+const STAYS_A_REQUEST: usize = 500;
+
+/// Ask a site for the risk of sepsis
+///
+/// Given JSON for one stay, prints the risk at its last hour. Given records (CSV, Parquet or .psv), prints a
+/// table with a risk for each hour of each stay. A site stores nothing of either.
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  echo '{"hours": [{"hour": 1, "HR": 118, "Temp": 39.1}]}' | tamsin predict net/site-1 --explain
+  tamsin predict net/site-1 ward.csv > risks.csv"#)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// A .json file, or records [default: JSON on standard input]
+    file: Option<PathBuf>,
+    /// List the measurements that drove one stay's risk
+    #[arg(long)]
+    explain: bool,
+    /// Print JSON; for records, one object a line
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let site = args.target.site().await?;
+    let body = match &args.file {
+        None => io::read_to_string(io::stdin())?.into_bytes(),
+        Some(file) if file.extension().is_some_and(|ending| ending == "json") => {
+            std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?
+        }
+        Some(file) => {
+            ensure!(!args.explain, "--explain is for one stay; give it as JSON");
+            return table(&site, file, args.json).await;
+        }
+    };
+    let question = parse_question(&body)?;
+    let prediction = match args.explain || question.explain {
+        true => site.explain(&question.hours).await?,
+        false => site.predict(&question.hours).await?,
+    };
+    if args.json {
+        println!("{}", serde_json::to_string(&prediction)?);
+        return Ok(());
+    }
+    println!("risk     {:.2}%", 100.0 * prediction.risk);
+    println!("version  {}", prediction.model_version);
+    println!("shards   {} of {} serving", prediction.shards_serving, prediction.shards_total);
+    for driver in prediction.drivers.unwrap_or_default() {
+        println!("  {:+.2}  {}", driver.effect, driver.measurement);
+    }
+    Ok(())
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    patient_id: &'a str,
+    encounter_id: &'a str,
+    hour: u32,
+    risk: f64,
+    model_version: Digest,
+}
+
+async fn table(site: &Client, file: &Path, json: bool) -> Result<()> {
+    let batch = read_file(file, Labels::Optional).with_context(|| file.display().to_string())?;
+    let bar = progress::bar("stays", Some(batch.stays.len() as u64));
+    let mut table = csv::Writer::from_writer(io::stdout());
+    for stays in batch.stays.chunks(STAYS_A_REQUEST) {
+        let answer = retry(PATIENCE, || site.predict_stays(stays)).await?;
+        for (record, &risk) in stays.iter().flat_map(|stay| stay.records()).zip(&answer.risks) {
+            let (patient_id, encounter_id, hour) = (record.patient, record.encounter, record.row.hour);
+            let line = Line { patient_id, encounter_id, hour, risk, model_version: answer.model_version };
+            match json {
+                true => writeln!(io::stdout(), "{}", serde_json::to_string(&line)?)?,
+                false => table.serialize(line)?,
+            }
+        }
+        bar.inc(stays.len() as u64);
+    }
+    bar.finish_and_clear();
+    Ok(table.flush()?)
+}

@@ -1,0 +1,61 @@
+//! The flags that say which site a command talks to.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tamsin_client::Client;
+use tamsin_node::SiteConfig;
+
+/// How long a command keeps trying while a site is away or says to try again.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// A site's folder (DIR/site-1), a whole federation's (DIR), or a site's URL
+    #[arg(value_name = "SITE")]
+    place: String,
+    /// The authority to trust, if SITE is a URL
+    #[arg(long, value_name = "PEM", env = "TAMSIN_CA", help_heading = "Connection")]
+    ca: Option<PathBuf>,
+    /// A file with your access token [default: the admin token in the site's folder]
+    #[arg(long, value_name = "FILE", env = "TAMSIN_TOKEN_FILE", help_heading = "Connection")]
+    token_file: Option<PathBuf>,
+}
+
+impl Target {
+    /// The site that was named, or each of the federation's.
+    pub fn sites(&self) -> Result<Vec<Client>> {
+        let folder = Path::new(&self.place);
+        let sites = if self.place.contains("://") {
+            let ca = self.ca.as_ref().context("a URL needs --ca, the ca.pem that `tamsin init` made")?;
+            self.token_file.as_ref().context("a URL needs --token-file; make a token with `tamsin token`")?;
+            vec![Client::new(&self.place, ca)?]
+        } else if folder.join("cluster.json").exists() {
+            Client::sites(folder)?
+        } else {
+            let site = SiteConfig::open(folder)?;
+            let client = Client::new(&site.url, &site.ca_file())?;
+            vec![client.with_token_file(self.token_file.as_ref().unwrap_or(&site.admin_token_file()))?]
+        };
+        let as_caller = |site: Client| match &self.token_file {
+            Some(file) => Ok(site.with_token_file(file)?),
+            None => Ok(site),
+        };
+        sites.into_iter().map(as_caller).collect()
+    }
+
+    /// The site that was named, or the first of the federation's that is serving, or else its first.
+    pub async fn site(&self) -> Result<Client> {
+        let sites = self.sites()?;
+        if sites.len() > 1 {
+            for site in &sites {
+                if site.with_timeout(Duration::from_secs(2)).status().await.is_ok_and(|status| status.serving)
+                {
+                    return Ok(site.clone());
+                }
+            }
+        }
+        sites.into_iter().next().context("cluster.json lists no site")
+    }
+}

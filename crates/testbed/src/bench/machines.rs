@@ -1,0 +1,98 @@
+//! Measurements of the nodes themselves. Most need them to be our own processes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tamsin_client::shapes::Status;
+use tokio::task::JoinSet;
+
+use super::report::{Disk, FullRetrain, Memory, Serving};
+use super::{Bench, total};
+use crate::cluster::disk::files_below;
+
+const SERVING_TIME: Duration = Duration::from_secs(3);
+const SERVING_CONNECTIONS: usize = 32;
+
+/// Below a site's `data/`.
+const CHECKPOINTS: &str = "checkpoints";
+
+impl Bench<'_> {
+    /// The name of the hub that leads.
+    pub(super) async fn leader(&self) -> Result<String> {
+        let status: serde_json::Value = self.sites[0].get("/v1/status").await?;
+        Ok(status["leader"].as_str().context("no hub leads")?.into())
+    }
+
+    /// Keeps the first site as busy with predictions as a few connections can.
+    pub(super) async fn serving(&self) -> Result<Serving> {
+        self.settle().await?;
+        let site = &self.sites[0];
+        let cpu_seconds = || Some(self.cluster?.usage(site.name())?.cpu_seconds);
+        let (started, cpu_before) = (Instant::now(), cpu_seconds());
+        let connection = |first: usize| {
+            let (site, questions) = (site.clone(), self.questions.clone());
+            async move {
+                let mut answered = 0_u64;
+                for body in
+                    questions.0.iter().cycle().skip(first).take_while(|_| started.elapsed() < SERVING_TIME)
+                {
+                    site.predict_json(body.clone()).await?;
+                    answered += 1;
+                }
+                Ok(answered)
+            }
+        };
+        let counts = JoinSet::from_iter((0..SERVING_CONNECTIONS).map(connection)).join_all().await;
+        let answered = counts.into_iter().sum::<Result<u64>>()? as f64;
+        Ok(Serving {
+            a_second: answered / started.elapsed().as_secs_f64(),
+            a_core_second: cpu_seconds().zip(cpu_before).map(|(after, before)| answered / (after - before)),
+        })
+    }
+
+    /// Restarts every site at once without its checkpoints, and times them until they have settled again.
+    pub(super) async fn full_retrain(&self) -> Result<Option<FullRetrain>> {
+        let Some(cluster) = self.cluster else { return Ok(None) };
+        let erased = crate::settle(&self.sites, self.settings.patience).await?;
+        for site in &self.sites {
+            cluster.kill(site.name());
+            let folder = cluster.data(site.name()).join(CHECKPOINTS);
+            std::fs::remove_dir_all(&folder)
+                .with_context(|| format!("cannot delete {}", folder.display()))?;
+        }
+        let started = Instant::now();
+        self.sites.iter().try_for_each(|site| cluster.start(site.name()))?;
+        let retrained = crate::settle(&self.sites, self.settings.patience).await?;
+        let seconds = started.elapsed().as_secs_f64();
+        let rows = total(&self.statuses().await?, |status| status.rows_trained);
+        Ok(Some(FullRetrain { seconds, rows, same_version: retrained == erased }))
+    }
+
+    /// The peaks since each node last started. A hub's etcd member is not counted.
+    pub(super) fn memory(&self) -> Option<Memory> {
+        let cluster = self.cluster?;
+        let peaks_mb = |kind: &str| {
+            let nodes = cluster.nodes().into_iter().filter(|node| node.starts_with(kind));
+            let mut peaks: Vec<_> =
+                nodes.filter_map(|node| Some(cluster.usage(&node)?.peak_bytes / 1_000_000)).collect();
+            peaks.sort_unstable();
+            peaks
+        };
+        let sites = peaks_mb("site");
+        Some(Memory {
+            median_site_peak_mb: *sites.get(sites.len() / 2)?,
+            largest_site_peak_mb: *sites.last()?,
+            hub_peak_mb: *peaks_mb("hub").last()?,
+        })
+    }
+
+    pub(super) fn disk(&self, statuses: &[Status]) -> Disk {
+        let bytes_in =
+            |dir| files_below(dir).iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+        Disk {
+            checkpoints: total(statuses, |status| status.checkpoints),
+            checkpoint_bytes: total(statuses, |status| status.checkpoint_bytes),
+            all_bytes: self.cluster.map(|cluster| bytes_in(cluster.dir())),
+        }
+    }
+}
