@@ -3,17 +3,27 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_node::Trust;
-use tamsin_node::link::{FrameReader, Listener};
+use tamsin_node::link::{FrameReader, FrameWriter, Listener};
 use tamsin_node::wire::{self, Inbox};
-use tamsin_protocol::ToHub;
-use tamsin_protocol::hub::LinkId;
-use tokio::sync::mpsc;
+use tamsin_protocol::hub::{self as rules, LinkId};
+use tamsin_protocol::{SiteId, ToHub};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
 
+use crate::Hub;
 use crate::driver::Input;
 use crate::learners::Learners;
+
+/// Anybody can make a key and dial, so those that the ledger does not know get little room and little time.
+const STRANGERS_MAX: usize = 64;
+const STRANGER_STAY: Duration = Duration::from_secs(10);
+const APPLICATION_BYTES_MAX: usize = 256;
+/// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for everyone.
+const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::MAX_ENTRY_BYTES / 2;
 
 struct Link {
     id: LinkId,
@@ -29,6 +39,7 @@ pub(crate) async fn accept_all(
     learners: Arc<Learners>,
     inputs: mpsc::Sender<Input>,
 ) {
+    let lobby = Arc::new(Semaphore::new(STRANGERS_MAX));
     for id in 0.. {
         let (key, reader, writer) = listener.accept().await;
         let link = Link {
@@ -38,41 +49,58 @@ pub(crate) async fn accept_all(
             learners: Arc::clone(&learners),
             inputs: inputs.clone(),
         };
-        let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
-        if inputs.send(Input::Connected(id, Box::new(key), outbox)).await.is_err() {
-            return;
-        }
-        tokio::spawn(async move {
-            let ended = tokio::select! {
-                ended = wire::send_all(writer, queue) => ended,
-                ended = link.receive_all(reader) => ended,
-            };
-            match ended {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    tracing::warn!(%error, "dropped a link")
-                }
-                ended => tracing::debug!(?ended, "a link ended"),
-            }
-            _ = link.inputs.send(Input::Disconnected(id)).await;
-        });
+        tokio::spawn(link.serve(reader, writer, Arc::clone(&lobby)));
     }
 }
 
 impl Link {
-    async fn receive_all(&self, reader: FrameReader) -> io::Result<()> {
-        let mut inbox = Inbox::new(reader);
-        let mut claimed = None;
+    async fn serve(self, reader: FrameReader, writer: FrameWriter, lobby: Arc<Semaphore>) {
+        let (key, hub) = (self.key, Hub { inputs: self.inputs.clone() });
+        let find = move |rules: &rules::Hub| {
+            rules.state().members().find(|(_, member)| member.key == key).map(|(site, _)| site)
+        };
+        let Some(site) = hub.inspect(find).await else { return };
+        let Ok(_place) = site.is_none().then(|| lobby.try_acquire_owned()).transpose() else { return };
+
+        let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
+        _ = self.inputs.send(Input::Connected(self.id, Box::new(key), outbox)).await;
+        let receiving = async {
+            match site {
+                Some(site) => self.receive_all(site, reader).await,
+                None => timeout(STRANGER_STAY, self.receive_application(reader)).await?,
+            }
+        };
+        let ended = tokio::select! {
+            ended = wire::send_all(writer, queue) => ended,
+            ended = receiving => ended,
+        };
+        match (site, ended) {
+            (Some(site), Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%site, %error, "dropped a link")
+            }
+            (_, ended) => tracing::debug!(?ended, "a link ended"),
+        }
+        _ = self.inputs.send(Input::Disconnected(self.id)).await;
+    }
+
+    /// A new site that this hub had not yet read of ends up here too. It is cut off, and dials again.
+    async fn receive_application(&self, reader: FrameReader) -> io::Result<()> {
+        let mut inbox = Inbox::within(reader, APPLICATION_BYTES_MAX, 0);
+        if let application @ ToHub::Apply(_) = inbox.receive().await? {
+            _ = self.inputs.send(Input::Message(self.id, Box::new(application))).await;
+            // The link stays open for the decision.
+            inbox.receive::<ToHub>().await?;
+        }
+        Err(io::Error::other("a stranger may only apply, once"))
+    }
+
+    async fn receive_all(&self, site: SiteId, reader: FrameReader) -> io::Result<()> {
+        let mut inbox = Inbox::within(reader, ENVELOPE_BYTES_MAX, wire::BYTES_MAX);
         loop {
             let message: ToHub = inbox.receive().await?;
-            // The rules check this claim against the key before they believe anything else.
-            if let ToHub::Hello(hello) = &message {
-                claimed.get_or_insert(hello.lessee.site);
-            }
-            let Trust { hubs, origin, .. } = &*self.trust;
-            let Some(site) = claimed.filter(|&site| message.is_authentic(site, &self.key, hubs, origin))
-            else {
+            if !message.is_authentic(site, &self.key, &self.trust.hubs, &self.trust.origin) {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "a message is not authentic"));
-            };
+            }
             let fault = match &message {
                 ToHub::Offer { contribution, .. } => self.learners.check(contribution).err(),
                 _ => None,

@@ -26,6 +26,12 @@ pub enum Error {
         /// What is wrong with it.
         problem: String,
     },
+    /// No hub answered a newcomer.
+    #[error("no hub answered at {0}; check the network, then run the same command again")]
+    Unreachable(String),
+    /// The federation did not admit a newcomer.
+    #[error("{0}; ask for a new one")]
+    Denied(tamsin_protocol::Denial),
     /// A certificate could not be made.
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),

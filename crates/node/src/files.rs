@@ -1,5 +1,6 @@
 //! The files of a node's folder, and how they are read and written.
 
+use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -47,27 +48,35 @@ pub fn read_private(path: &Path) -> Result<String, Error> {
     read(path)
 }
 
-/// Reads the version alone first, so that a newer file is refused for being newer, not for a new field.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let text = read(path)?;
+    check_format(path, toml::from_str(&text), || toml::from_str(&text))
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    let text = read(path)?;
+    check_format(path, serde_json::from_str(&text), || serde_json::from_str(&text))
+}
+
 #[derive(Deserialize)]
-pub struct Versioned {
+struct Versioned {
     format: u32,
 }
 
-impl Versioned {
-    pub fn check(self) -> Result<(), String> {
-        match self.format {
-            FORMAT => Ok(()),
-            other => Err(format!("it has format {other}, and this release of tamsin reads format {FORMAT}")),
-        }
+/// Looks at the version alone first, so that a newer file is refused for being newer, not for a new field.
+fn check_format<T, E: Display>(
+    path: &Path,
+    versioned: Result<Versioned, E>,
+    parse: impl FnOnce() -> Result<T, E>,
+) -> Result<T, Error> {
+    let invalid = |problem: E| Error::invalid(path, problem.to_string().trim_end());
+    match versioned.map_err(invalid)?.format {
+        FORMAT => parse().map_err(invalid),
+        other => Err(Error::invalid(
+            path,
+            format_args!("it has format {other}, and this release reads format {FORMAT}"),
+        )),
     }
-}
-
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
-    let text = read(path)?;
-    let invalid = |problem: toml::de::Error| Error::invalid(path, problem.to_string().trim_end());
-    let versioned: Versioned = toml::from_str(&text).map_err(invalid)?;
-    versioned.check().map_err(|problem| Error::invalid(path, problem))?;
-    toml::from_str(&text).map_err(invalid)
 }
 
 /// Durably replaces a private file, so that a reader sees all of the old one or all of the new.
@@ -123,13 +132,21 @@ impl Draft {
         fs::create_dir_all(dir).map_err(Error::file(dir))?;
         let empty = fs::read_dir(dir).map_err(Error::file(dir))?.next().is_none();
         require(empty, format_args!("{} is not empty; name a new or empty folder", dir.display()))?;
-        self.write_files(dir).inspect_err(|_| {
-            for top in self.files.iter().filter_map(|(path, ..)| path.iter().next()) {
-                let _ = fs::remove_dir_all(dir.join(top)).or_else(|_| fs::remove_file(dir.join(top)));
-            }
+        self.add_to(dir).inspect_err(|_| {
             if !existed {
-                let _ = fs::remove_dir(dir);
+                _ = fs::remove_dir(dir);
             }
+        })
+    }
+
+    /// Writes durably into `dir`, and on failure takes away what it wrote.
+    pub fn add_to(&self, dir: &Path) -> Result<(), Error> {
+        let tops = || self.files.iter().filter_map(|(path, ..)| Some(dir.join(path.iter().next()?)));
+        if let Some(taken) = tops().find(|top| top.exists()) {
+            return Err(Error::Refused(format!("{} is in the way", taken.display())));
+        }
+        self.write_files(dir).inspect_err(|_| {
+            tops().for_each(|top| _ = fs::remove_dir_all(&top).or_else(|_| fs::remove_file(&top)))
         })
     }
 

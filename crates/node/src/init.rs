@@ -101,6 +101,11 @@ impl Seat {
         Self { name: format!("{kind}-{number}"), number, host, port, identity }
     }
 
+    pub fn listing(&self, role: NodeRole) -> Listing {
+        let token_file = (role == NodeRole::Site).then(|| Path::new(&self.name).join(files::ADMIN_TOKEN));
+        Listing { name: self.name.clone(), role, url: self.host.url(self.port), token_file }
+    }
+
     /// The files that every node has.
     fn draft(&self, trust_json: &str, root: &Authority) -> Result<Draft, Error> {
         let issuer = root.delegate(&self.name, &self.host)?;
@@ -120,7 +125,6 @@ pub(crate) struct Charter {
     pub token_key: [u8; 32],
     pub hubs: Vec<String>,
     pub lease: Duration,
-    pub layout: Layout,
     pub checkpoints: Option<Keep>,
 }
 
@@ -134,6 +138,15 @@ impl Charter {
         draft.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin])?);
         draft.private(files::ACCESS, list.text());
         Ok(draft)
+    }
+
+    /// Adds the files for clients and auditors, which lie beside the nodes' folders, and forgets the root.
+    pub fn publish(self, draft: &mut Draft, root: Authority, nodes: Vec<Listing>) -> Directory {
+        let directory = Directory { ca: files::CA.into(), nodes };
+        draft.public(files::CA, root.certificate);
+        draft.public(files::TRUST, self.trust_json);
+        draft.public(files::DIRECTORY, directory.to_json());
+        directory
     }
 }
 
@@ -149,7 +162,6 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
         token_key: keys::random(),
         hubs: hubs.iter().map(|hub| hub.host.with_port(hub.port + 1)).collect(),
         lease: plan.lease,
-        layout: plan.layout,
         checkpoints: plan.checkpoints,
     };
     // etcd admits whatever its authority signed, so that authority is not the one that sites have issuers from.
@@ -173,18 +185,9 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
         draft.nest(&hub.name, folder);
     }
 
-    let listing = |seat: &Seat, role| Listing {
-        name: seat.name.clone(),
-        role,
-        url: seat.host.url(seat.port),
-        token_file: (role == NodeRole::Site).then(|| Path::new(&seat.name).join(files::ADMIN_TOKEN)),
-    };
-    let nodes = sites.iter().map(|site| listing(site, NodeRole::Site));
-    let nodes = nodes.chain(hubs.iter().map(|hub| listing(hub, NodeRole::Hub))).collect();
-    let directory = Directory { ca: files::CA.into(), nodes };
-    draft.public(files::CA, root.certificate);
-    draft.public(files::TRUST, charter.trust_json);
-    draft.public(files::DIRECTORY, directory.to_json());
+    let nodes = sites.iter().map(|site| site.listing(NodeRole::Site));
+    let nodes = nodes.chain(hubs.iter().map(|hub| hub.listing(NodeRole::Hub))).collect();
+    let directory = charter.publish(&mut draft, root, nodes);
     draft.write(dir)?;
     Ok(directory)
 }

@@ -19,7 +19,6 @@ use crate::{Error, Host};
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
 const CERTIFICATE_LIFETIMES: RangeInclusive<Duration> = Duration::from_secs(3)..=DAY.saturating_mul(397);
-const MAX_SLICES_IN_ALL: u64 = 1 << 20;
 
 /// Which checkpoints a site keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,12 +124,8 @@ fn default_certificate_lifetime() -> Duration {
 
 impl Site {
     pub fn check(&self, hubs: usize) -> Result<(), Error> {
-        require(self.hubs.len() == hubs, format_args!("`hubs` must list the {hubs} of trust.json"))?;
+        check_hubs(&self.hubs, hubs)?;
         require((0.0..=1.0).contains(&self.min_serving_share), "min_serving_share must be from 0 to 1")?;
-        for hub in &self.hubs {
-            let has_port = hub.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-            require(has_port, format_args!("the hub address {hub:?} must have the form host:port"))?;
-        }
         check_lease(self.lease).and(self.training.layout.map_or(Ok(()), check_layout)).and(self.https.check())
     }
 }
@@ -161,15 +156,24 @@ impl Https {
     }
 }
 
+pub fn check_hubs(addresses: &[String], trusted: usize) -> Result<(), Error> {
+    require(addresses.len() == trusted, format_args!("`hubs` must list the {trusted} of trust.json"))?;
+    addresses.iter().try_for_each(|hub| {
+        let has_port = hub.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        require(has_port, format_args!("the hub address {hub:?} must have the form host:port"))
+    })
+}
+
 pub fn check_lease(lease: Duration) -> Result<(), Error> {
     check_duration("the lease", lease, LEASES)
 }
 
-pub fn check_layout(Layout { shards, slices }: Layout) -> Result<(), Error> {
+pub fn check_layout(layout: Layout) -> Result<(), Error> {
+    let (shards, slices) = (Layout::SHARDS_MAX, Layout::SLICES_MAX);
     require(
-        (1..=MAX_SLICES_IN_ALL).contains(&(u64::from(shards) * u64::from(slices))),
+        layout.is_possible(),
         format_args!(
-            "shards and slices must each be at least 1, and their product at most {MAX_SLICES_IN_ALL}"
+            "shards and slices must be at least 1, with at most {shards} shards and {slices} slices in all"
         ),
     )
 }

@@ -5,11 +5,11 @@ use std::path::Path;
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
-use crate::files::{self, Versioned};
+use crate::{Error, files};
 
-/// The founding keys of a federation. Sites admitted later are vouched for in the ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The founding keys of a federation. A site admitted later is vouched for by an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Stored", into = "Stored")]
 pub struct Trust {
     /// Names the federation and its log, in everything that is signed.
     pub origin: String,
@@ -17,6 +17,18 @@ pub struct Trust {
     pub hubs: Vec<VerifyingKey>,
     /// The keys of `site-1` onwards.
     pub sites: Vec<VerifyingKey>,
+}
+
+impl Trust {
+    /// Reads a `trust.json`.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        files::read_json(path)
+    }
+
+    /// The text of its `trust.json`.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("strings always serialize") + "\n"
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,32 +40,26 @@ struct Stored {
     sites: Vec<String>,
 }
 
-impl Trust {
-    /// Reads a `trust.json`.
-    pub fn read(path: &Path) -> Result<Self, Error> {
-        Self::parse(&files::read(path)?).map_err(|problem| Error::invalid(path, problem))
+impl From<Trust> for Stored {
+    fn from(Trust { origin, hubs, sites }: Trust) -> Self {
+        let encode = |keys: Vec<VerifyingKey>| keys.iter().map(hex::encode).collect();
+        Self { format: files::FORMAT, origin, hubs: encode(hubs), sites: encode(sites) }
     }
+}
 
-    pub(crate) fn parse(text: &str) -> Result<Self, String> {
-        serde_json::from_str::<Versioned>(text).map_err(|problem| problem.to_string())?.check()?;
-        let stored: Stored = serde_json::from_str(text).map_err(|problem| problem.to_string())?;
+impl TryFrom<Stored> for Trust {
+    type Error = String;
+
+    fn try_from(Stored { origin, hubs, sites, .. }: Stored) -> Result<Self, String> {
+        if hubs.is_empty() || sites.is_empty() {
+            return Err("a federation has at least one hub and one site".into());
+        }
         let key = |text: &String| {
             let key =
                 hex::FromHex::from_hex(text).ok().and_then(|bytes| VerifyingKey::from_bytes(&bytes).ok());
             key.filter(|key| !key.is_weak()).ok_or_else(|| format!("{text:?} is not an Ed25519 public key"))
         };
-        let keys = |texts: &[String]| texts.iter().map(key).collect::<Result<Vec<_>, _>>();
-        if stored.hubs.is_empty() || stored.sites.is_empty() {
-            return Err("a federation has at least one hub and one site".into());
-        }
-        Ok(Self { origin: stored.origin, hubs: keys(&stored.hubs)?, sites: keys(&stored.sites)? })
-    }
-
-    /// The text of its `trust.json`.
-    pub fn to_json(&self) -> String {
-        let keys = |keys: &[VerifyingKey]| keys.iter().map(hex::encode).collect();
-        let (hubs, sites) = (keys(&self.hubs), keys(&self.sites));
-        let stored = Stored { format: files::FORMAT, origin: self.origin.clone(), hubs, sites };
-        serde_json::to_string_pretty(&stored).expect("strings always serialize") + "\n"
+        let decode = |texts: Vec<String>| texts.iter().map(key).collect::<Result<_, _>>();
+        Ok(Self { origin, hubs: decode(hubs)?, sites: decode(sites)? })
     }
 }

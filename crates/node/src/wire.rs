@@ -21,8 +21,8 @@ use crate::link::{FrameReader, FrameWriter};
 /// The first byte of every envelope.
 const FORMAT: u8 = 1;
 const FRAME_BYTES: usize = 256 << 10;
-/// The most bytes of one message, with all its parts.
-const MESSAGE_BYTES_MAX: usize = 512 << 20;
+/// The most bytes of one envelope, and of one message's parts.
+pub const BYTES_MAX: usize = 512 << 20;
 const KEEPALIVE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 
@@ -120,21 +120,28 @@ pub fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Digest>)
 pub struct Inbox {
     frames: FrameReader,
     last_parts: HashMap<Digest, Part>,
+    envelope_bytes_max: usize,
+    parts_bytes_max: usize,
 }
 
 impl Inbox {
     /// Reads messages from `frames`.
-    pub fn new(mut frames: FrameReader) -> Self {
+    pub fn new(frames: FrameReader) -> Self {
+        Self::within(frames, BYTES_MAX, BYTES_MAX)
+    }
+
+    /// The same, from a peer that has no reason to send larger messages than this.
+    pub fn within(mut frames: FrameReader, envelope_bytes_max: usize, parts_bytes_max: usize) -> Self {
         frames.limit(FRAME_BYTES);
-        Self { frames, last_parts: HashMap::new() }
+        Self { frames, last_parts: HashMap::new(), envelope_bytes_max, parts_bytes_max }
     }
 
     /// The next message. It fails when the link closes, breaks or falls silent.
     pub async fn receive<M: Message>(&mut self) -> io::Result<M> {
-        let mut room = MESSAGE_BYTES_MAX;
+        let mut room = self.envelope_bytes_max;
         let (mut message, digests) = open_envelope::<M>(&self.blob(&mut room).await?)?;
         if message.parts().is_some() {
-            let mut parts = Vec::new();
+            let (mut parts, mut room) = (Vec::new(), self.parts_bytes_max);
             for digest in digests {
                 let part = match self.last_parts.get(&digest) {
                     Some(part) => take(&mut room, part.bytes().len()).map(|()| part.clone())?,

@@ -36,6 +36,20 @@ pub struct Layout {
     pub slices: u32,
 }
 
+impl Layout {
+    /// Every version that a site changes lists its shards in the ledger.
+    pub const SHARDS_MAX: u32 = 16_384;
+    /// The most slices of all shards together.
+    pub const SLICES_MAX: u32 = 1 << 20;
+
+    /// Whether a site can be divided like this.
+    pub fn is_possible(self) -> bool {
+        let slices = self.shards.checked_mul(self.slices);
+        self.shards <= Self::SHARDS_MAX
+            && slices.is_some_and(|slices| (1..=Self::SLICES_MAX).contains(&slices))
+    }
+}
+
 /// A recipe that the federation trains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Course {
@@ -99,6 +113,17 @@ pub struct Manifest {
     pub rows_serving: u64,
     /// Records that the site holds.
     pub rows_held: u64,
+}
+
+impl Manifest {
+    /// Several times the records of a whole country's hospitals.
+    const ROWS_MAX: u64 = 1 << 32;
+
+    /// Whether any site could mean it. Its counts decide whether all other sites may serve.
+    pub fn is_possible(&self) -> bool {
+        self.shards.len() <= Layout::SHARDS_MAX as usize
+            && self.rows_serving.max(self.rows_held) <= Self::ROWS_MAX
+    }
 }
 
 /// What a site makes of its shards' checkpoints. Confidential, and never written to a disk.

@@ -9,7 +9,6 @@ use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
 
 pub fn site(seat: &Seat, charter: &Charter) -> String {
     let Seat { name, number, .. } = seat;
-    let Layout { shards, slices } = charter.layout;
     let (hubs, lease) = (Value::from(charter.hubs.clone()), format_duration(charter.lease));
     let checkpoints = match charter.checkpoints.and_then(|keep| Value::try_from(keep).ok()) {
         Some(keep) => format!("checkpoints = {keep}"),
@@ -36,7 +35,7 @@ lease = "{lease}"
 [training]
 # How this hospital divides its patients, if not as the federation does. After a change, the old layout
 # serves until the new one is whole.
-# layout = {{ shards = {shards}, slices = {slices} }}
+# layout = {{ shards = 4, slices = 50 }}
 
 # "every-slice" keeps a checkpoint after each slice. "head" keeps only each shard's last, which is enough
 # for a learner that can subtract a patient exactly. By default it is whichever suits the learner.

@@ -221,6 +221,7 @@ impl Draft<'_> {
         let courses = self.state.courses();
         let objection = match &decree {
             Decree::Remove(site) if self.state.member(*site).is_none() => Some("there is no such site"),
+            Decree::Propose(course) if !course.layout.is_possible() => Some("no site can have that layout"),
             Decree::Propose(course) if course.recipe == courses.serving.recipe => {
                 Some("that recipe is serving already")
             }

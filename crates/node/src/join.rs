@@ -1,0 +1,156 @@
+//! Joining a running federation: the invitation file, and the folder that it leads to.
+
+use std::io;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::{Admitted, Denial, Invitation, Ticket, ToHub, ToSite};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::files::{self, Draft};
+use crate::init::{Charter, Seat};
+use crate::tls::authority::Authority;
+use crate::wire::{self, Inbox};
+use crate::{Directory, Error, Host, NodeRole, SiteConfig, Trust, clock, keys, link, settings};
+
+/// Longer than a hub that has just started waits for its sites.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Holds the newcomer's key while it applies, so that a second attempt applies for the same one.
+const PENDING_KEY: &str = "pending.key";
+
+/// What an invited hospital is handed. It is a secret until it is used or expires, and worthless after.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InvitationFile {
+    format: u32,
+    /// The site that issued it.
+    pub issued_by: String,
+    /// When the hubs stop honouring it.
+    #[serde(with = "humantime_serde")]
+    pub expires_at: SystemTime,
+    #[serde(with = "hex")]
+    ticket: [u8; 32],
+    hubs: Vec<String>,
+    #[serde(with = "humantime_serde")]
+    lease: Duration,
+    trust: Trust,
+}
+
+impl InvitationFile {
+    /// A new invitation from `site`. The file works once the other half is in the ledger.
+    pub fn issue(site: &SiteConfig, valid_for: Duration) -> (Self, Invitation) {
+        let (ticket, trust) = (keys::random(), site.trust.clone());
+        let expires_ms = clock::wall_ms() + valid_for.as_millis() as u64;
+        let invitation = Ticket(SigningKey::from_bytes(&ticket)).invitation(
+            &trust.origin,
+            &site.signing_key,
+            site.token_key.0,
+            expires_ms,
+        );
+        let file = Self {
+            format: files::FORMAT,
+            issued_by: site.id.to_string(),
+            expires_at: SystemTime::UNIX_EPOCH + Duration::from_millis(expires_ms),
+            ticket,
+            hubs: site.hubs.clone(),
+            lease: site.lease,
+            trust,
+        };
+        (file, invitation)
+    }
+
+    /// Reads one.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let file: Self = files::read_json(path)?;
+        let checked =
+            settings::check_hubs(&file.hubs, file.trust.hubs.len()).and(settings::check_lease(file.lease));
+        checked.map_err(|problem| Error::invalid(path, problem))?;
+        Ok(file)
+    }
+}
+
+/// Makes a new site's keys, has it admitted, and lays out `dir` as `init` would for a federation of one site.
+///
+/// If no hub answers, call it again with the same `dir`: the invitation may already be bound to the key there.
+pub async fn join(
+    dir: &Path,
+    invitation: &InvitationFile,
+    host: Host,
+    port: u16,
+) -> Result<Directory, Error> {
+    // The federation's root is long forgotten, so the hospital's own clients get a root of their own.
+    let root = Authority::root("Tamsin root")?;
+    let pending = dir.join(PENDING_KEY);
+    if !pending.exists() {
+        let mut draft = Draft::default();
+        draft.private(PENDING_KEY, keys::encode(&keys::random()));
+        draft.write(dir)?;
+    }
+    let identity = SigningKey::from_bytes(&keys::read(&pending)?);
+    let ticket = Ticket(SigningKey::from_bytes(&invitation.ticket));
+    let forget_pending = || std::fs::remove_file(&pending).map_err(Error::file(&pending));
+
+    let hubs = invitation.hubs.iter().zip(&invitation.trust.hubs);
+    let attempts = hubs.map(|(address, &hub)| {
+        let application =
+            ToHub::Apply(ticket.application(&invitation.trust.origin, &identity.verifying_key()));
+        let identity = &identity;
+        Box::pin(async move {
+            loop {
+                match apply(identity, address, hub, application.clone()).await {
+                    Ok(decision) => return decision,
+                    Err(error) => tracing::debug!(address, %error, "no decision from this hub"),
+                }
+                sleep(Duration::from_millis(250)).await;
+            }
+        })
+    });
+    let decision = timeout(PATIENCE, futures_util::future::select_all(attempts)).await;
+    let admitted = match decision.map_err(|_| Error::Unreachable(invitation.hubs.join(", ")))?.0 {
+        Ok(admitted) => admitted,
+        Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
+    };
+
+    let seat = Seat { identity, ..Seat::new("site", admitted.site.0, host, port) };
+    let charter = Charter {
+        trust_json: invitation.trust.to_json(),
+        token_key: ticket.mask(admitted.masked_token_key),
+        hubs: invitation.hubs.clone(),
+        lease: invitation.lease,
+        checkpoints: None,
+    };
+    let mut draft = Draft::default();
+    draft.nest(&seat.name, charter.site(&seat, &root)?);
+    let directory = charter.publish(&mut draft, root, vec![seat.listing(NodeRole::Site)]);
+    draft.add_to(dir)?;
+    forget_pending()?;
+    Ok(directory)
+}
+
+/// Only the leading hub greets, so at any other this waits until the link ends.
+async fn apply(
+    identity: &SigningKey,
+    address: &str,
+    hub: VerifyingKey,
+    application: ToHub,
+) -> io::Result<Result<Admitted, Denial>> {
+    let (reader, writer) = link::connect(identity, address, hub).await?;
+    let (outbox, queue) = mpsc::channel(1);
+    let converse = async {
+        let mut inbox = Inbox::new(reader);
+        loop {
+            match inbox.receive().await? {
+                ToSite::Greeting => outbox.send(application.clone()).await.map_err(io::Error::other)?,
+                ToSite::Decision(decision) => return Ok(decision),
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            }
+        }
+    };
+    tokio::select! {
+        decision = converse => decision,
+        Err(error) = wire::send_all(writer, queue) => Err(error),
+    }
+}
