@@ -162,7 +162,7 @@ pub struct ShardOverview {
     pub state: ShardState,
     /// How many slices it contributes.
     pub slices: u32,
-    /// How many records it has.
+    /// The records in those slices.
     pub records: u64,
 }
 

@@ -10,5 +10,5 @@ mod resources;
 
 pub use bulk::{Export, ExportError, read_export};
 pub use chart::{Chart, ChartError};
-pub use mapping::{DEFAULT_MAPPING, MAPPING_FILE, Mapping, MappingError};
+pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError};
 pub use resources::{Bundle, Encounter, Observation, Patient, Resource};

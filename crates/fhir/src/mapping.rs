@@ -11,7 +11,7 @@ use crate::chart::ChartError;
 use crate::resources::{Concept, Quantity};
 
 /// The mapping's name in a site's folder.
-pub const MAPPING_FILE: &str = "fhir.toml";
+const MAPPING_FILE: &str = "fhir.toml";
 
 /// The text of the mapping that is used where a hospital has none of its own.
 pub const DEFAULT_MAPPING: &str = include_str!("../fhir.toml");
@@ -82,6 +82,12 @@ impl Default for Mapping {
 }
 
 impl Mapping {
+    /// The mapping in a site's folder, or else the one that ships.
+    pub fn of_site(folder: &Path) -> Result<Self, MappingError> {
+        let path = folder.join(MAPPING_FILE);
+        if path.exists() { Self::read(&path) } else { Ok(Self::default()) }
+    }
+
     /// Reads a mapping from a file.
     pub fn read(path: &Path) -> Result<Self, MappingError> {
         Self::parse(&fs::read_to_string(path).map_err(|error| MappingError::Read(path.into(), error))?)

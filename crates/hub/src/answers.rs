@@ -1,6 +1,7 @@
 //! Answers to sites' queries. The rules hand a query over only after a ledger write that followed it.
 
 use tamsin_ledger::Ledger;
+use tamsin_node::clock;
 use tamsin_protocol::hub::{Hub, LinkId};
 use tamsin_protocol::{Answer, CallId, Digest, Entry, Event, Millis, Query, Reply, SiteId, State};
 
@@ -34,12 +35,23 @@ impl Question {
 
     pub(crate) fn answer(&self, rules: &Hub, ledger: &dyn Ledger) -> Reply {
         let state = rules.state();
+        let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
             Query::Erasures { tokens, .. } => {
                 Ok(Some(Answer::Erasures(tokens.iter().map(|&token| state.status(token)).collect())))
             }
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),
+            Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
+            Query::Network => Ok(Some(Answer::Network(overview().network()))),
+            &Query::Page { offset, limit } => {
+                let (page, total) = overview().page(offset, limit);
+                Ok(Some(Answer::Page(page, total)))
+            }
+            &Query::Feed { feed, after, limit } => {
+                let (erasures, reached) = overview().feed(feed, after, limit);
+                Ok(Some(Answer::Feed(erasures, reached)))
+            }
         };
         match answer {
             Ok(answer) => Reply::Answer(answer.unwrap_or(Answer::NotFound)),

@@ -10,13 +10,13 @@ use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
 use tamsin_protocol::{Charter, Course, Entry, Part, Position, Recipe, Reply, State, ToHub, ToSite};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::answers::Question;
 use crate::learners::Learners;
 use crate::merging::{self, Job};
-use crate::{Error, INPUTS_MAX, scribe};
+use crate::{Error, Health, INPUTS_MAX, scribe};
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(20);
@@ -33,6 +33,7 @@ pub(crate) enum Input {
     Overtaken,
     Merged(Position, Vec<Part>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
+    Health(oneshot::Sender<Health>),
     Failed(Error),
 }
 
@@ -125,9 +126,21 @@ impl Driver {
             }
             Input::Merged(id, parts) => self.rules.merged(id, parts),
             Input::Inspect(look) => look(&self.rules),
+            Input::Health(reply) => _ = reply.send(self.health()),
             Input::Failed(error) => return Err(error),
         }
         Ok(())
+    }
+
+    fn health(&self) -> Health {
+        Health {
+            leading: self.rules.is_leading(),
+            caught_up: self.caught_up,
+            halted: self.rules.state().is_halted(),
+            hubs_voting: self.ledger.voting(),
+            position: self.rules.state().position(),
+            backlog: self.rules.overview(clock::now(), clock::wall_ms()).backlog(),
+        }
     }
 
     fn advance(&mut self) {

@@ -18,7 +18,8 @@ use driver::{Driver, Input};
 use learners::Learners;
 use tamsin_node::HubConfig;
 use tamsin_node::link::Listener;
-use tamsin_protocol::{UnreadableEntry, hub as rules};
+use tamsin_protocol::overview::Backlog;
+use tamsin_protocol::{Position, UnreadableEntry, hub as rules};
 use tokio::sync::{mpsc, oneshot};
 
 /// Inputs beyond this many make links wait.
@@ -42,6 +43,23 @@ pub enum Error {
     /// The system refused it a thread or randomness.
     #[error("cannot start: {0}")]
     System(#[from] io::Error),
+}
+
+/// How a hub is doing.
+#[derive(Clone, Copy, Debug)]
+pub struct Health {
+    /// Whether it believes that it leads.
+    pub leading: bool,
+    /// Whether it has read all of the ledger.
+    pub caught_up: bool,
+    /// Whether the ledger was found rolled back and is not yet recovered.
+    pub halted: bool,
+    /// How many hubs are up, caught up and voting, as last heard.
+    pub hubs_voting: u32,
+    /// The last entry that it has read.
+    pub position: Position,
+    /// Erasures, counted as far as it has read.
+    pub backlog: Backlog,
 }
 
 /// A running hub.
@@ -84,6 +102,13 @@ impl Hub {
             .name("driver".into())
             .spawn(move || _ = stop.send(runtime.block_on(life)))?;
         Ok((hub, async { stopped.await.expect("a panic ends the process") }))
+    }
+
+    /// How the hub is doing; nothing if it has stopped.
+    pub async fn health(&self) -> Option<Health> {
+        let (reply, health) = oneshot::channel();
+        self.inputs.send(Input::Health(reply)).await.ok()?;
+        health.await.ok()
     }
 
     /// Looks at the hub's rules between two of their steps; nothing if the hub has stopped. Be quick.

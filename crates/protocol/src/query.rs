@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::overview::{Backlog, Bookmark, Feed, Network};
 use crate::{Digest, Manifest, Millis, SiteId, Token};
 
 /// How far an erasure has come. It only moves forward.
@@ -46,6 +47,26 @@ pub enum Query {
     Version(Digest),
     /// The manifest of one of the asking site's contributions.
     Contribution(Digest),
+    /// Erasures, counted.
+    Backlog,
+    /// The whole federation.
+    Network,
+    /// Part of the list of all erasures, the most pressing first.
+    Page {
+        /// How many to skip.
+        offset: u64,
+        /// How many to give.
+        limit: u32,
+    },
+    /// The next erasures of a feed.
+    Feed {
+        /// Which feed.
+        feed: Feed,
+        /// Where the reader left off.
+        after: Option<Bookmark>,
+        /// How many to give.
+        limit: u32,
+    },
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -57,6 +78,14 @@ pub enum Answer {
     Version(Vec<(SiteId, Digest)>),
     /// What the contribution was made from.
     Contribution(Manifest),
+    /// Erasures, counted.
+    Backlog(Backlog),
+    /// The whole federation.
+    Network(Network),
+    /// The page, and the length of the whole list.
+    Page(Vec<ErasureStatus>, u64),
+    /// The erasures, and the bookmark of the last.
+    Feed(Vec<ErasureStatus>, Option<Bookmark>),
     /// The ledger has no such thing.
     NotFound,
 }

@@ -43,12 +43,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn serve(node: Node) -> anyhow::Result<()> {
     match node {
         Node::Site(config) => {
-            let _site = Site::start(config)?;
-            std::future::pending().await
+            let listener = tamsin_api::listen(config.listen)?;
+            Ok(tamsin_api::serve(listener, Site::start(config)?).await?)
         }
         Node::Hub(config) => {
-            let (_hub, failure) = Hub::start(&config).await?;
-            Err(failure.await.into())
+            let listener = tamsin_api::listen(config.https_listen)?;
+            let (hub, failure) = Hub::start(&config).await?;
+            tokio::select! {
+                error = failure => Err(error.into()),
+                never = tamsin_api::serve_hub(listener, hub, &config) => never,
+            }
         }
     }
 }

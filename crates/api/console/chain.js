@@ -1,0 +1,38 @@
+// A shard's chain of checkpoints: as it is, and before and after an erasure.
+
+import { h, openDialog, plural, show } from "./dom.js";
+import { ask, keepFresh } from "./site.js";
+
+const LINKS_SHOWN = 4;
+
+const checkpoint = (tone) => ({ slices, checkpoint: digest }) =>
+  h("li", h(`span.chip.${tone}`, { title: digest }, `${slices} · `, h("code", digest.slice(0, 8))));
+
+const gap = (words) => h("li", h("span.chip", words));
+
+export function showChain(shard) {
+  const chain = h("div.chain");
+  const note = "Each checkpoint is shown with the number of slices behind it and its digest. An erasure replaces those " +
+    "that saw the patient; open a complete request to see both chains.";
+  keepFresh(openDialog(`Shard ${shard}`, h("p.note", note), chain), async () => {
+    const { checkpoints } = await ask(`/v1/shards/${shard}`);
+    show(chain, h("span.note", "Now"), h("ol", checkpoints.length ? checkpoints.map(checkpoint("good")) : gap("nothing trained yet")));
+  });
+}
+
+/** What a certificate says one hospital did. */
+export function beforeAndAfter({ site, retirements }) {
+  if (!retirements.length) return h("p", h("strong", `site-${site} `), "deleted its records. No checkpoint had seen them.");
+  return retirements.map(({ shard, retired, replacements }) => {
+    // A lone last checkpoint was amended in place, and says nothing of the slices before it.
+    const kept = retired.length > 1 ? retired[0].slices - 1 : 0;
+    const row = (label, tone, heads) => {
+      const links = heads.map(checkpoint(tone));
+      if (links.length > LINKS_SHOWN) links.splice(2, links.length - 3, gap(`${links.length - 3} more`));
+      return [h("span.note", label), h("ol", kept > 0 && gap(`${plural(kept, "slice")} kept`), links)];
+    };
+    return h("section",
+      h("h3", `site-${site}, shard ${shard} `, h("span.note", `${plural(retired.length, "checkpoint")} deleted and replaced`)),
+      h("div.chain", row("Before", "bad", retired), row("After", "good", replacements)));
+  });
+}

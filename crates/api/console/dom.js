@@ -1,0 +1,100 @@
+// Builds elements. Text is only ever set as text, so nothing that a file or a server says can become markup.
+
+const SVG_TAGS = new Set(["svg", "line", "rect", "text", "g", "title"]);
+
+/** `h("a.quiet", {href, onclick}, ...children)`. The attributes may be left out; absent children are skipped. */
+export function h(selector, ...rest) {
+  const [tag, ...classes] = selector.split(".");
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  if (classes.length) element.classList.add(...classes);
+  const attributes = rest[0]?.constructor === Object ? rest.shift() : {};
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element[name] = value;
+    else if (name === "style") Object.assign(element.style, value);
+    else if (isPresent(value)) element.setAttribute(name, value === true ? "" : value);
+  }
+  element.append(...rest.flat(Infinity).filter(isPresent));
+  return element;
+}
+
+const isPresent = (value) => value !== null && value !== undefined && value !== false;
+
+/** Replaces what `parent` holds, unless it would look the same. The keyboard stays on the control with the same `data-key`. */
+export function show(parent, ...children) {
+  const fresh = [...h("div", children).childNodes];
+  const old = parent.childNodes;
+  if (fresh.length === old.length && fresh.every((node, index) => node.isEqualNode(old[index]))) return;
+  const key = parent.contains(document.activeElement) && document.activeElement.dataset.key;
+  parent.replaceChildren(...fresh);
+  if (key) parent.querySelector(`[data-key="${key}"]`)?.focus({ preventScroll: true });
+}
+
+export function table(headings, rows) {
+  const head = h("thead", h("tr", headings.map((heading) => h("th", { scope: "col" }, heading))));
+  return h("div.scroll", h("table", head, h("tbody", rows.map((cells) => h("tr", cells.map((cell) => h("td", cell)))))));
+}
+
+export function tile(label, value, note, tone = "plain") {
+  return h(`div.tile.${tone}`, h("span.label", label), h("strong", value), h("span.note", note));
+}
+
+/** A bar of `[class, amount]` parts. */
+export function meter(label, parts) {
+  const filled = parts.filter(([, amount]) => amount > 0);
+  return h("span.meter", { role: "img", "aria-label": label },
+    filled.map(([kind, amount]) => h(`span.${kind}`, { style: { flexGrow: amount } })));
+}
+
+export const PAGE_SIZE = 25;
+
+/** Its buttons are never `disabled`, which would drop the keyboard's place on the last page. */
+export function pager(offset, total, go) {
+  const button = (label, to) => {
+    const possible = to >= 0 && to < total;
+    return h("button", { "data-key": label, "aria-disabled": String(!possible), onclick: () => possible && go(to) }, label);
+  };
+  const range = `${count(offset + 1)}–${count(Math.min(total, offset + PAGE_SIZE))} of ${count(total)}`;
+  return total > PAGE_SIZE &&
+    h("div.pager", h("span.note", range), button("Previous", offset - PAGE_SIZE), button("Next", offset + PAGE_SIZE));
+}
+
+/** Returns a signal that ends when the dialog is closed. */
+export function openDialog(title, ...content) {
+  const dialog = document.querySelector("dialog");
+  const closed = new AbortController();
+  const opener = document.activeElement.dataset.key;
+  const close = h("button", { onclick: () => dialog.close() }, "Close");
+  dialog.replaceChildren(h("div.stack", h("div.heading", h("h2", { id: "dialog-title" }, title), close), content));
+  dialog.onclose = () => {
+    closed.abort();
+    // The list may have been drawn afresh meanwhile.
+    document.querySelector(`[data-key="${opener}"]`)?.focus();
+  };
+  dialog.showModal();
+  return closed.signal;
+}
+
+export function download(name, blob) {
+  const href = URL.createObjectURL(blob);
+  h("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+export const count = (number) => number.toLocaleString("en");
+
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+export function duration(ms) {
+  const minutes = Math.floor(ms / 60_000);
+  const hours = Math.floor(minutes / 60);
+  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (minutes < 1) return `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
+  if (hours < 1) return `${minutes} min`;
+  return hours < 100 ? `${hours} h ${minutes % 60} min` : `${Math.floor(hours / 24)} days`;
+}
+
+const MOMENT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+export const moment = (time) => h("time", { datetime: time }, MOMENT.format(new Date(time)));

@@ -1,0 +1,59 @@
+// Talks to the site. The token travels in a header and lives only as long as the tab, so there is no cookie to abuse.
+
+const TOKEN = "tamsin.token";
+const REFRESH_MS = 1000;
+
+export const session = {
+  get token() { return sessionStorage.getItem(TOKEN); },
+  begin(token) { sessionStorage.setItem(TOKEN, token); },
+  /** Reloading also wipes any patient ids from the page. */
+  end() {
+    sessionStorage.removeItem(TOKEN);
+    location.reload();
+  },
+};
+
+/** Resolves to the response, or rejects with the site's explanation. */
+export async function request(path, body, token = session.token) {
+  const response = await fetch(path, {
+    method: body ? "POST" : "GET",
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+    body: body && JSON.stringify(body),
+    cache: "no-store",
+  }).catch(() => Promise.reject(new Error("the site does not answer")));
+  if (response.status === 401 && token === session.token) session.end();
+  if (!response.ok) throw new Error((await response.json()).detail);
+  return response;
+}
+
+export const ask = async (...what) => (await request(...what)).json();
+
+export function notify(text) {
+  const notice = document.getElementById("notice");
+  notice.hidden = !text;
+  if (notice.textContent !== text) notice.textContent = text;
+}
+
+/** Calls `refresh` until `signal` ends the page. While it fails, the page says that what it shows is old. */
+export async function keepFresh(signal, refresh) {
+  while (!signal.aborted) {
+    if (!document.hidden) {
+      const trouble = await refresh().then(() => "", (error) => `This page may be out of date: ${error.message}.`);
+      if (!signal.aborted) notify(trouble);
+    }
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+  }
+}
+
+/** An event handler that runs `work`, and writes a failure into `message`. */
+export function attempt(message, work) {
+  return async (event) => {
+    event.preventDefault();
+    message.textContent = "";
+    try {
+      await work(event);
+    } catch (error) {
+      message.textContent = `That did not work: ${error.message}.`;
+    }
+  };
+}

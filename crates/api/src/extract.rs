@@ -1,0 +1,196 @@
+//! Reads the parts of a request, within bounds. Axum's own extractors are not used: their errors quote the input.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::http::{Extensions, HeaderMap};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use serde::de::DeserializeOwned;
+use tamsin_client::shapes::{MAX_BODY_BYTES, MAX_IDS, PatientIds};
+use tamsin_node::access::Caller;
+use tamsin_records::{Batch, Format, Labels, PatientId};
+
+use crate::lane::{Admitted, Room, SMALL_BODY_BYTES};
+use crate::problem::{Refusal, Result};
+use crate::workers;
+
+/// A sender that stalls must not keep its room from others for long.
+const SILENCE_LIMIT: Duration = Duration::from_secs(30);
+
+/// How much more memory a byte of Parquet typically takes than a byte of CSV, once read.
+const PARQUET_WEIGHT: usize = 6;
+
+fn admitted(extensions: &Extensions) -> Result<&Admitted> {
+    extensions.get().ok_or(Refusal::Unauthenticated)
+}
+
+/// Who sent the request.
+pub struct Who(pub Arc<Caller>);
+
+impl<S: Sync> FromRequestParts<S> for Who {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        Ok(Self(admitted(&parts.extensions)?.caller.clone()))
+    }
+}
+
+/// The query string.
+pub struct Params<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let wrong = |_| Refusal::Malformed("a query parameter has a wrong value; see /openapi.json".into());
+        Query::try_from_uri(&parts.uri).map(|Query(params)| Self(params)).map_err(wrong)
+    }
+}
+
+/// The route's one path parameter. Text that is no name names nothing, so it is unknown rather than malformed.
+pub struct Named<T>(pub T);
+
+impl<S: Send + Sync, T: FromStr> FromRequestParts<S> for Named<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let text = Path::<String>::from_request_parts(parts, state).await.ok();
+        text.and_then(|text| text.parse().ok()).map(Self).ok_or(Refusal::Unknown("name"))
+    }
+}
+
+/// A whole body, and the memory set aside for it.
+pub struct Upload {
+    bytes: Bytes,
+    room: Room,
+}
+
+impl Upload {
+    async fn read(request: Request, weight: usize) -> Result<Self> {
+        let (parts, mut body) = request.into_parts();
+        let lane = &admitted(&parts.extensions)?.lane;
+        let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
+        if declared.is_some_and(|length| length > MAX_BODY_BYTES) {
+            return Err(Refusal::TooLarge);
+        }
+        let mut room = lane.reserve(declared.unwrap_or(0) * weight).await?;
+        let mut bytes = Vec::with_capacity(declared.unwrap_or(0));
+        while let Some(chunk) = next_chunk(&mut body).await? {
+            if bytes.len() + chunk.len() > MAX_BODY_BYTES {
+                return Err(Refusal::TooLarge);
+            }
+            bytes.extend_from_slice(&chunk);
+            if room.is_none() && bytes.len() * weight > SMALL_BODY_BYTES {
+                room = lane.reserve(MAX_BODY_BYTES * weight).await?;
+            }
+        }
+        Ok(Self { bytes: bytes.into(), room })
+    }
+
+    /// Small bodies are parsed on the spot, since changing threads would cost more than the parsing.
+    pub async fn parse<T: Send + 'static>(self, parse: fn(&[u8]) -> Result<T>) -> Result<(T, Room)> {
+        let Self { bytes, room } = self;
+        match room {
+            None => Ok((parse(&bytes)?, room)),
+            Some(_) => workers::urgent(move || Ok((parse(&bytes)?, room))).await,
+        }
+    }
+}
+
+async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>> {
+    let frame = tokio::time::timeout(SILENCE_LIMIT, body.frame()).await.map_err(|_| Refusal::TooSlow)?;
+    let frame = frame.transpose().map_err(|_| Refusal::Malformed("the body was cut short".into()))?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+/// The media type with its parameters, which is empty if none is stated; `None` if the body is compressed.
+fn media_type(headers: &HeaderMap) -> Option<&str> {
+    let plain = headers.get(CONTENT_ENCODING).is_none_or(|encoding| encoding == "identity");
+    headers.get(CONTENT_TYPE).map_or(Ok(""), |value| value.to_str()).ok().filter(|_| plain)
+}
+
+/// Takes a body that claims to be JSON.
+impl<S: Sync> FromRequest<S> for Upload {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        // A form is what curl and urllib call any body whose type they were not told.
+        const TAKEN: [&str; 3] = ["application/json", "application/x-www-form-urlencoded", ""];
+        let essence = media_type(request.headers()).and_then(|text| text.split(';').next()).map(str::trim);
+        if !essence.is_some_and(|essence| TAKEN.iter().any(|taken| essence.eq_ignore_ascii_case(taken))) {
+            return Err(Refusal::WrongMediaType("application/json"));
+        }
+        Self::read(request, 1).await
+    }
+}
+
+/// A JSON object.
+pub struct Object<T>(pub T, pub Room);
+
+impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Object<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        let (value, room) = Upload::from_request(request, state).await?.parse(parse_object).await?;
+        Ok(Self(value, room))
+    }
+}
+
+fn parse_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    // Serde would take a list for an object's fields in order.
+    if !bytes.trim_ascii_start().starts_with(b"{") {
+        return Err(Refusal::Malformed("the body must be a JSON object".into()));
+    }
+    serde_json::from_slice(bytes).map_err(|error| {
+        let place = format!("line {}, character {}", error.line(), error.column());
+        if error.is_data() {
+            Refusal::Invalid(format!(
+                "a field is missing or has the wrong type at {place}; see /openapi.json"
+            ))
+        } else {
+            Refusal::Malformed(format!("the body is not JSON at {place}"))
+        }
+    })
+}
+
+/// `{"patient_ids": [...]}`, checked.
+pub struct Patients(pub Vec<PatientId>, pub Room);
+
+impl<S: Sync> FromRequest<S> for Patients {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        let Object(PatientIds { patient_ids }, room) = Object::from_request(request, state).await?;
+        limit_ids(patient_ids.len())?;
+        let checked = patient_ids.into_iter().enumerate().map(|(index, id)| {
+            PatientId::new(id)
+                .ok_or_else(|| Refusal::Invalid(format!("patient_ids[{index}] must have 1 to 128 bytes")))
+        });
+        Ok(Self(checked.collect::<Result<_>>()?, room))
+    }
+}
+
+pub fn limit_ids(count: usize) -> Result<()> {
+    if count > MAX_IDS {
+        return Err(Refusal::Invalid(format!(
+            "a request may name at most {MAX_IDS} ids; send them in parts"
+        )));
+    }
+    Ok(())
+}
+
+/// Reads a CSV or Parquet body.
+pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
+    let format = media_type(request.headers()).and_then(Format::from_media_type);
+    let format = format.ok_or(Refusal::WrongMediaType("text/csv or application/vnd.apache.parquet"))?;
+    let weight = if format == Format::Parquet { PARQUET_WEIGHT } else { 1 };
+    let Upload { bytes, room } = Upload::read(request, weight).await?;
+    workers::bulk(move || Ok((tamsin_records::parse(format, bytes, labels)?, room))).await
+}

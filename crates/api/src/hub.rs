@@ -1,0 +1,67 @@
+//! A hub's health and metrics. They hold only totals, so they need no token.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::routing::get;
+use tamsin_hub::{Health, Hub};
+use tamsin_node::HubConfig;
+use tokio::net::TcpListener;
+
+use crate::metrics::Scrape;
+use crate::problem::{Refusal, Result};
+use crate::{routes, server};
+
+type Watched = State<Arc<(Hub, HubConfig)>>;
+
+/// Serves `/healthz`, `/readyz` and `/metrics` for a hub.
+pub async fn serve_hub(listener: TcpListener, hub: Hub, config: &HubConfig) -> ! {
+    let router = Router::new()
+        .route("/healthz", get(routes::status::health))
+        .route("/readyz", get(readiness))
+        .route("/metrics", get(scrape))
+        .with_state(Arc::new((hub, config.clone())));
+    server::serve(listener, &config.tls, router).await
+}
+
+/// A hub is ready when it could lead: it has read the whole ledger, and a quorum is voting.
+async fn readiness(State(watched): Watched) -> Result<&'static str> {
+    let (hub, config) = &*watched;
+    match health_of(hub).await? {
+        Health { caught_up: false, .. } => Err(unavailable("this hub has not caught up with the ledger")),
+        Health { halted: true, .. } => {
+            Err(unavailable("the ledger was rolled back, and is not yet recovered"))
+        }
+        health if 2 * health.hubs_voting as usize <= config.trust.hubs.len() => {
+            Err(unavailable("no quorum is voting"))
+        }
+        _ => Ok("ready\n"),
+    }
+}
+
+async fn scrape(State(watched): Watched) -> Result<Scrape> {
+    let (hub, config) = &*watched;
+    let health = health_of(hub).await?;
+    let mut scrape = Scrape::new(&config.data_dir, config.trust.hubs.len(), health.hubs_voting);
+    scrape.gauge("leading", "Whether this hub leads", health.leading);
+    scrape.gauge(
+        "halted",
+        "Whether the ledger was found rolled back and is not yet recovered",
+        health.halted,
+    );
+    scrape.gauge("ledger_position", "Entries of the ledger that this hub has read", health.position);
+    // Part of the ledger would show erasures as open that were complete long ago.
+    if health.caught_up {
+        scrape.backlog(&health.backlog);
+    }
+    Ok(scrape)
+}
+
+async fn health_of(hub: &Hub) -> Result<Health> {
+    hub.health().await.ok_or_else(|| unavailable("this hub is stopping"))
+}
+
+fn unavailable(reason: &str) -> Refusal {
+    tamsin_site::Error::unavailable(reason).into()
+}

@@ -1,0 +1,103 @@
+//! Prometheus metrics. Labels are routes as written in the code and statuses, so no id can get into one.
+
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+use tamsin_protocol::overview::Backlog;
+
+pub const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+const BUCKETS_SECONDS: [f64; 12] =
+    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 1.0, 5.0, 30.0];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Outcome {
+    route: String,
+    status: u16,
+}
+
+/// How many requests were answered, and how quickly.
+#[derive(Clone)]
+pub struct Requests(Family<Outcome, Histogram, fn() -> Histogram>);
+
+impl Default for Requests {
+    fn default() -> Self {
+        Self(Family::new_with_constructor(|| Histogram::new(BUCKETS_SECONDS)))
+    }
+}
+
+pub async fn time_request(
+    State(requests): State<Requests>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let start = Instant::now();
+    let response = next.run(request).await;
+    let outcome = Outcome { route: route.as_str().into(), status: response.status().as_u16() };
+    requests.0.get_or_create(&outcome).observe(start.elapsed().as_secs_f64());
+    response
+}
+
+/// One reply to Prometheus. It is put together when asked for, so no value in it can be stale.
+pub struct Scrape(Registry);
+
+impl Scrape {
+    /// Starts with what every node reports.
+    pub fn new(data_dir: &Path, hubs: usize, hubs_voting: u32) -> Self {
+        let mut scrape = Self(Registry::with_prefix("tamsin"));
+        scrape.gauge("hubs", "Hubs in the federation", hubs as u64);
+        scrape.gauge("hubs_voting", "Hubs that are up, caught up and voting", hubs_voting);
+        if let Ok(disk) = rustix::fs::statvfs(data_dir) {
+            scrape.gauge("disk_size_bytes", "Size of the data folder's disk", disk.f_blocks * disk.f_frsize);
+            scrape.gauge("disk_free_bytes", "Room left on it", disk.f_bavail * disk.f_frsize);
+        }
+        scrape
+    }
+
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+        let gauge = Gauge::<u64, AtomicU64>::default();
+        gauge.set(value.into());
+        self.add(name, help, gauge);
+    }
+
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.add(name, help, ConstCounter::new(value));
+    }
+
+    pub fn requests(&mut self, requests: &Requests) {
+        self.add("http_request_seconds", "Time from a request's head to its reply", requests.0.clone());
+    }
+
+    pub fn backlog(&mut self, backlog: &Backlog) {
+        let oldest_ms =
+            backlog.oldest_accepted_ms.map_or(0, |accepted_ms| backlog.as_of_ms.saturating_sub(accepted_ms));
+        self.gauge("erasures_open", "Erasures that are not complete, across the network", backlog.open);
+        self.gauge("erasures_overdue", "Open erasures past their 72 hours", backlog.overdue);
+        self.gauge("oldest_open_erasure_seconds", "Age of the oldest open erasure", oldest_ms / 1000);
+        self.counter("erasures_completed", "Erasures completed, across the network", backlog.complete);
+    }
+
+    fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
+        self.0.register(name, help, metric);
+    }
+}
+
+impl IntoResponse for Scrape {
+    fn into_response(self) -> Response {
+        let mut body = String::new();
+        text::encode(&mut body, &self.0).expect("writing to a string cannot fail");
+        ([(CONTENT_TYPE, MEDIA_TYPE)], body).into_response()
+    }
+}

@@ -1,0 +1,105 @@
+//! Every refusal, and the one place where it becomes `application/problem+json` (RFC 9457).
+
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use tamsin_client::shapes::{MAX_BODY_BYTES, Problem};
+
+pub const MEDIA_TYPE: &str = "application/problem+json";
+
+/// Why a request was refused. No text here may quote a patient's id or a measurement.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Malformed(String),
+    #[error("send `Authorization: Bearer TOKEN` with a token of this site; `tamsin token` makes one")]
+    Unauthenticated,
+    #[error("this route needs a token with the role {0}")]
+    Forbidden(String),
+    #[error("there is no such route; /openapi.json lists them")]
+    NoRoute,
+    #[error("no such {0} is known")]
+    Unknown(&'static str),
+    #[error("this route does not take that method")]
+    WrongMethod,
+    #[error("the body did not arrive in time")]
+    TooSlow,
+    #[error("{0}")]
+    NotPrefetched(&'static str),
+    #[error("the body may have at most {} MiB; send it in parts", MAX_BODY_BYTES >> 20)]
+    TooLarge,
+    #[error("the body must be {0}, and not compressed")]
+    WrongMediaType(&'static str),
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    Records(#[from] tamsin_records::Error),
+    #[error("this site has too many requests of this kind in hand; nothing was done, so try again shortly")]
+    Overloaded,
+    #[error(transparent)]
+    Site(#[from] tamsin_site::Error),
+}
+
+pub type Result<T, E = Refusal> = std::result::Result<T, E>;
+
+/// For a hub's answer other than the one hoped for.
+impl From<tamsin_protocol::Answer> for Refusal {
+    fn from(answer: tamsin_protocol::Answer) -> Self {
+        Self::Site(answer.into())
+    }
+}
+
+impl Refusal {
+    /// The status, and the last part of the problem's type.
+    fn classify(&self) -> (StatusCode, &'static str) {
+        use tamsin_records::Error as Records;
+        use tamsin_site::Error as Site;
+        match self {
+            Self::Malformed(_) | Self::Records(Records::Json { .. }) => {
+                (StatusCode::BAD_REQUEST, "malformed")
+            }
+            Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::NoRoute => (StatusCode::NOT_FOUND, "no-route"),
+            Self::Unknown(_) | Self::Site(Site::NotFound) => (StatusCode::NOT_FOUND, "unknown"),
+            Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "wrong-method"),
+            Self::TooSlow => (StatusCode::REQUEST_TIMEOUT, "too-slow"),
+            Self::Site(Site::NotComplete) => (StatusCode::CONFLICT, "not-complete"),
+            Self::NotPrefetched(_) => (StatusCode::PRECONDITION_FAILED, "not-prefetched"),
+            Self::TooLarge | Self::Records(Records::TooLarge) => (StatusCode::PAYLOAD_TOO_LARGE, "too-large"),
+            Self::WrongMediaType(_) => (StatusCode::UNSUPPORTED_MEDIA_TYPE, "wrong-media-type"),
+            Self::Invalid(_) | Self::Records(_) | Self::Site(Site::Invalid(_)) => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "invalid")
+            }
+            Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
+            Self::Site(Site::Unavailable { .. }) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        }
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let (status, kind) = self.classify();
+        let (row, column) = match &self {
+            Self::Records(error) => (error.row(), error.column().map(String::from)),
+            _ => (None, None),
+        };
+        let problem = Problem {
+            kind: format!("urn:tamsin:problem:{kind}"),
+            title: status.canonical_reason().unwrap_or_default().into(),
+            status: status.as_u16(),
+            detail: self.to_string(),
+            row,
+            column,
+        };
+        let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(problem)).into_response();
+        let headers = response.headers_mut();
+        match status {
+            StatusCode::UNAUTHORIZED => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            StatusCode::SERVICE_UNAVAILABLE => headers.insert(RETRY_AFTER, HeaderValue::from_static("1")),
+            _ => None,
+        };
+        response
+    }
+}

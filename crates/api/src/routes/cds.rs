@@ -1,0 +1,203 @@
+//! A CDS Hooks 2.0 service: an EHR sends the open chart's observations, and shows the card that comes back.
+
+use std::fmt::Write;
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::{Value, json};
+use tamsin_client::shapes::Prediction;
+use tamsin_fhir::{Chart, Mapping, Patient, Resource};
+use tamsin_records::Row;
+use utoipa::ToSchema;
+
+use super::predict::assess;
+use crate::App;
+use crate::extract::Object;
+use crate::problem::{Refusal, Result};
+
+const DRIVERS_SHOWN: usize = 5;
+
+/// List the CDS Hooks services
+#[utoipa::path(
+    get, path = "/cds-services", tag = "cds-hooks",
+    responses((status = 200, description = "One service, `sepsis-risk`.", body = Object))
+)]
+pub async fn discover() -> Json<Value> {
+    Json(json!({"services": [{
+        "id": "sepsis-risk",
+        "hook": "patient-view",
+        "title": "Sepsis risk",
+        "description": "The risk of sepsis within six hours, from this stay's vital signs and laboratory results.",
+        "usageRequirements": "Send the prefetch. This service never calls the FHIR server.",
+        "prefetch": {
+            "patient": "Patient/{{context.patientId}}",
+            "encounter": "Encounter/{{context.encounterId}}",
+            "observations": "Observation?patient={{context.patientId}}&category=vital-signs,laboratory&_sort=-date&_count=1000",
+        },
+    }]}))
+}
+
+/// A call of the `patient-view` hook.
+#[derive(Deserialize, ToSchema)]
+pub struct Call {
+    #[schema(inline)]
+    hook: Hook,
+    #[schema(inline)]
+    context: Context,
+    #[serde(default)]
+    #[schema(inline)]
+    prefetch: Prefetch,
+}
+
+#[derive(Deserialize, ToSchema)]
+enum Hook {
+    #[serde(rename = "patient-view")]
+    PatientView,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase")]
+struct Context {
+    patient_id: String,
+    encounter_id: Option<String>,
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+struct Prefetch {
+    /// A FHIR R4 Patient.
+    #[schema(value_type = Option<Object>)]
+    patient: Option<Resource>,
+    /// A FHIR R4 Encounter. Without it, hours are counted from the first observation.
+    #[schema(value_type = Option<Object>)]
+    encounter: Option<Resource>,
+    /// A FHIR R4 Bundle of Observations, or null if there are none.
+    #[serde(default, deserialize_with = "present")]
+    #[schema(value_type = Option<Object>)]
+    observations: Option<Option<Resource>>,
+}
+
+/// In CDS Hooks a null means "there is none", and an absent key "I did not look".
+fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Option<Resource>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
+}
+
+/// Always one card: an empty list would look like a low risk.
+#[derive(Serialize, ToSchema)]
+pub struct Cards {
+    #[schema(inline)]
+    cards: Vec<Card>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Card {
+    summary: String,
+    /// Markdown.
+    detail: String,
+    /// `info` with a risk, `warning` without one.
+    indicator: &'static str,
+    #[schema(value_type = Object)]
+    source: Value,
+    /// The prediction itself, under `tamsin.prediction`; absent from a refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    extension: Option<Value>,
+}
+
+/// Turn a chart into a card with its sepsis risk
+///
+/// If no risk can be given, the card says so and why.
+#[utoipa::path(
+    post, path = "/cds-services/sepsis-risk", tag = "cds-hooks", request_body = Call,
+    responses(
+        (status = 200, description = "One card.", body = Cards),
+        (status = 412, description = "The call lacks the prefetch `observations`."),
+    )
+)]
+pub async fn sepsis_risk(State(app): State<App>, Object(call, _room): Object<Call>) -> Result<Json<Cards>> {
+    let Call { hook: Hook::PatientView, context, mut prefetch } = call;
+    let missing =
+        Refusal::NotPrefetched("send the prefetch `observations`; this service never calls a FHIR server");
+    let observations = prefetch.observations.take().ok_or(missing)?;
+    let outcome = match read_stay(&app.mapping, &context, prefetch, observations) {
+        Ok((rows, as_of)) => match assess(app, rows, true).await {
+            Ok(prediction) => Ok(risk_card(&prediction, &as_of)),
+            Err(refusal) => Err(refusal.to_string()),
+        },
+        Err(reason) => Err(reason),
+    };
+    Ok(Json(Cards { cards: vec![outcome.unwrap_or_else(|reason| refusal_card(&reason))] }))
+}
+
+/// The stay's rows and the time of its newest reading, or why there are none.
+fn read_stay(
+    mapping: &Mapping,
+    context: &Context,
+    prefetch: Prefetch,
+    observations: Option<Resource>,
+) -> Result<(Vec<Row>, String), String> {
+    const MIXED_UP: &str = "the EHR sent data of another patient";
+    let is_other = |id: Option<&str>, own: Option<&str>| id.zip(own).is_some_and(|(id, own)| id != own);
+    let (patient_id, encounter_id) = (Some(context.patient_id.as_str()), context.encounter_id.as_deref());
+
+    let patient = match prefetch.patient {
+        Some(Resource::Patient(patient)) if is_other(patient.id.as_deref(), patient_id) => {
+            return Err(MIXED_UP.into());
+        }
+        Some(Resource::Patient(patient)) => patient,
+        _ => Patient::default(),
+    };
+    let admitted = match prefetch.encounter {
+        Some(Resource::Encounter(encounter)) => encounter.start(),
+        _ => None,
+    };
+    let resources = match observations {
+        Some(Resource::Bundle(bundle)) => bundle.into_resources().collect(),
+        Some(_) => return Err("the EHR could not supply the observations".into()),
+        None => Vec::new(),
+    };
+
+    let mut chart = Chart::default();
+    for resource in resources {
+        let Resource::Observation(observation) = resource else { continue };
+        if is_other(observation.patient(), patient_id) {
+            return Err(MIXED_UP.into());
+        }
+        if !is_other(observation.encounter(), encounter_id) {
+            chart.add(mapping, &observation).map_err(|error| error.to_string())?;
+        }
+    }
+    match (chart.latest(), chart.into_rows(admitted, &patient)) {
+        (Some(latest), rows) if !rows.is_empty() => {
+            Ok((rows, latest.strftime("%Y-%m-%d %H:%M UTC").to_string()))
+        }
+        _ => Err("this stay has no vital sign or laboratory result that the model uses".into()),
+    }
+}
+
+fn risk_card(prediction: &Prediction, as_of: &str) -> Card {
+    let mut detail = format!("From observations up to {as_of}.\n\n");
+    for driver in prediction.drivers.iter().flatten().take(DRIVERS_SHOWN) {
+        let verb = if driver.effect > 0.0 { "raises" } else { "lowers" };
+        _ = writeln!(detail, "- **{}** {verb} the odds (× {:.2})", driver.measurement, driver.effect.exp());
+    }
+    _ = write!(detail, "\nModel version `{}`. Not a validated medical device.", prediction.model_version);
+    Card {
+        summary: format!("Sepsis risk {:.1}% within six hours", 100.0 * prediction.risk),
+        detail,
+        // Where to alert is each hospital's clinical decision, which it can make on the number in the extension.
+        indicator: "info",
+        source: json!({"label": "Tamsin"}),
+        extension: Some(json!({"tamsin.prediction": prediction})),
+    }
+}
+
+fn refusal_card(reason: &str) -> Card {
+    Card {
+        summary: "Sepsis risk is not available".into(),
+        detail: format!("No risk was computed: {reason}.\n\n**This does not mean that the risk is low.**"),
+        indicator: "warning",
+        source: json!({"label": "Tamsin"}),
+        extension: None,
+    }
+}

@@ -1,0 +1,84 @@
+//! From a version down to its checkpoints.
+
+use axum::Json;
+use axum::extract::State;
+use tamsin_client::shapes::{
+    Chain, Checkpoint, Contribution, Seat, Shard, ShardOverview, ShardState, Shards, Version,
+};
+use tamsin_protocol::{Answer, Digest, Query};
+
+use crate::extract::Named;
+use crate::problem::{Refusal, Result};
+use crate::{App, workers};
+
+/// List the contributions in any version ever served
+#[utoipa::path(
+    get, path = "/v1/versions/{model_version}", tag = "lineage", params(("model_version" = String, Path)),
+    responses(
+        (status = 200, description = "One for each site that took part.", body = Version),
+        (status = 404, description = "No version has that name."),
+    )
+)]
+pub async fn version(State(app): State<App>, Named(name): Named<Digest>) -> Result<Json<Version>> {
+    let seats = match app.site.ask(Query::Version(name)).await? {
+        Answer::Version(seats) => seats,
+        other => return Err(other.into()),
+    };
+    let sites = seats.into_iter().map(|(site, contribution)| Seat { site: site.to_string(), contribution });
+    Ok(Json(Version { sites: sites.collect() }))
+}
+
+/// List the checkpoints in one of this site's contributions
+#[utoipa::path(
+    get, path = "/v1/contributions/{contribution}", tag = "lineage", params(("contribution" = String, Path)),
+    responses(
+        (status = 200, description = "One for each shard.", body = Contribution),
+        (status = 404, description = "This site made no contribution of that name."),
+    )
+)]
+pub async fn contribution(State(app): State<App>, Named(name): Named<Digest>) -> Result<Json<Contribution>> {
+    let manifest = match app.site.ask(Query::Contribution(name)).await? {
+        Answer::Contribution(manifest) => manifest,
+        other => return Err(other.into()),
+    };
+    let heads = manifest.shards.iter().zip(0..);
+    let shards = heads.map(|(head, shard)| Shard { shard, slices: head.slices, checkpoint: head.checkpoint });
+    Ok(Json(Contribution { shards: shards.collect() }))
+}
+
+/// See what this site's shards are doing
+#[utoipa::path(
+    get, path = "/v1/shards", tag = "lineage",
+    responses((status = 200, description = "Every shard of the lineage in service.", body = Shards))
+)]
+pub async fn shards(State(app): State<App>) -> Json<Shards> {
+    let shards =
+        app.site.workshop().status().shards.into_iter().zip(0..).map(|(status, shard)| ShardOverview {
+            shard,
+            state: match status.state {
+                tamsin_lineage::ShardState::Serving => ShardState::Serving,
+                tamsin_lineage::ShardState::RolledBack => ShardState::RolledBack,
+                tamsin_lineage::ShardState::Retraining => ShardState::Retraining,
+            },
+            slices: status.slices,
+            records: status.rows,
+        });
+    Json(Shards { shards: shards.collect() })
+}
+
+/// List a shard's present checkpoints
+#[utoipa::path(
+    get, path = "/v1/shards/{shard}", tag = "lineage", params(("shard" = u32, Path)),
+    responses(
+        (status = 200, description = "Its chain.", body = Chain),
+        (status = 404, description = "This site has no such shard."),
+    )
+)]
+pub async fn chain(State(app): State<App>, Named(shard): Named<u32>) -> Result<Json<Chain>> {
+    if shard as usize >= app.site.workshop().status().shards.len() {
+        return Err(Refusal::Unknown("shard"));
+    }
+    let links = workers::urgent(move || app.site.workshop().chain(shard)).await.into_iter();
+    let checkpoints = links.map(|link| Checkpoint { slices: link.slice + 1, checkpoint: link.digest });
+    Ok(Json(Chain { checkpoints: checkpoints.collect() }))
+}

@@ -1,0 +1,62 @@
+//! Every route of a site, and who may call it.
+
+mod cds;
+pub mod erasures;
+mod lineage;
+mod predict;
+mod records;
+pub mod status;
+
+use tamsin_node::access::Role::{Audit, Erase, Load, Predict};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::App;
+use crate::lane::Lane;
+
+/// Any valid token.
+const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Erase, Audit];
+
+/// The lanes, and the routes in each. An admin may call them all.
+pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
+    let group = OpenApiRouter::new;
+    vec![
+        (
+            Lane::new(&[Predict], 2048),
+            group().routes(routes!(predict::predict)).routes(routes!(cds::sepsis_risk)),
+        ),
+        (Lane::new(&[Predict], 64), group().routes(routes!(predict::predict_batch))),
+        (Lane::new(&[Load], 256), group().routes(routes!(records::load))),
+        // A storm may come as thousands of single requests, each waiting to be complete.
+        (Lane::new(&[Erase], 8192), group().routes(routes!(erasures::erase))),
+        (
+            Lane::new(&[Erase, Audit], 2048),
+            group()
+                .routes(routes!(erasures::list))
+                .routes(routes!(erasures::erasure))
+                .routes(routes!(erasures::lookup))
+                .routes(routes!(erasures::preview))
+                .routes(routes!(records::placements))
+                .routes(routes!(lineage::version))
+                .routes(routes!(lineage::contribution))
+                .routes(routes!(lineage::shards))
+                .routes(routes!(lineage::chain))
+                .routes(routes!(status::network)),
+        ),
+        (
+            Lane::new(ANYONE, 256),
+            group()
+                .routes(routes!(status::status))
+                .routes(routes!(status::identity))
+                .routes(routes!(status::scrape)),
+        ),
+    ]
+}
+
+/// The routes that need no token. They say nothing of any patient.
+pub fn public() -> OpenApiRouter<App> {
+    OpenApiRouter::new()
+        .routes(routes!(status::health))
+        .routes(routes!(status::readiness))
+        .routes(routes!(cds::discover))
+}

@@ -1,0 +1,79 @@
+//! Predictions. They store nothing, so the care of an erased patient goes on.
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
+use rayon::prelude::*;
+use serde::Deserialize;
+use tamsin_client::shapes::{BatchPrediction, Driver, Prediction};
+use tamsin_records::{Labels, Row, parse_question};
+use utoipa::IntoParams;
+
+use crate::extract::{Params, Upload, table};
+use crate::openapi::{Question, Table};
+use crate::problem::Result;
+use crate::{App, workers};
+
+/// A stay of more hours than this takes the model long enough to be moved off the serving threads.
+const LONG_STAY_HOURS: usize = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Options {
+    /// Also list the measurements that drove the risk.
+    #[serde(default)]
+    explain: bool,
+}
+
+/// Predict one stay's risk at its last hour
+#[utoipa::path(
+    post, path = "/v1/predict", tag = "predictions", params(Options), request_body = Question,
+    responses((status = 200, description = "The risk, and the version that gave it.", body = Prediction))
+)]
+pub async fn predict(
+    State(app): State<App>,
+    Params(options): Params<Options>,
+    body: Upload,
+) -> Result<Json<Prediction>> {
+    let (question, _room) = body.parse(|bytes| Ok(parse_question(bytes)?)).await?;
+    assess(app, question.hours, options.explain || question.explain).await.map(Json)
+}
+
+/// `stay` has at least one row.
+pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Prediction> {
+    let long = stay.len() > LONG_STAY_HOURS;
+    let work = move || app.site.predict(|model| (model.risk(&stay), explain.then(|| model.drivers(&stay))));
+    let served = if long { workers::urgent(work).await } else { work() }?;
+    let (risk, drivers) = served.value;
+    let shown =
+        |driver: tamsin_learn::Driver| Driver { measurement: driver.measurement, effect: driver.effect };
+    Ok(Prediction {
+        risk,
+        model_version: served.version,
+        shards_serving: served.shards_serving.into(),
+        shards_total: served.shards_total.into(),
+        drivers: drivers.map(|drivers| drivers.into_iter().map(shown).collect()),
+    })
+}
+
+/// Predict a risk for every row of a table
+///
+/// Takes records as for loading; the label is optional.
+#[utoipa::path(
+    post, path = "/v1/predict/batch", tag = "predictions",
+    request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
+    responses((status = 200, description = "The risks, all from one version.", body = BatchPrediction))
+)]
+pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<Response> {
+    let (batch, room) = table(request, Labels::Optional).await?;
+    workers::bulk(move || {
+        let _room = room;
+        let served =
+            app.site.predict(|model| batch.stays.par_iter().map(|stay| model.risks(&stay.rows)).collect())?;
+        let by_stay: Vec<Vec<f64>> = served.value;
+        let risks =
+            batch.places.iter().map(|place| by_stay[place.stay as usize][place.row as usize]).collect();
+        Ok(Json(BatchPrediction { model_version: served.version, risks }).into_response())
+    })
+    .await
+}

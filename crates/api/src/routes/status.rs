@@ -1,0 +1,169 @@
+//! How this site and the network are doing.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use tamsin_client::shapes::{
+    Backlog, Identity, Network, Presence, ShardCounts, SiteOverview, Status, Timestamp, Waits,
+};
+use tamsin_protocol::overview::{Period, Standing};
+use tamsin_protocol::{Answer, Query};
+
+use crate::App;
+use crate::extract::Who;
+use crate::metrics::{self, Scrape};
+use crate::problem::Result;
+
+/// Metrics matter most when no hub answers, so a scrape waits only this long for one.
+const HUB_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Check that the process is alive
+#[utoipa::path(
+    get, path = "/healthz", tag = "operations",
+    responses((status = 200, description = "It is. Restarting it would not help.", body = String))
+)]
+pub async fn health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that a prediction would be answered
+#[utoipa::path(
+    get, path = "/readyz", tag = "operations",
+    responses(
+        (status = 200, description = "It would.", body = String),
+        (status = 503, description = "It would not, and this is why."),
+    )
+)]
+pub async fn readiness(State(app): State<App>) -> Result<&'static str> {
+    Ok(app.site.predict(|_| "ready\n")?.value)
+}
+
+/// Learn the name and roles of your token
+#[utoipa::path(
+    get, path = "/v1/me", tag = "operations",
+    responses((status = 200, description = "The token is valid.", body = Identity))
+)]
+pub async fn identity(State(app): State<App>, Who(caller): Who) -> Json<Identity> {
+    let roles = caller.roles.iter().map(ToString::to_string).collect();
+    Json(Identity { name: caller.name.clone(), roles, site: app.site.config().id.to_string() })
+}
+
+/// See this site's own view of itself
+#[utoipa::path(
+    get, path = "/v1/status", tag = "operations",
+    responses((status = 200, description = "Given even when no hub can be reached.", body = Status))
+)]
+pub async fn status(State(app): State<App>) -> Result<Json<Status>> {
+    status_of(&app).await.map(Json)
+}
+
+async fn status_of(app: &App) -> Result<Status> {
+    let status = app.site.status().await?;
+    let workshop = status.workshop;
+    Ok(Status {
+        site: app.site.config().id.to_string(),
+        serving: status.refusal.is_none(),
+        settled: status.settled,
+        model_version: status.version,
+        patients: workshop.patients,
+        records: workshop.records,
+        records_missing: status.records_missing,
+        rows_trained: workshop.rows_trained,
+        checkpoints: workshop.checkpoints,
+        checkpoint_bytes: workshop.checkpoint_bytes,
+        hubs_voting: status.hubs_voting,
+        refusal: status.refusal.map(|refusal| refusal.to_string()),
+        trouble: status.trouble.map(|trouble| trouble.to_string()).or(workshop.trouble),
+    })
+}
+
+/// Scrape metrics for Prometheus
+#[utoipa::path(
+    get, path = "/metrics", tag = "operations",
+    responses((status = 200, description = "OpenMetrics text.", body = String, content_type = metrics::MEDIA_TYPE))
+)]
+pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
+    let answer = tokio::time::timeout(HUB_PATIENCE, app.site.ask(Query::Backlog)).await;
+    let backlog = if let Ok(Ok(Answer::Backlog(backlog))) = answer { Some(backlog) } else { None };
+    let (config, status) = (app.site.config(), status_of(&app).await?);
+    // What was last heard from a hub that no longer answers must not keep the quorum alert quiet.
+    let hubs_voting = backlog.map_or(0, |_| status.hubs_voting);
+    let mut scrape = Scrape::new(&config.data_dir, config.hubs.len(), hubs_voting);
+    backlog.inspect(|backlog| scrape.backlog(backlog));
+    scrape.gauge("serving", "Whether a prediction would be answered", status.serving);
+    scrape.gauge("settled", "Whether nothing is left to train, purge or publish", status.settled);
+    scrape.gauge("patients", "Patients held", status.patients);
+    scrape.gauge("records", "Records held", status.records);
+    scrape.gauge(
+        "records_missing",
+        "Whether records that were once confirmed are lacking",
+        status.records_missing,
+    );
+    scrape.gauge("training_trouble", "Whether training or purging cannot go on", status.trouble.is_some());
+    scrape.gauge("checkpoints", "Checkpoints on disk", status.checkpoints);
+    scrape.gauge("checkpoint_bytes", "Their size", status.checkpoint_bytes);
+    scrape.gauge(
+        "webhook_failing",
+        "Whether a webhook is being retried",
+        app.webhook_failing.load(Ordering::Relaxed),
+    );
+    scrape.counter("rows_trained", "Records fed to the learner", status.rows_trained);
+    scrape.requests(&app.requests);
+    Ok(scrape)
+}
+
+/// See the whole network: its sites, its backlog and recent waits
+#[utoipa::path(
+    get, path = "/v1/network", tag = "operations",
+    responses((status = 200, description = "As the leading hub sees it.", body = Network))
+)]
+pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
+    let network = match app.site.ask(Query::Network).await? {
+        Answer::Network(network) => network,
+        other => return Err(other.into()),
+    };
+    let backlog = network.backlog;
+    let waits = |&Period { from_ms, completed, median_ms, longest_ms }| Waits {
+        from: Timestamp(from_ms),
+        completed,
+        median_ms,
+        longest_ms,
+    };
+    Ok(Json(Network {
+        as_of: Timestamp(backlog.as_of_ms),
+        hubs: app.site.config().hubs.len() as u32,
+        hubs_voting: app.site.status().await?.hubs_voting,
+        backlog: Backlog {
+            open: backlog.open,
+            overdue: backlog.overdue,
+            blocked: network.blocked,
+            complete: backlog.complete,
+            oldest_accepted_at: backlog.oldest_accepted_ms.map(Timestamp),
+        },
+        sites: network.sites.iter().map(site_overview).collect(),
+        waits: network.waits.iter().map(waits).collect(),
+    }))
+}
+
+fn site_overview(standing: &Standing) -> SiteOverview {
+    let (seat, coverage) = (standing.seat, standing.seat.coverage);
+    SiteOverview {
+        site: standing.site.to_string(),
+        state: match (standing.removed, standing.away) {
+            (true, _) => Presence::Removed,
+            (_, true) => Presence::Away,
+            _ => Presence::Online,
+        },
+        silent_ms: standing.silent_ms,
+        records: seat.rows_held,
+        records_serving: coverage.rows,
+        shards: ShardCounts {
+            serving: coverage.whole_shards,
+            rolled_back: coverage.partial_shards,
+            withdrawn: seat.shards.saturating_sub(coverage.whole_shards + coverage.partial_shards),
+        },
+        erasures_owed: standing.owed,
+    }
+}

@@ -1,0 +1,184 @@
+//! Tells the privacy office's own systems when erasures complete or are at risk, signed as Standard Webhooks says.
+//!
+//! Nothing is queued. The ledger already lists erasures in order of acceptance and of completion, so the site
+//! keeps a bookmark in each list and moves it once the receiver has answered. A crash, a restored backup or an
+//! emptied disk can therefore repeat a notice, but never lose one.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hmac::{Hmac, Mac};
+use reqwest::{Certificate, Url};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+use tamsin_client::shapes::{Happening, Notice, Timestamp};
+use tamsin_node::Webhook;
+use tamsin_protocol::overview::{Bookmark, Feed};
+use tamsin_protocol::{Answer, Digest, Query};
+use tamsin_site::Site;
+
+use crate::Error;
+use crate::routes::erasures::shown;
+
+const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
+const BOOKMARKS_FILE: &str = "webhook.json";
+const FORMAT: u32 = 1;
+const MIN_SECRET_BYTES: usize = 24;
+const ERASURES_PER_NOTICE: u32 = 500;
+const REPLY_LIMIT: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(60);
+
+/// How far each list has been delivered.
+#[derive(Default, Serialize, Deserialize)]
+struct Bookmarks {
+    format: u32,
+    complete: Option<Bookmark>,
+    at_risk: Option<Bookmark>,
+}
+
+pub struct Courier {
+    site: Site,
+    client: reqwest::Client,
+    url: Url,
+    key: Hmac<Sha256>,
+    at_risk_after: Duration,
+    bookmarks: Bookmarks,
+    path: PathBuf,
+}
+
+impl Courier {
+    pub fn new(site: &Site, settings: &Webhook) -> Result<Self, Error> {
+        let (folder, path) = (&site.config().folder, site.config().data_dir.join(BOOKMARKS_FILE));
+        let url = Url::parse(&settings.url).ok().filter(is_private_enough);
+        let url =
+            url.ok_or_else(|| Error::Webhook("its url must be https, or http to this machine".into()))?;
+        let mut client =
+            reqwest::Client::builder().timeout(REPLY_LIMIT).redirect(reqwest::redirect::Policy::none());
+        if url.scheme() == "https" {
+            let file = folder.join(settings.ca.as_deref().unwrap_or(Path::new(SYSTEM_AUTHORITIES)));
+            let authorities =
+                Certificate::from_pem_bundle(read(&file)?.as_bytes()).map_err(|e| unusable(&file, e))?;
+            client = authorities.into_iter().fold(client, reqwest::ClientBuilder::add_root_certificate);
+        }
+        Ok(Self {
+            site: site.clone(),
+            client: client.build().map_err(|error| Error::Webhook(error.to_string()))?,
+            url,
+            key: read_key(&folder.join(&settings.secret))?,
+            at_risk_after: settings.at_risk_after,
+            bookmarks: read_bookmarks(&path)?,
+            path,
+        })
+    }
+
+    /// Delivers for ever, and keeps `failing` true while the receiver does not take what is due.
+    pub async fn run(mut self, failing: Arc<AtomicBool>) {
+        let mut pause = POLL;
+        loop {
+            let rounds = [self.deliver(Happening::AtRisk).await, self.deliver(Happening::Complete).await];
+            let failure = rounds.iter().find_map(|round| round.as_ref().err());
+            failing.store(failure.is_some(), Ordering::Relaxed);
+            pause = match failure {
+                Some(error) => {
+                    tracing::warn!(%error, "a webhook was not taken, and will be sent again");
+                    (2 * pause).clamp(POLL, MAX_BACKOFF)
+                }
+                None if rounds.contains(&Ok(ERASURES_PER_NOTICE)) => Duration::ZERO,
+                None => POLL,
+            };
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    /// Sends the next notice of one kind, if any is due. Returns how many erasures it named.
+    async fn deliver(&mut self, kind: Happening) -> Result<u32, String> {
+        let feed = match kind {
+            Happening::Complete => Feed::Complete,
+            Happening::AtRisk => Feed::OpenFor(self.at_risk_after.as_millis() as u64),
+        };
+        let query = Query::Feed { feed, after: *self.bookmark(kind), limit: ERASURES_PER_NOTICE };
+        // Without a hub there is nothing to tell, and other alarms are ringing.
+        let Ok(Answer::Feed(erasures, Some(reached))) = self.site.ask(query).await else { return Ok(0) };
+        let (site, timestamp) = (self.site.config().id.to_string(), Timestamp::now());
+        self.post(&Notice { kind, timestamp, site, erasures: erasures.iter().map(shown).collect() }).await?;
+        *self.bookmark(kind) = Some(reached);
+
+        // Unsynced on purpose: losing this write only repeats a notice.
+        let (text, draft) = (json(&self.bookmarks), self.path.with_extension("new"));
+        let saving =
+            async { tokio::fs::write(&draft, text).await.and(tokio::fs::rename(&draft, &self.path).await) };
+        if let Err(error) = saving.await {
+            tracing::warn!(%error, "cannot note which webhooks were sent, so a restart will repeat some");
+        }
+        Ok(erasures.len() as u32)
+    }
+
+    fn bookmark(&mut self, kind: Happening) -> &mut Option<Bookmark> {
+        match kind {
+            Happening::Complete => &mut self.bookmarks.complete,
+            Happening::AtRisk => &mut self.bookmarks.at_risk,
+        }
+    }
+
+    async fn post(&self, notice: &Notice) -> Result<(), String> {
+        // A retry may name more erasures than the first try did. It then has another id, lest it be dropped as seen.
+        let ids: Vec<u8> = notice.erasures.iter().flat_map(|erasure| erasure.id.0).collect();
+        let id =
+            Digest::of("tamsin webhook 1", &[notice.site.as_bytes(), &json(&notice.kind), &ids]).to_string();
+        let (seconds, body) = (notice.timestamp.0 / 1000, json(notice));
+        let signature =
+            self.key.clone().chain_update(format!("{id}.{seconds}.")).chain_update(&body).finalize();
+        let request = (self.client.post(self.url.clone()))
+            .header("content-type", "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", seconds)
+            .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())));
+        // The URL may carry a credential, so it stays out of the log.
+        match request.body(body).send().await.map_err(reqwest::Error::without_url) {
+            Ok(response) if response.status().is_success() => Ok(()),
+            Ok(response) => Err(format!("the receiver answered {}", response.status())),
+            Err(error) => Err(format!("{error:?}")),
+        }
+    }
+}
+
+fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("these shapes have only strings as keys")
+}
+
+fn is_private_enough(url: &Url) -> bool {
+    url.scheme() == "https"
+        || url.scheme() == "http" && matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
+}
+
+fn read_key(path: &Path) -> Result<Hmac<Sha256>, Error> {
+    let text = read(path)?;
+    let key = BASE64_STANDARD.decode(text.trim().trim_start_matches("whsec_")).ok();
+    key.filter(|key| key.len() >= MIN_SECRET_BYTES)
+        .and_then(|key| Hmac::new_from_slice(&key).ok())
+        .ok_or_else(|| unusable(path, "expected what `openssl rand -base64 32` prints"))
+}
+
+/// A file that is missing or torn counts as the start of both lists.
+fn read_bookmarks(path: &Path) -> Result<Bookmarks, Error> {
+    let saved: serde_json::Value = read(path).ok().and_then(|text| text.parse().ok()).unwrap_or_default();
+    match saved["format"].as_u64() {
+        Some(format) if format != u64::from(FORMAT) => {
+            Err(unusable(path, format!("it has format {format}, and this release reads format {FORMAT}")))
+        }
+        _ => Ok(Bookmarks { format: FORMAT, ..serde_json::from_value(saved).unwrap_or_default() }),
+    }
+}
+
+fn read(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(|error| unusable(path, error))
+}
+
+fn unusable(path: &Path, reason: impl std::fmt::Display) -> Error {
+    Error::Webhook(format!("{}: {reason}", path.display()))
+}

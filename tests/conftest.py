@@ -1,0 +1,18 @@
+"""Checks of a running federation with tools that we did not write: a browser, FHIR models, a webhook verifier."""
+
+import pytest
+from federation import Federation
+
+
+@pytest.fixture
+def federation(tmp_path):
+    """Makes federations, `federation(sites, *init_flags)`, and stops them after the test."""
+    made = []
+
+    def make(sites, *flags):
+        made.append(Federation(tmp_path / f"net-{len(made)}", sites, *flags))
+        return made[-1]
+
+    yield make
+    for each in made:
+        each.close()

@@ -1,0 +1,119 @@
+"""A federation of real processes."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import requests
+
+ROOT = Path(__file__).resolve().parent.parent
+TAMSIN = os.environ.get("TAMSIN", ROOT / "target/debug/tamsin")
+PATIENCE_SECONDS = 120
+
+
+def tamsin(*arguments):
+    done = subprocess.run([TAMSIN, *map(str, arguments)], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def eventually(condition):
+    """Returns the first true value of `condition()`. A node that is still starting counts as false."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            if value := condition():
+                return value
+        except requests.ConnectionError:
+            pass
+        time.sleep(0.05)
+    raise TimeoutError(f"still false after {PATIENCE_SECONDS} s: {condition}")
+
+
+def free_ports(count):
+    """The first of `count` free ports in a row, below those that the kernel hands out."""
+    while True:
+        base = random.randrange(10_000, 20_000)
+        try:
+            for port in range(base, base + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+        except OSError:
+            continue
+
+
+class Federation:
+    def __init__(self, folder, sites, *flags):
+        tamsin("init", folder, "--sites", sites, "--base-port", free_ports(4 * (sites + 5)), *flags)
+        self.folder = folder
+        self.nodes = {node["name"]: node for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
+        self.sites = [name for name, node in self.nodes.items() if node["role"] == "site"]
+        self.processes = {}
+
+    def start(self, *names):
+        """Starts these nodes, or all, and waits until they answer."""
+        for name in names or self.nodes:
+            with open(self.folder / f"{name}.log", "a") as log:
+                command = [TAMSIN, "run", self.folder / name, "--log-format", "json"]
+                self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0)
+        for name in names or self.nodes:
+            eventually(lambda: self.call(name, "/healthz").ok)
+        return self
+
+    def kill(self, name):
+        process = self.processes.pop(name)
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def close(self):
+        for name in list(self.processes):
+            self.kill(name)
+
+    def url(self, name):
+        return self.nodes[name]["url"]
+
+    def token(self, name):
+        return (self.folder / self.nodes[name]["token_file"]).read_text().strip()
+
+    def call(self, name, path, **body):
+        """GETs, or POSTs if there is a body, as the node's admin."""
+        headers = body.pop("headers", {})
+        if name in self.sites:
+            headers["Authorization"] = f"Bearer {self.token(name)}"
+        with requests.Session() as session:
+            session.trust_env = False
+            options = dict(headers=headers, verify=self.folder / "ca.pem", timeout=PATIENCE_SECONDS)
+            return session.request("POST" if body else "GET", self.url(name) + path, **options, **body)
+
+    def persist(self, name, path, **body):
+        """The JSON of a call that is repeated for as long as the answer is 503."""
+        (reply,) = eventually(lambda: (reply := self.call(name, path, **body)).status_code != 503 and [reply])
+        assert reply.ok, reply.text
+        return reply.json()
+
+    def load(self, site, patients):
+        """Gives each patient eight hours. Every fourth is septic, with a fast pulse and a fever."""
+        rows = [
+            f"{patient},1,{hour},{(125 if index % 4 == 0 else 70) + hour},{39.2 if index % 4 == 0 else 37},{int(index % 4 == 0)}\n"
+            for index, patient in enumerate(patients)
+            for hour in range(1, 9)
+        ]
+        table = "patient_id,encounter_id,hour,HR,Temp,SepsisLabel\n" + "".join(rows)
+        self.persist(site, "/v1/records", data=table, headers={"Content-Type": "text/csv"})
+
+    def erase(self, site, patients, wait="accepted"):
+        """The ids of the erasures."""
+        receipts = self.persist(site, f"/v1/erasures?wait={wait}", json={"patient_ids": patients})
+        return [receipt["id"] for receipt in receipts["erasures"]]
+
+    def settle(self):
+        def is_settled():
+            statuses = [self.call(site, "/v1/status").json() for site in self.sites if site in self.processes]
+            return all(status["settled"] for status in statuses) and len({s["model_version"] for s in statuses}) == 1
+
+        eventually(is_settled)

@@ -1,0 +1,122 @@
+"""CDS Hooks and bulk exports, with every resource built and checked by fhir.resources."""
+
+import json
+
+import pytest
+from federation import ROOT, eventually, tamsin
+from fhir.resources.R4B.bundle import Bundle
+from fhir.resources.R4B.encounter import Encounter
+from fhir.resources.R4B.observation import Observation
+from fhir.resources.R4B.patient import Patient
+
+PATIENT = Patient(id="p1", gender="female", birthDate="1950-06-01")
+ENCOUNTER = Encounter.model_validate(
+    {
+        "id": "e1",
+        "status": "in-progress",
+        "class": {"code": "IMP"},
+        "subject": {"reference": "Patient/p1"},
+        "period": {"start": "2026-03-01T08:00:00+01:00"},
+    }
+)
+
+
+def loinc(*codes):
+    return {"coding": [{"system": "http://loinc.org", "code": code} for code in codes]}
+
+
+def measured(codes, value, unit):
+    return {"code": loinc(*codes), "valueQuantity": {"value": value, "system": "http://unitsofmeasure.org", "code": unit}}
+
+
+def observation(clock, fields, patient="p1", encounter="e1"):
+    links = {"subject": {"reference": f"Patient/{patient}"}, "encounter": {"reference": f"Encounter/{encounter}"}}
+    return Observation(status="final", effectiveDateTime=f"2026-03-01T{clock}:00Z", **links, **fields)
+
+
+PRESSURES = [measured(["8480-6"], 88, "mm[Hg]"), measured(["8462-4"], 50, "mm[Hg]")]
+CHART = [
+    observation("09:40", measured(["8867-4"], 128, "/min")),
+    observation("09:30", measured(["8310-5"], 102.2, "[degF]")),
+    observation("09:20", {"code": loinc("85354-9"), "component": PRESSURES}),
+    observation("07:15", measured(["2708-6", "59408-5"], 94, "%")),
+    observation("07:10", measured(["3150-0"], 40, "%")),
+]
+SAME_CHART = [
+    {"hour": 1, "O2Sat": 94, "FiO2": 0.4, "Age": 75, "Gender": 0},
+    {"hour": 3, "HR": 128, "Temp": 39, "SBP": 88, "DBP": 50, "Age": 75, "Gender": 0},
+]
+
+
+def as_json(resource):
+    return json.loads(resource.model_dump_json())
+
+
+def view(net, observations):
+    """Calls the service as an EHR would, filling in the prefetch that discovery asks for."""
+    (service,) = net.call("site-1", "/cds-services").json()["services"]
+    bundle = Bundle(type="searchset", entry=[{"resource": each} for each in observations] or None)
+    answers = {"Patient": PATIENT, "Encounter": ENCOUNTER, "Observation": bundle}
+    prefetch = {key: as_json(answers[query.split("/")[0].split("?")[0]]) for key, query in service["prefetch"].items()}
+    context = {"userId": "Practitioner/1", "patientId": "p1", "encounterId": "e1"}
+    call = {"hook": service["hook"], "hookInstance": "d1577c69-dfbe-44ad-ba6d-3e05e953b2ea", "context": context}
+    (card,) = net.persist("site-1", f"/cds-services/{service['id']}", json={**call, "prefetch": prefetch})["cards"]
+    assert len(card["summary"]) < 140 and card["source"]["label"]
+    return card
+
+
+def refusal(card):
+    assert (card["summary"], card["indicator"]) == ("Sepsis risk is not available", "warning")
+    assert "extension" not in card
+    return card["detail"]
+
+
+@pytest.fixture
+def net(federation):
+    net = federation(1, "--lease", "2s").start()
+    net.load("site-1", [f"trained-{number}" for number in range(200)])
+    net.settle()
+    return net
+
+
+def test_a_card_has_the_risk_of_the_same_chart_sent_as_hours(net):
+    expected = net.persist("site-1", "/v1/predict?explain=true", json={"hours": SAME_CHART})
+    card = view(net, [*CHART, observation("09:50", measured(["8867-4"], 60, "/min"), encounter="another")])
+    assert card["extension"]["tamsin.prediction"] == expected
+    assert f"{expected['risk']:.1%}" in card["summary"]
+    assert expected["model_version"] in card["detail"]
+    assert expected["drivers"][0]["measurement"] in card["detail"]
+
+
+def test_a_refusal_is_a_card_that_says_why(net):
+    assert "no vital sign" in refusal(view(net, []))
+    assert "another patient" in refusal(view(net, [*CHART, observation("09:50", measured(["8867-4"], 60, "/min"), "p2")]))
+    unfetched = {"hook": "patient-view", "context": {"patientId": "p1"}}
+    assert net.call("site-1", "/cds-services/sepsis-risk", json=unfetched).status_code == 412
+
+    net.kill("hub-1")
+    eventually(lambda: net.call("site-1", "/readyz").status_code == 503)
+    assert "no lease" in refusal(view(net, CHART))
+
+
+def test_an_unknown_unit_is_refused_until_the_hospital_adds_it(net):
+    chart = [*CHART[1:], observation("09:40", measured(["8867-4"], 2, "Hz"))]
+    assert 'HR came in the unit "Hz"' in refusal(view(net, chart))
+
+    mapping = (ROOT / "crates/fhir/fhir.toml").read_text().replace('"{beats}/min" = 1', "Hz = 64")
+    (net.folder / "site-1/fhir.toml").write_text(mapping)
+    net.kill("site-1")
+    net.start("site-1").settle()
+    assert view(net, chart) == view(net, CHART)
+
+    export = net.folder / "export"
+    export.mkdir()
+    for name, resources in {"Patient": [PATIENT], "Encounter": [ENCOUNTER], "Observation": chart}.items():
+        (export / f"{name}.ndjson").write_text("".join(each.model_dump_json() + "\n" for each in resources))
+    labels = net.folder / "labels.csv"
+    labels.write_text("patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T15:30:00Z\n")
+    assert json.loads(tamsin("load", net.folder / "site-1", export, "--fhir-labels", labels, "--json"))["stored"] == 2
+
+    same = "patient_id,encounter_id,hour,O2Sat,FiO2,HR,Temp,SBP,DBP,Age,Gender,SepsisLabel\n"
+    same += "p1,e1,1,94,0.4,,,,,75,0,0\np1,e1,3,,,128,39,88,50,75,0,1\n"
+    assert net.persist("site-1", "/v1/records", data=same, headers={"Content-Type": "text/csv"})["unchanged"] == 2
