@@ -3,7 +3,7 @@
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
 use tamsin_protocol::hub::{Hub, LinkId};
-use tamsin_protocol::{Answer, CallId, Digest, Entry, Event, Millis, Query, Reply, SiteId, State};
+use tamsin_protocol::{Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State};
 
 /// No query is held longer than this.
 const WAIT_MAX_MS: Millis = 30_000;
@@ -40,6 +40,7 @@ impl Question {
             Query::Erasures { tokens, .. } => {
                 Ok(Some(Answer::Erasures(tokens.iter().map(|&token| state.status(token)).collect())))
             }
+            Query::Proof(_) => unreachable!("the notary's desk takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
@@ -70,11 +71,6 @@ fn manifest(
     let Some(&(position, _)) = history.iter().rfind(|(_, seated)| *seated == Some(name)) else {
         return Ok(None);
     };
-    let changes =
-        Entry::from_bytes(&ledger.archived(position)?)?.events.into_iter().flat_map(|event| match event {
-            Event::Publish(publication) => publication.changes,
-            _ => Vec::new(),
-        });
-    let seated = changes.filter(|change| change.site == site).find_map(|change| change.contribution);
+    let seated = Entry::from_bytes(&ledger.archived(position)?)?.seated(site);
     Ok(seated.map(|(_, manifest)| Answer::Contribution(manifest)))
 }

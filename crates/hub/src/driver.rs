@@ -9,13 +9,14 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
-use tamsin_protocol::{Charter, Course, Entry, Part, Position, Recipe, Reply, State, ToHub, ToSite};
+use tamsin_protocol::{Charter, Course, Entry, Part, Position, Query, Recipe, Reply, State, ToHub, ToSite};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::answers::Question;
 use crate::learners::Learners;
 use crate::merging::{self, Job};
+use crate::notary::{Caller, Desk};
 use crate::{Error, Health, INPUTS_MAX, scribe};
 
 /// The rules hear of the passing of time at least this often.
@@ -32,6 +33,7 @@ pub(crate) enum Input {
     Written,
     Overtaken,
     Merged(Position, Vec<Part>),
+    Notarised(Caller, Box<Reply>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
     Health(oneshot::Sender<Health>),
     Failed(Error),
@@ -47,6 +49,7 @@ pub(crate) struct Driver {
     inputs: mpsc::Sender<Input>,
     outboxes: HashMap<LinkId, mpsc::Sender<ToSite>>,
     questions: Vec<Question>,
+    desk: Desk,
     reading: bool,
     caught_up: bool,
     leading: bool,
@@ -72,9 +75,11 @@ impl Driver {
             charter,
             signer: Box::new(config.signing_key.clone()),
         };
+        let ledger = tamsin_ledger::open(config.ledger.clone()).await?;
         Ok(Self {
             rules: Hub::new(settings, state, clock::now()),
-            ledger: tamsin_ledger::open(config.ledger.clone()).await?,
+            desk: Desk::open(Arc::clone(&ledger), config.signing_key.clone(), inputs.clone())?,
+            ledger,
             learners: Arc::clone(learners),
             recipe: None,
             merging: merging::start(Arc::clone(learners), inputs.clone())?,
@@ -125,6 +130,7 @@ impl Driver {
                 self.caught_up = false;
             }
             Input::Merged(id, parts) => self.rules.merged(id, parts),
+            Input::Notarised((link, call), reply) => self.send(link, ToSite::Reply(call, *reply)),
             Input::Inspect(look) => look(&self.rules),
             Input::Health(reply) => _ = reply.send(self.health()),
             Input::Failed(error) => return Err(error),
@@ -163,6 +169,9 @@ impl Driver {
             tracing::info!(position = self.rules.state().position(), leading = self.leading, "changed role");
             _ = self.merging.send(Job::Forget);
         }
+        for ((link, call), refusal) in self.desk.advance(&mut self.rules, clock::now()) {
+            self.send(link, ToSite::Reply(call, refusal));
+        }
         self.carry_out();
     }
 
@@ -173,6 +182,10 @@ impl Driver {
                 Output::Send(link, message) => self.send(link, message),
                 Output::Close(link) => self.close(link),
                 Output::Merge(merge) => _ = self.merging.send(Job::Merge(merge)),
+                Output::Answer(link, site, call, Query::Proof(wanted)) => {
+                    let reply = self.desk.take(&self.rules, now, (link, call), site, wanted);
+                    reply.into_iter().for_each(|reply| self.send(link, ToSite::Reply(call, reply)));
+                }
                 Output::Answer(link, site, call, query) => {
                     self.questions.push(Question::new(link, site, call, query, now))
                 }

@@ -1,13 +1,14 @@
 //! The hub daemon: thin I/O around [`tamsin_protocol::hub`].
 //!
 //! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `scribe` reads
-//! and writes the ledger, and `merging` makes models, so that none of them holds up another.
+//! and writes the ledger, `merging` makes models and `notary` makes proofs, so that none holds up another.
 
 mod answers;
 mod driver;
 mod learners;
 mod links;
 mod merging;
+mod notary;
 mod scribe;
 
 use std::io;

@@ -67,7 +67,7 @@ impl<T: Content> Signed<T> {
     }
 
     fn statement(origin: &str, issuer: SiteId, content: &T) -> Vec<u8> {
-        postcard::to_stdvec(&(T::FORMAT, origin, issuer, content)).expect("every sequence has a length")
+        crate::encode(&(T::FORMAT, origin, issuer, content))
     }
 }
 

@@ -3,14 +3,31 @@
 //! The leading hub gathers [`Evidence`] from the ledger with a [`Notary`]. The site that was asked checks
 //! it and signs it as a [`Certificate`]. Anyone with `trust.json` can then [`verify`] the file.
 
+mod archive;
+pub mod audit;
 mod certificate;
 mod document;
 mod explanation;
 mod invalid;
+mod notary;
+mod notes;
 #[cfg(test)]
 mod story;
 
-pub use certificate::{Archive, Certificate, Docket, Evidence, Notary, Summary, Unprovable};
+pub use archive::{Source, Unprovable};
+pub use certificate::{Certificate, Evidence, Summary};
 pub use document::{Content, Signed, verify};
 pub use explanation::Explanation;
 pub use invalid::Invalid;
+pub use notary::{Notary, Order};
+pub use notes::hub_keys;
+
+/// The one spelling of a value, in which it is signed and sent between nodes.
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every sequence has a known length")
+}
+
+/// Reads what a [`Notary`] made.
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Invalid> {
+    postcard::from_bytes(bytes).map_err(|problem| Invalid::Malformed(problem.to_string()))
+}

@@ -7,10 +7,10 @@ use tamsin_protocol::hub::{Called, Roll};
 use tamsin_protocol::{
     Attestation, Charter, Commitment, Course, Departure, Digest, Entry, Event, Layout, Manifest, Presence,
     Publication, Purge, Recipe, Request, Retirement, SeatChange, ShardHead, SignedHead, Signer, SiteId,
-    State, Token,
+    State, Token, Wanted,
 };
 
-use crate::{Certificate, Content, Docket, Evidence, Explanation, Invalid, Notary, Signed};
+use crate::{Certificate, Content, Evidence, Explanation, Invalid, Notary, Order, Signed};
 
 pub const ORIGIN: &str = "tamsin/test";
 pub const SITES: [SiteId; 4] = [SiteId(1), SiteId(2), SiteId(3), SiteId(4)];
@@ -135,6 +135,7 @@ impl Story {
     pub fn roll(&self, present: &[SiteId]) -> Roll {
         let head = self.state.head();
         let sites = self.state.members().map(|(site, member)| Called {
+            key: member.key,
             admission: member.admission,
             roster: member.roster.clone(),
             commitment: member.commitment,
@@ -149,13 +150,15 @@ impl Story {
         }
     }
 
-    pub fn notary(&self) -> Notary {
+    pub fn prove<T: serde::de::DeserializeOwned>(&self, wanted: Wanted, roll: &Roll) -> T {
         let entries = self.entries.clone();
-        Notary::new(Box::new(move |position| Ok(entries[position as usize - 1].clone())))
+        let source = move |position| Ok(entries[position as usize - 1].clone());
+        let (order, _) = Order::new(&self.state, ISSUER, wanted).unwrap();
+        crate::decode(&Notary::new(Box::new(source), key(HUB)).fulfil(order, roll).unwrap()).unwrap()
     }
 
     pub fn evidence(&self, number: u32, roll: &Roll) -> Evidence {
-        self.notary().evidence(&Docket::new(&self.state, patient(number)).unwrap(), roll).unwrap()
+        self.prove(Wanted::Certificate(patient(number)), roll)
     }
 }
 

@@ -83,6 +83,15 @@ impl Entry {
         facts
     }
 
+    /// The name and manifest of the contribution that this entry puts in the seat of `site`, if any.
+    pub fn seated(self, site: SiteId) -> Option<(Digest, Manifest)> {
+        let changes = self.events.into_iter().flat_map(|event| match event {
+            Event::Publish(publication) => publication.changes,
+            _ => Vec::new(),
+        });
+        changes.filter(|change| change.site == site).find_map(|change| change.contribution)
+    }
+
     /// The Merkle tree of [`Entry::facts`].
     pub fn fact_tree(&self) -> Tree {
         self.facts().iter().map(Fact::leaf).collect()
@@ -240,8 +249,13 @@ impl Header {
         roots.map(|root| leaf_hash(&root.0)).collect::<Tree>().root()
     }
 
+    /// The leaf itself.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(self)
+    }
+
     /// Its leaf hash.
     pub fn leaf(&self) -> Hash {
-        leaf_hash(&encode(self))
+        leaf_hash(&self.to_bytes())
     }
 }

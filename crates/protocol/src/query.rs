@@ -1,9 +1,10 @@
 //! Questions that the leading hub answers from its state.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::overview::{Backlog, Bookmark, Feed, Network};
-use crate::{Digest, Manifest, Millis, SiteId, Token};
+use crate::{Digest, Manifest, Millis, Position, SiteId, Token};
 
 /// How far an erasure has come. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +68,24 @@ pub enum Query {
         /// How many to give.
         limit: u32,
     },
+    /// Something that can be checked without trusting the hub.
+    Proof(Wanted),
+}
+
+/// The proofs that a hub gives.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Wanted {
+    /// The evidence that an erasure is complete.
+    Certificate(Token),
+    /// Text: the cosigned head, with the proof that it extends the head of size `since`.
+    Head { since: Option<u64> },
+    /// Text: the proof that this entry's header is under the cosigned head.
+    Entry(Position),
+    /// Text: the keys with which sites cosign.
+    Keys,
+    /// The signed extract of what the asking site has committed to, and its annex.
+    Extract { nonce: Digest },
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -86,6 +105,10 @@ pub enum Answer {
     Page(Vec<ErasureStatus>, u64),
     /// The erasures, and the bookmark of the last.
     Feed(Vec<ErasureStatus>, Option<Bookmark>),
+    /// In the encoding of the proof crate, which the rules need not read.
+    Proof(Bytes),
+    /// The erasure is not complete.
+    NotComplete,
     /// The ledger has no such thing.
     NotFound,
 }

@@ -8,6 +8,7 @@ mod driver;
 mod error;
 mod journal;
 mod links;
+mod proofs;
 mod serving;
 mod status;
 

@@ -5,14 +5,14 @@
 
 mod check;
 mod explain;
-mod notary;
+mod gather;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
 use ed25519_dalek::Signature;
-pub use notary::{Archive, Docket, Notary, Unprovable};
+pub(crate) use gather::Docket;
 use serde::{Deserialize, Serialize};
 use tamsin_node::Trust;
 use tamsin_protocol::{

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use ed25519_dalek::VerifyingKey;
 use tamsin_transparency::{Roster, Tree};
 
 use super::GRACE_MS;
@@ -14,6 +15,8 @@ use crate::{Admission, Commitment, Header, Millis, Position, Presence, SignedHea
 
 /// A roll is used for this long, so that a site that has come back is soon heard again.
 const FRESH_MS: Millis = 3_000;
+/// Rolls are at least this far apart, which bounds the signing that clients can cause.
+const REST_MS: Millis = 50;
 
 /// The ledger and all rosters at one head, with the signatures of the sites that answered.
 pub struct Roll {
@@ -29,6 +32,8 @@ pub struct Roll {
 
 /// One site in a [`Roll`].
 pub struct Called {
+    /// Its identity.
+    pub key: VerifyingKey,
     /// How it joined, unless it is a founder.
     pub admission: Option<Admission>,
     /// Its roster.
@@ -71,13 +76,14 @@ impl Rolls {
             .then(|| Arc::clone(roll))
     }
 
-    pub(super) fn is_open(&self) -> bool {
-        self.open.is_some()
+    pub(super) fn may_open(&self, now: Millis) -> bool {
+        self.open.is_none() && self.closed.as_ref().is_none_or(|(_, closed_at)| now >= closed_at + REST_MS)
     }
 
     pub(super) fn open(&mut self, state: &State, now: Millis, head: SignedHead, awaited: BTreeSet<SiteId>) {
         let Some(header) = state.header() else { return };
         let sites = state.members().map(|(_, member)| Called {
+            key: member.key,
             admission: member.admission,
             roster: member.roster.clone(),
             commitment: member.commitment,

@@ -242,7 +242,7 @@ impl Term {
         asker: SiteId,
     ) -> Option<Arc<Roll>> {
         let roll = self.rolls.find(now, position, asker);
-        if let (None, false, Some(head)) = (&roll, self.rolls.is_open(), self.head) {
+        if let (None, true, Some(head)) = (&roll, self.rolls.may_open(now), self.head) {
             let listening = self.sessions.iter().filter(|&(&site, session)| {
                 session.is_welcome() && (site == asker || self.seats.silence_ms(now, site) < GRACE_MS)
             });

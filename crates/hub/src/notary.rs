@@ -1,0 +1,104 @@
+//! Answers the queries for proof. The driver spends a few look-ups on each; a thread does the rest.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+
+use ed25519_dalek::SigningKey;
+use tamsin_ledger::Ledger;
+use tamsin_proof::{Notary, Order};
+use tamsin_protocol::hub::{Hub, LinkId};
+use tamsin_protocol::{Answer, CallId, Entry, Millis, Position, Reply, SiteId, Wanted};
+
+use crate::driver::Input;
+
+/// Queries beyond this many, at either stage, are turned away.
+const QUEUE_MAX: usize = 4_096;
+/// A site that has not answered a roll call in this time cannot issue proofs just now.
+const PATIENCE_MS: Millis = 5_000;
+
+/// Where a reply goes.
+pub(crate) type Caller = (LinkId, CallId);
+
+struct Waiting {
+    caller: Caller,
+    site: SiteId,
+    order: Order,
+    /// The roll must reach this far.
+    position: Position,
+    asked_at: Millis,
+}
+
+type Job = Box<dyn FnOnce(&mut Notary) -> (Caller, Reply) + Send>;
+
+/// The driver's side of the notary's thread.
+pub(crate) struct Desk {
+    waiting: Vec<Waiting>,
+    jobs: mpsc::SyncSender<Job>,
+}
+
+impl Desk {
+    pub(crate) fn open(
+        ledger: Arc<dyn Ledger>,
+        key: SigningKey,
+        inputs: tokio::sync::mpsc::Sender<Input>,
+    ) -> io::Result<Self> {
+        let archive = move |position| Ok(Entry::from_bytes(&ledger.archived(position)?)?);
+        let mut notary = Notary::new(Box::new(archive), key);
+        let (jobs, queue) = mpsc::sync_channel::<Job>(QUEUE_MAX);
+        std::thread::Builder::new().name("notary".into()).spawn(move || {
+            for job in queue {
+                let (caller, reply) = job(&mut notary);
+                _ = inputs.blocking_send(Input::Notarised(caller, Box::new(reply)));
+            }
+        })?;
+        Ok(Self { waiting: Vec::new(), jobs })
+    }
+
+    /// Takes a query, unless it can be answered at once.
+    pub(crate) fn take(
+        &mut self,
+        rules: &Hub,
+        now: Millis,
+        caller: Caller,
+        site: SiteId,
+        wanted: Wanted,
+    ) -> Option<Reply> {
+        if self.waiting.len() >= QUEUE_MAX {
+            return Some(busy());
+        }
+        match Order::new(rules.state(), site, wanted) {
+            Ok((order, position)) => {
+                self.waiting.push(Waiting { caller, site, order, position, asked_at: now })
+            }
+            Err(answer) => return Some(Reply::Answer(answer)),
+        }
+        None
+    }
+
+    /// Hands on the queries whose roll is in, and returns those that must be refused.
+    pub(crate) fn advance(&mut self, rules: &mut Hub, now: Millis) -> Vec<(Caller, Reply)> {
+        let mut refused = Vec::new();
+        for waiting in std::mem::take(&mut self.waiting) {
+            let Waiting { caller, site, position, asked_at, .. } = waiting;
+            match rules.roll(now, position, site) {
+                Some(roll) => {
+                    let job = move |notary: &mut Notary| match notary.fulfil(waiting.order, &roll) {
+                        Ok(bytes) => (caller, Reply::Answer(Answer::Proof(bytes.into()))),
+                        Err(error) => {
+                            tracing::error!(%error, "cannot give a proof");
+                            (caller, Reply::Unavailable(error.to_string()))
+                        }
+                    };
+                    refused.extend(self.jobs.try_send(Box::new(job)).err().map(|_| (caller, busy())));
+                }
+                None if now < asked_at + PATIENCE_MS => self.waiting.push(waiting),
+                None => refused.push((caller, Reply::Unavailable("this site is still catching up".into()))),
+            }
+        }
+        refused
+    }
+}
+
+fn busy() -> Reply {
+    Reply::Unavailable("the hub has too many proofs to give".into())
+}

@@ -1,0 +1,115 @@
+//! The hub's word on what the ledger has of one site. It reaches the auditor through that site, so it is signed.
+
+use ed25519_dalek::{Signature, Signer, SigningKey};
+use serde::{Deserialize, Serialize};
+use tamsin_node::Trust;
+use tamsin_protocol::{Admission, Digest, Listing, Manifest, Position, Recipe, SiteId, State, Token};
+use tamsin_transparency::Head;
+
+use crate::archive::{Archive, Unprovable};
+use crate::encode;
+
+/// One site's commitments at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Extract {
+    /// Whose.
+    pub site: SiteId,
+    /// The auditor's random number, which shows that this is no old extract.
+    pub nonce: Digest,
+    /// The ledger at that moment.
+    pub head: Head,
+    /// The time of its last entry.
+    pub time_ms: u64,
+    /// The name and manifest of the site's contribution to the newest version, unless it is withdrawn.
+    pub seat: Option<(Digest, Manifest)>,
+    /// The hash of the [`Annex`].
+    pub annex: Digest,
+}
+
+/// What an auditor needs besides, and a report leaves out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Annex {
+    /// What the federation trains.
+    pub recipe: Recipe,
+    /// Whether a candidate trains beside it.
+    pub has_candidate: bool,
+    /// How the sites that are not founders joined.
+    pub admissions: Vec<Admission>,
+    /// The patients that the site may hold, or has yet to attest for, in order.
+    pub held: Vec<Token>,
+    /// The patients that it has attested are gone, in order.
+    pub erased: Vec<Token>,
+}
+
+impl Annex {
+    /// Its hash.
+    pub fn digest(&self) -> Digest {
+        Digest::of("tamsin annex 1", &[&encode(self)])
+    }
+}
+
+/// An extract under a hub's signature.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedExtract {
+    /// What is signed.
+    pub extract: Extract,
+    #[serde(with = "tamsin_transparency::signature")]
+    signature: Signature,
+}
+
+impl SignedExtract {
+    /// Whether a hub of this federation signed it.
+    pub fn is_genuine(&self, trust: &Trust) -> bool {
+        let statement = statement(&self.extract, &trust.origin);
+        trust.hubs.iter().any(|hub| hub.verify_strict(&statement, &self.signature).is_ok())
+    }
+}
+
+fn statement(extract: &Extract, origin: &str) -> Vec<u8> {
+    encode(&("tamsin extract 1", origin, extract))
+}
+
+/// An extract that still lacks what only the archive has.
+pub(crate) struct Draft {
+    extract: Extract,
+    annex: Annex,
+    seated: Option<Position>,
+}
+
+impl Draft {
+    pub(crate) fn new(state: &State, site: SiteId, nonce: Digest) -> Option<Self> {
+        let seated = state.member(site)?.seated_at(state.position()).map(|(position, _)| position);
+        let (mut held, mut erased) = (Vec::new(), Vec::new());
+        for (token, listing) in state.listings(site) {
+            if listing == Listing::Attested { &mut erased } else { &mut held }.push(token);
+        }
+        let annex = Annex {
+            recipe: state.courses().serving.recipe.clone(),
+            has_candidate: state.courses().candidate.is_some(),
+            admissions: state.members().filter_map(|(_, member)| member.admission).collect(),
+            held,
+            erased,
+        };
+        let (head, time_ms) = (state.head(), state.time_ms(state.position())?);
+        Some(Self {
+            extract: Extract { site, nonce, head, time_ms, seat: None, annex: Digest::default() },
+            annex,
+            seated,
+        })
+    }
+
+    pub(crate) fn sign(
+        self,
+        archive: &mut Archive,
+        origin: &str,
+        key: &SigningKey,
+    ) -> Result<(SignedExtract, Annex), Unprovable> {
+        let Self { extract, annex, seated } = self;
+        let seat = seated
+            .map(|position| archive.read(position))
+            .transpose()?
+            .and_then(|entry| entry.seated(extract.site));
+        let extract = Extract { seat, annex: annex.digest(), ..extract };
+        Ok((SignedExtract { signature: key.sign(&statement(&extract, origin)), extract }, annex))
+    }
+}

@@ -1,0 +1,41 @@
+//! Proofs from the leading hub, which the site checks before it passes them on.
+
+use serde::de::DeserializeOwned;
+use tamsin_proof::{Certificate, Evidence, Explanation, Signed};
+use tamsin_protocol::{Answer, Query, Token, Wanted};
+
+use crate::{Error, Site};
+
+impl Site {
+    /// The certificate of a complete erasure, and what it shows.
+    ///
+    /// It verifies only with this site's own answer to the roll call, so its head is one that the site had
+    /// found to extend all the history it has seen.
+    pub async fn certificate(&self, id: Token) -> Result<(Signed<Certificate>, Explanation), Error> {
+        let evidence: Evidence = self.proof(Wanted::Certificate(id)).await?;
+        if evidence.id != id {
+            return Err(Error::unavailable("the hub sent the evidence of another erasure"));
+        }
+        let config = self.config.clone();
+        let issue = move || {
+            let certificate =
+                Signed::new(evidence.into(), &config.trust.origin, config.id, &config.signing_key);
+            certificate.verify(&config.trust).map(|explanation| (certificate, explanation))
+        };
+        tokio::task::spawn_blocking(issue).await.map_err(|_| Error::stopping())?.map_err(|invalid| {
+            tracing::error!(%invalid, "the hub's evidence of an erasure does not hold");
+            Error::unavailable(format!("the hub's evidence does not hold: {invalid}"))
+        })
+    }
+
+    /// A proof as the hub gave it, of the type that `wanted` describes.
+    pub async fn proof<T: DeserializeOwned>(&self, wanted: Wanted) -> Result<T, Error> {
+        match self.ask(Query::Proof(wanted)).await? {
+            Answer::Proof(bytes) => {
+                tamsin_proof::decode(&bytes).map_err(|invalid| Error::unavailable(invalid.to_string()))
+            }
+            Answer::NotComplete => Err(Error::NotComplete),
+            other => Err(other.into()),
+        }
+    }
+}
