@@ -58,8 +58,6 @@ impl Foreman {
             requests.orders.into_iter().for_each(|more| more.add(&mut orders));
             self.debts.attested(requests.attested);
             requests.commit.into_iter().for_each(|commit| self.commit(commit, &mut []));
-            let course = courses.as_ref().map(|courses| courses.serving.clone());
-            self.inbox.publish(Bulletin { course, ..Bulletin::default() });
             if let Some(courses) = courses.take_if(|_| orders.is_some()) {
                 break courses;
             }

@@ -81,6 +81,12 @@ impl Inbox {
         self.posted.notify_one();
     }
 
+    /// Until the foreman has begun, the course that it is to serve stands for the one that contributes.
+    pub fn follow(&self, courses: Courses) {
+        self.slate.lock().bulletin.course.get_or_insert_with(|| courses.serving.clone());
+        self.post(|requests| requests.courses = Some(courses));
+    }
+
     /// Asks for something that makes no work.
     pub fn mention(&self, request: impl FnOnce(&mut Requests)) {
         let mut slate = self.slate.lock();

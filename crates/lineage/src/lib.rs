@@ -35,6 +35,9 @@ mod sweep;
 mod trainer;
 mod workshop;
 
+#[cfg(test)]
+mod tests;
+
 pub use audit::Audit;
 pub use course::{Course, Keep};
 pub use error::Error;

@@ -66,6 +66,8 @@ impl Sweeper {
             return None;
         }
         let mut journal = self.journal.take()?;
+        // Tainted checkpoints go for good at once, though their replay may take days.
+        let durable = purges || !debts.is_empty();
         let (notes, debts, erased) =
             (take(&mut debts.notes), take(&mut debts.contributed), take(&mut self.erased));
         let (tools, trash) = (self.tools.clone(), self.tools.vault.take_trash());
@@ -78,7 +80,10 @@ impl Sweeper {
             }
             let mut result = tools.vault.delete(trash);
             if purges {
-                result = tools.store.purge(erased).and(result).and_then(|()| tools.vault.sync());
+                result = tools.store.purge(erased).and(result);
+            }
+            if durable {
+                result = result.and_then(|()| tools.vault.sync());
             }
             let upkeep = upkeep.then(|| tools.store.tidy());
             // Nobody listens if the workshop is stopping.

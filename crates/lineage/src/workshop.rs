@@ -116,7 +116,7 @@ impl Workshop {
     /// A new layout of the same recipe is trained beside the old one, which contributes until the new one
     /// is whole; so too if the old one is only found on disk.
     pub fn follow(&self, serving: Course, candidate: Option<Course>) {
-        self.inbox.post(|requests| requests.courses = Some(Courses { serving, candidate }));
+        self.inbox.follow(Courses { serving, candidate });
     }
 
     /// Orders an erasure and returns at once. From now on, loads suppress these patients.

@@ -1,0 +1,233 @@
+//! Failed file calls, crashes, full disks and flipped bits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::memory_disk::MemoryDisk;
+use super::rig::{Rig, Setup, both_ways, each};
+use super::toy::{Person, marked, patient, token};
+use crate::Error;
+use crate::disk::Disk;
+
+/// Held before the story begins, and never erased.
+const BYSTANDERS: std::ops::Range<Person> = 0..3;
+/// Held with so many hours that erasing them sets off a compaction.
+const HEAVY: Person = 3;
+
+/// What a client was told before the disk died.
+#[derive(Default)]
+struct Told {
+    revisions: BTreeMap<Person, u32>,
+    erased: Vec<Person>,
+}
+
+/// Opens, loads, corrects and erases, retrying as a client would, until the end or until the disk is dead.
+fn story(setup: &Setup, disk: &Arc<MemoryDisk>, told: &mut Told) -> Option<Rig> {
+    let is_dead = || {
+        let state = disk.0.lock();
+        state.failing.end == u64::MAX && state.calls > state.failing.start
+    };
+    let alive = || std::iter::repeat(()).take_while(|()| !is_dead());
+    let rig = alive().find_map(|()| Rig::open(setup, disk.clone()).ok())?.start(&told.erased);
+    for (people, revision, erased) in [([4, 5], 0, HEAVY), ([0, 5], 1, 5)] {
+        alive().find(|()| rig.load(people, revision).is_ok())?;
+        told.revisions.extend(people.map(|person| (person, revision)));
+        told.erased.push(erased);
+        rig.erase(&[erased]);
+        rig.until("the patient is purged", || rig.is_purged(erased) || is_dead());
+    }
+    rig.until("all is done", || rig.workshop.status().idle || is_dead());
+    (!is_dead()).then_some(rig)
+}
+
+/// Runs `test` once for each file call of the story, with a disk that is about to begin it.
+fn for_each_file_call(test: impl Fn(&Setup, Arc<MemoryDisk>, u64) -> Rig + Sync) {
+    both_ways(1, 2, |setup| {
+        let setup = setup.mirrored();
+        let rig = Rig::holding(&setup, BYSTANDERS);
+        rig.load([HEAVY], 2000).unwrap();
+        rig.settle();
+        let (start, rehearsal) = (rig.disk.after_kill(), rig.disk.after_kill());
+        story(&setup, &rehearsal, &mut Told::default()).unwrap();
+        assert!(2 * rehearsal.used_bytes() < start.used_bytes(), "the story includes a compaction");
+        let twin = setup.twin([(0, 1), (1, 0), (2, 0), (4, 0)]);
+        let calls = Vec::from_iter(start.0.lock().calls..rehearsal.0.lock().calls);
+        for calls in calls.chunks(64) {
+            each(calls.iter().map(|&call| (format!("call {call}"), call)), |call| {
+                assert_eq!(test(&setup, start.after_kill(), call).settle(), twin);
+            });
+        }
+    });
+}
+
+#[test]
+fn each_file_call_may_fail() {
+    for_each_file_call(|setup, disk, call| {
+        disk.0.lock().failing = call..call + 1;
+        let mut told = Told::default();
+        story(setup, &disk, &mut told).unwrap().settle();
+        // What was confirmed after a failure is as durable as anything else.
+        Rig::on(setup, disk.after_power_loss(call), &[])
+    });
+}
+
+#[test]
+fn the_process_or_the_power_may_go_at_each_file_call() {
+    for power_loss in [false, true] {
+        for_each_file_call(|setup, disk, call| {
+            disk.0.lock().failing = call..u64::MAX;
+            let mut told = Told::default();
+            story(setup, &disk, &mut told);
+            let disk = if power_loss { disk.after_power_loss(call) } else { disk.after_kill() };
+            let rig = Rig::open(setup, disk.after_kill()).unwrap();
+            let held = BYSTANDERS.skip(1).map(|person| (person, 0)).chain(told.revisions.clone());
+            for (person, revision) in held.filter(|(person, _)| *person != 5) {
+                assert_eq!(rig.load([person], revision).unwrap().stored, 0, "confirmed records were lost");
+            }
+            story(setup, &disk, &mut told).unwrap()
+        });
+    }
+}
+
+/// Flips a bit in the middle of a patient's frame, in one folder.
+fn damage(disk: &MemoryDisk, folder: &str, person: Person) {
+    for path in disk.paths(folder) {
+        disk.tamper(&path, |bytes| {
+            if let Some(mark) = bytes.windows(8).position(|window| marked(window).eq([person])) {
+                bytes[mark + 9] ^= 4;
+            }
+        });
+    }
+}
+
+#[test]
+fn any_flipped_bit_costs_one_patient_at_most_and_is_never_trained_on() {
+    let setup = Setup::amended(1, 1);
+    let disk = Rig::holding(&setup, 0..3).disk.after_kill();
+    let [segment] = &disk.paths("/data/records")[..] else { panic!("there is one segment") };
+    let whole = Rig::open(&setup, disk.after_kill()).unwrap().workshop.holdings();
+    let mut noticed = 0;
+    let length = disk.length(segment).unwrap() as usize;
+    for byte in 0..length {
+        let disk = disk.after_kill();
+        disk.tamper(segment, |bytes| bytes[byte] ^= 1 << (byte % 8));
+        let rig = Rig::open(&setup, disk).unwrap();
+        let held = rig.workshop.holdings();
+        assert!(held.len() >= 2 && held.iter().all(|holding| whole.contains(holding)));
+        let held = Vec::from_iter((0..3).filter(|&person| rig.workshop.holding(token(person)).is_some()));
+        assert_eq!(rig.load(held.clone(), 0).unwrap().stored, 0);
+        noticed += 3 - held.len();
+    }
+    assert!(noticed > length - 3 * 16, "only padding may change unnoticed");
+}
+
+#[test]
+fn damaged_records_are_dropped_purged_and_taken_again() {
+    for restart in [false, true] {
+        both_ways(1, 1, |setup| {
+            let mut rig = Rig::holding(&setup, 0..20);
+            [0, 1].into_iter().for_each(|person| damage(&rig.disk, "/data/records", person));
+            if restart {
+                rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
+            }
+            rig.erase(&[0]);
+            assert_eq!(rig.settle(), setup.twin_of(2..20));
+            assert_eq!(rig.workshop.holding(token(1)), None);
+            rig.load([1], 0).unwrap();
+            assert_eq!(rig.settle(), setup.twin_of(1..20));
+        });
+    }
+}
+
+#[test]
+fn lost_and_damaged_checkpoints_are_recomputed() {
+    for restart in [false, true] {
+        both_ways(2, 3, |setup| {
+            let mut rig = Rig::holding(&setup, 0..60);
+            rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
+            rig.settle();
+            for (number, path) in rig.disk.paths("/data/checkpoints").iter().enumerate() {
+                rig.disk.tamper(path, |bytes| if number % 2 == 0 { bytes[5] ^= 1 } else { bytes.clear() });
+            }
+            if restart {
+                rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
+            }
+            let erased = setup.people_in(0, 2)[0];
+            rig.erase(&[erased]);
+            assert_eq!(rig.settle(), setup.twin_of((0..60).filter(|&person| person != erased)));
+        });
+    }
+}
+
+#[test]
+fn either_folder_restores_the_other() {
+    let setup = Setup::amended(2, 2).mirrored();
+    let rig = Rig::holding(&setup, 0..20);
+    let old_copies: Vec<_> = ["/data/records", "/mirror/records"]
+        .iter()
+        .flat_map(|folder| rig.disk.paths(folder))
+        .map(|path| (rig.disk.read_all(&path).unwrap(), path))
+        .collect();
+    rig.load(15..30, 1).unwrap();
+    rig.erase(&[0]);
+    let outcome = rig.settle();
+
+    let mut disk = rig.disk.after_kill();
+    for (old, path) in &old_copies {
+        // One folder is an old copy, which has the erased patient and lacks the corrections.
+        let disk = disk.after_kill();
+        disk.tamper(path, |bytes| bytes.clone_from(old));
+        assert_eq!(Rig::on(&setup, disk, &[0]).settle(), outcome);
+    }
+    for folder in ["/data", "/mirror", "/data"] {
+        disk.paths(folder).iter().for_each(|path| disk.remove(path).unwrap());
+        let rig = Rig::on(&setup, disk, &[]);
+        assert_eq!(rig.settle(), outcome);
+        disk = rig.disk.after_power_loss(0);
+    }
+
+    let rig = Rig::on(&setup, disk, &[]);
+    for folder in ["/data/records", "/mirror/records"] {
+        damage(&rig.disk, folder, 1);
+        assert_eq!(rig.workshop.audit(None, |_| ()).unwrap().rows, outcome.contribution.manifest.rows_held);
+        assert_eq!(rig.settle(), outcome);
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_loads_and_still_erases() {
+    both_ways(2, 3, |setup| {
+        let rig = Rig::holding(&setup, 0..600);
+        rig.disk.0.lock().full = true;
+        assert!(matches!(rig.load([600], 0), Err(Error::Disk { .. })));
+        assert_eq!(rig.workshop.holding(token(600)), None);
+        for erased in [0..300, 300..301] {
+            rig.erase(&Vec::from_iter(erased.clone()));
+            erased.for_each(|person| drop(rig.purge_of(person)));
+        }
+        rig.until("there is trouble", || rig.workshop.status().trouble.is_some());
+
+        rig.disk.0.lock().full = false;
+        rig.load([600], 0).unwrap();
+        assert_eq!(rig.settle(), setup.twin_of(301..601));
+        rig.until("the trouble is over", || rig.workshop.status().trouble.is_none());
+    });
+}
+
+#[test]
+fn nothing_is_confirmed_or_attested_while_syncs_fail() {
+    both_ways(2, 3, |setup| {
+        let rig = Rig::holding(&setup, 0..20);
+        rig.disk.0.lock().sync_fails = true;
+        for _ in 0..2 {
+            assert!(rig.workshop.load(vec![patient(20, 0)]).is_err());
+        }
+        rig.erase(&[0, 20]);
+        rig.contribution();
+        rig.until("there is trouble", || rig.workshop.status().trouble.is_some());
+        assert!(!rig.is_purged(0) && !rig.is_purged(20));
+
+        rig.disk.0.lock().sync_fails = false;
+        assert_eq!(rig.settle(), setup.twin_of(1..20));
+    });
+}

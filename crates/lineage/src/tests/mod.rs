@@ -1,0 +1,15 @@
+//! Whole-workshop tests, on a disk that can fail and lose power.
+//!
+//! Every patient's records carry a mark, which the toy learner copies into its checkpoints and
+//! contributions. The [`rig::Rig`] looks for marks whenever the workshop reports, so every test also checks
+//! that contributions are clean and that nothing is purged early.
+
+mod changeover;
+mod churn;
+mod exactness;
+mod faults;
+mod memory_disk;
+mod records;
+mod replay;
+mod rig;
+mod toy;

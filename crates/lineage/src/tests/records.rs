@@ -1,0 +1,73 @@
+//! What a load stores and says.
+
+use std::fs;
+
+use tamsin_protocol::Holding;
+
+use super::rig::{Rig, Setup};
+use super::toy::{patient, rows, token};
+use crate::{Error, Patient, Placement, Workshop};
+
+#[test]
+fn rows_are_counted_as_stored_unchanged_or_suppressed() {
+    let setup = Setup::amended(2, 3);
+    let rig = Rig::holding(&setup, []);
+    let load = |people: &[u32], revision| {
+        let loaded = rig.load(people.iter().copied(), revision).unwrap();
+        (loaded.stored, loaded.unchanged, loaded.suppressed, loaded.holdings.len())
+    };
+    assert_eq!(load(&[1, 2], 0), (rows(1) + rows(2), 0, 0, 2));
+    let held = rig.workshop.holdings();
+    assert_eq!(load(&[1, 2], 0), (0, rows(1) + rows(2), 0, 2));
+    assert_eq!(rig.workshop.holdings(), held);
+    assert_eq!(load(&[1], 1), (2, rows(1) - 1, 0, 1));
+
+    rig.erase(&[2, 3]);
+    assert_eq!(load(&[2, 3], 0), (0, 0, rows(2) + rows(3), 0));
+    rig.settle();
+    let placed = vec![Placement::of(token(1), setup.course.layout)];
+    assert_eq!(rig.workshop.placements(&[token(1), token(2)]), [placed, vec![]]);
+    assert_eq!(rig.people_on_disk(), [1].into());
+}
+
+#[test]
+fn a_holding_covers_what_was_confirmed_only_once_it_is_all_back() {
+    let setup = Setup::amended(1, 1);
+    let send = |rig: &Rig, revision, stays: &[usize], confirmed| -> Holding {
+        let all = patient(2, revision);
+        let stays = stays.iter().map(|&stay| all.stays[stay].clone()).collect();
+        rig.workshop.load(vec![Patient { stays, confirmed, ..all }]).unwrap().holdings[0].1
+    };
+    let rig = Rig::holding(&setup, []);
+    let first = send(&rig, 0, &[0, 1, 2], None);
+    let backup = rig.disk.after_kill();
+    let confirmed = send(&rig, 1, &[0], Some(first));
+    assert!(confirmed.covers(&first) && !first.covers(&confirmed));
+
+    let restored = Rig::on(&setup, backup, &[]);
+    assert!(!send(&restored, 0, &[1], Some(confirmed)).covers(&confirmed));
+    assert!(send(&restored, 1, &[0], Some(confirmed)).covers(&confirmed));
+
+    let emptied = Rig::holding(&setup, []);
+    assert!(!send(&emptied, 2, &[0], Some(confirmed)).covers(&confirmed));
+    assert!(send(&emptied, 2, &[0, 1, 2], Some(confirmed)).covers(&confirmed));
+}
+
+#[test]
+fn real_files_hold_no_id_and_admit_only_their_own_site() {
+    let folder = tempfile::tempdir().unwrap();
+    let settings = Setup::amended(1, 1).with(|settings| settings.dir = folder.path().join("data")).settings;
+    let workshop = Workshop::open(settings.clone(), |_| ()).unwrap();
+    workshop.load(vec![patient(5, 0)]).unwrap();
+    assert!(matches!(Workshop::open(settings.clone(), |_| ()), Err(Error::Locked(_))));
+    let holdings = workshop.holdings();
+    drop(workshop);
+
+    let segment = fs::read_dir(settings.dir.join("records")).unwrap().next().unwrap().unwrap().path();
+    let text = String::from_utf8_lossy(&fs::read(segment).unwrap()).into_owned();
+    assert!(!text.contains("patient") && !text.contains("encounter"));
+
+    let stranger = crate::Settings { secret: [1; 32], ..settings.clone() };
+    assert!(matches!(Workshop::open(stranger, |_| ()), Err(Error::Foreign(_))));
+    assert_eq!(Workshop::open(settings, |_| ()).unwrap().holdings(), holdings);
+}
