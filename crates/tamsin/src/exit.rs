@@ -13,7 +13,6 @@ Exit codes:
 
 /// A failure with an exit code of its own. Return it, or attach it to another error as context.
 #[derive(Debug, thiserror::Error)]
-#[allow(dead_code)]
 pub enum Exit {
     /// Code 3.
     #[error("{0}")]

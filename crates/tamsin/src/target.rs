@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tamsin_client::Client;
 use tamsin_node::SiteConfig;
 
@@ -24,7 +24,7 @@ pub struct Target {
 }
 
 impl Target {
-    /// The site that was named, or each of the federation's.
+    /// The site that was named, or each of the federation's. There is at least one.
     pub fn sites(&self) -> Result<Vec<Client>> {
         let folder = Path::new(&self.place);
         let sites = if self.place.contains("://") {
@@ -38,6 +38,7 @@ impl Target {
             let client = Client::new(&site.url, &site.ca_file())?;
             vec![client.with_token_file(self.token_file.as_ref().unwrap_or(&site.admin_token_file()))?]
         };
+        ensure!(!sites.is_empty(), "cluster.json lists no site");
         let as_caller = |site: Client| match &self.token_file {
             Some(file) => Ok(site.with_token_file(file)?),
             None => Ok(site),
@@ -56,6 +57,6 @@ impl Target {
                 }
             }
         }
-        sites.into_iter().next().context("cluster.json lists no site")
+        Ok(sites[0].clone())
     }
 }

@@ -3,6 +3,8 @@
 
 mod bench;
 mod completions;
+mod demo;
+mod status;
 mod erase;
 mod init;
 mod learner;
@@ -45,5 +47,7 @@ commands! {
     Predict => predict,
     Erase => erase,
     Bench => bench,
+    Status => status,
+    Demo => demo,
     Completions => completions,
 }

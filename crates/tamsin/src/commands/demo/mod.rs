@@ -1,0 +1,39 @@
+//! `tamsin demo`
+
+mod serve;
+mod story;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tamsin_testbed::synth::{Population, Settings};
+use tamsin_testbed::{Cluster, Spec};
+
+use crate::interrupt::unless_interrupted;
+
+const HOSPITALS: usize = 5;
+const RECORDS: u64 = 250_000;
+
+/// Show the whole story on this machine: found, load, train, serve, erase, verify
+///
+/// Starts five hospitals and a hub as real processes in a temporary folder, with synthetic patients, and
+/// deletes it all afterwards. It fails if anything that it shows does not hold.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Then keep running with live traffic, and print how to sign in to the console. Ctrl-C ends it
+    #[arg(long)]
+    serve: bool,
+}
+
+#[tokio::main(worker_threads = 2)]
+pub async fn run(args: Args) -> Result<()> {
+    let cluster = Cluster::init(std::env::current_exe()?, Spec::new(HOSPITALS))?;
+    let population = Arc::new(Population::new(Settings::new(HOSPITALS, RECORDS)));
+    unless_interrupted(story::tell(&cluster, &population)).await?;
+    if args.serve {
+        serve::serve(&cluster, &population).await
+    } else {
+        println!("\nTo watch it live in the privacy office's console, run `tamsin demo --serve`.");
+        Ok(())
+    }
+}
