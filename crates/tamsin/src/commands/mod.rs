@@ -4,13 +4,13 @@
 mod bench;
 mod completions;
 mod demo;
-mod status;
 mod erase;
 mod init;
 mod learner;
 mod load;
 mod predict;
 mod run;
+mod status;
 mod synth;
 mod token;
 mod up;

@@ -57,22 +57,33 @@ pub async fn run(args: Args) -> Result<()> {
     } else {
         print(&concerns, network.as_ref(), &statuses);
     }
-    if concerns.is_empty() { Ok(()) } else { Err(Exit::NeedsAttention("the federation needs attention".into()).into()) }
+    if concerns.is_empty() {
+        Ok(())
+    } else {
+        Err(Exit::NeedsAttention("the federation needs attention".into()).into())
+    }
 }
 
 fn network_concerns(network: &Network) -> Vec<String> {
     let mut concerns = Vec::new();
-    let age_ms = network.backlog.oldest_accepted_at.map_or(0, |oldest| network.as_of.0.saturating_sub(oldest.0));
+    let age_ms =
+        network.backlog.oldest_accepted_at.map_or(0, |oldest| network.as_of.0.saturating_sub(oldest.0));
     if network.backlog.overdue > 0 {
         let late = span(age_ms.saturating_sub(DEADLINE_MS));
-        concerns.push(format!("OVERDUE: {} past the deadline, the oldest by {late}.", erasures(network.backlog.overdue)));
+        concerns.push(format!(
+            "OVERDUE: {} past the deadline, the oldest by {late}.",
+            erasures(network.backlog.overdue)
+        ));
     } else if age_ms > AT_RISK_MS {
-        concerns.push(format!("The oldest open erasure has {} left.", span(DEADLINE_MS.saturating_sub(age_ms))));
+        concerns
+            .push(format!("The oldest open erasure has {} left.", span(DEADLINE_MS.saturating_sub(age_ms))));
     }
     for SiteOverview { site, state, silent_ms, erasures_owed, .. } in &network.sites {
         let why = match state {
             _ if *erasures_owed == 0 => continue,
-            Presence::Away => format!("has been silent for {}. Start it, and it catches up by itself", span(*silent_ms)),
+            Presence::Away => {
+                format!("has been silent for {}. Start it, and it catches up by itself", span(*silent_ms))
+            }
             Presence::Removed => "was removed. It must run once more, to purge and attest".into(),
             Presence::Online if age_ms > AT_RISK_MS => "is up. Ask for its own status".into(),
             Presence::Online => continue,
@@ -92,7 +103,9 @@ fn site_concerns(status: &Status) -> Vec<String> {
     let concerns = [
         refusal.map(|reason| format!("{site} refuses predictions: {reason}.")),
         status.trouble.as_ref().map(|trouble| format!("{site} is in trouble: {trouble}.")),
-        status.records_missing.then(|| format!("{site} lacks records that it once confirmed. Load them again.")),
+        status
+            .records_missing
+            .then(|| format!("{site} lacks records that it once confirmed. Load them again.")),
     ];
     concerns.into_iter().flatten().collect()
 }
@@ -114,7 +127,8 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             Presence::Away => "away",
             Presence::Removed => "removed",
         };
-        let share = (100 * records_serving).checked_div(*records).map_or("-".into(), |percent| format!("{percent}%"));
+        let share =
+            (100 * records_serving).checked_div(*records).map_or("-".into(), |percent| format!("{percent}%"));
         println!("{site:<10}{state:<10}{records:>12}{share:>10}{erasures_owed:>15}");
     }
 }
@@ -143,7 +157,15 @@ mod tests {
             let backlog = Backlog { open: 2, overdue, blocked: 0, complete: 0, oldest_accepted_at };
             let shards = ShardCounts { serving: 0, rolled_back: 0, withdrawn: 0 };
             let (site, silent_ms) = ("site-3".into(), 5 * HOUR_MS);
-            let sites = vec![SiteOverview { site, state, silent_ms, records: 0, records_serving: 0, shards, erasures_owed: 2 }];
+            let sites = vec![SiteOverview {
+                site,
+                state,
+                silent_ms,
+                records: 0,
+                records_serving: 0,
+                shards,
+                erasures_owed: 2,
+            }];
             let as_of = Timestamp(hours * HOUR_MS);
             network_concerns(&Network { as_of, hubs: 1, hubs_voting: 1, backlog, sites, waits: Vec::new() })
         };

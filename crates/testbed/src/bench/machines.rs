@@ -17,12 +17,6 @@ const SERVING_CONNECTIONS: usize = 32;
 const CHECKPOINTS: &str = "checkpoints";
 
 impl Bench<'_> {
-    /// The name of the hub that leads.
-    pub(super) async fn leader(&self) -> Result<String> {
-        let status: serde_json::Value = self.sites[0].get("/v1/status").await?;
-        Ok(status["leader"].as_str().context("no hub leads")?.into())
-    }
-
     /// Keeps the first site as busy with predictions as a few connections can.
     pub(super) async fn serving(&self) -> Result<Serving> {
         self.settle().await?;

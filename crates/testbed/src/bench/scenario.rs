@@ -171,7 +171,7 @@ impl Play<'_> {
                 try_join!(schedule.try_for_each_concurrent(None, send), erasures.watch(office, |_| true))?;
             }
             (Scenario::HubKilled, _) => {
-                let leader = bench.leader().await?;
+                let leader = cluster()?.leader().await?;
                 storm().await?;
                 cluster()?.kill(&leader);
                 erasures.watch(office, |_| true).await?;

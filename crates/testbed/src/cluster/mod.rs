@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::Signal;
-use tamsin_client::Client;
+use tamsin_client::{Client, Method};
 use tamsin_protocol::Digest;
 use tempfile::TempDir;
 
@@ -237,12 +237,11 @@ impl Cluster {
 
     /// The clients of the sites that are running and not paused.
     pub fn awake(&self) -> Vec<Client> {
-        let running = self.running();
-        self.sites
-            .iter()
-            .filter(|site| running.get(site.name()).is_some_and(|node| !node.paused))
-            .cloned()
-            .collect()
+        self.sites.iter().filter(|site| self.is_awake(site.name())).cloned().collect()
+    }
+
+    fn is_awake(&self, node: &str) -> bool {
+        self.running().get(node).is_some_and(|process| !process.paused)
     }
 
     /// Waits until every site that is awake answers and hears from a hub.
@@ -260,6 +259,21 @@ impl Cluster {
     /// Waits until every site that is awake is settled on one version, and returns it.
     pub async fn settle(&self) -> Result<Digest> {
         self.watching(crate::settle(&self.awake(), PATIENCE)).await
+    }
+
+    /// Waits for a hub that is awake and says that it leads, and returns its name.
+    pub async fn leader(&self) -> Result<String> {
+        eventually("a hub to lead", PATIENCE, || async {
+            for name in self.nodes().into_iter().skip(self.spec.sites).filter(|name| self.is_awake(name)) {
+                let hub = Client::named(&self.dir, &name)?;
+                let metrics = hub.send(hub.request(Method::GET, "/metrics")).await.unwrap_or_default();
+                if String::from_utf8_lossy(&metrics).lines().any(|line| line == "tamsin_leading 1") {
+                    return Ok(name);
+                }
+            }
+            Err(anyhow!("none says so"))
+        })
+        .await
     }
 
     /// Does `work`, but fails as soon as a node ends that was not killed.

@@ -40,7 +40,8 @@ async fn bustle(cluster: &Cluster, population: &Population) {
     for tick in 1..u32::MAX {
         ticks.tick().await;
         let (hospital, stay) = population.arrival(tick);
-        let (site, office) = (&cluster.sites()[hospital], &cluster.sites()[dice.below(cluster.sites().len())]);
+        let (site, office) =
+            (&cluster.sites()[hospital], &cluster.sites()[dice.below(cluster.sites().len())]);
         _ = site.predict(&stay.rows).await;
         if tick % TICKS_AN_ARRIVAL == 0 {
             admitted.push_back(stay.patient.clone());

@@ -57,20 +57,34 @@ impl Story<'_> {
         load_population(self.cluster.sites(), self.population, |_| ()).await?;
         let version = short(self.cluster.settle().await?);
         let (records, patients) = (HumanCount(RECORDS), HumanCount(self.population.patients().into()));
-        println!("   Loaded and trained on {records} hourly records of {patients} synthetic patients in {:.1?}.", started.elapsed());
-        println!("   All serve version {version}. AUROC on patients it never saw: {:.3}.", self.auroc().await?);
+        println!(
+            "   Loaded and trained on {records} hourly records of {patients} synthetic patients in {:.1?}.",
+            started.elapsed()
+        );
+        println!(
+            "   All serve version {version}. AUROC on patients it never saw: {:.3}.",
+            self.auroc().await?
+        );
         Ok(())
     }
 
     async fn predict(&self) -> Result<()> {
         chapter("2. Any hospital answers at the bedside");
         let mut answers = Vec::new();
-        for stay in self.held_out.iter().filter(|stay| stay.rows.iter().any(|row| row.label == Some(true))).take(8) {
+        for stay in
+            self.held_out.iter().filter(|stay| stay.rows.iter().any(|row| row.label == Some(true))).take(8)
+        {
             answers.push(retry(PATIENCE, || self.cluster.site(1).explain(&stay.rows)).await?);
         }
-        let sickest = answers.into_iter().max_by(|a, b| a.risk.total_cmp(&b.risk)).context("nobody is septic")?;
-        let drivers: Vec<_> = sickest.drivers.iter().flatten().take(3).map(|driver| driver.measurement.as_str()).collect();
-        println!("   A patient's risk of sepsis is {:.0}%, driven by {}.", 100.0 * sickest.risk, drivers.join(", "));
+        let sickest =
+            answers.into_iter().max_by(|a, b| a.risk.total_cmp(&b.risk)).context("nobody is septic")?;
+        let drivers: Vec<_> =
+            sickest.drivers.iter().flatten().take(3).map(|driver| driver.measurement.as_str()).collect();
+        println!(
+            "   A patient's risk of sepsis is {:.0}%, driven by {}.",
+            100.0 * sickest.risk,
+            drivers.join(", ")
+        );
         Ok(())
     }
 
@@ -89,24 +103,30 @@ impl Story<'_> {
             id = self.reach(&patient, state).await?;
             println!("   {:>5} ms  {state:<9} {meaning}", started.elapsed().as_millis());
         }
-        let stays: Vec<_> = self.population.stays_at(holders[0]).filter(|stay| stay.patient == patient).collect();
+        let stays: Vec<_> =
+            self.population.stays_at(holders[0]).filter(|stay| stay.patient == patient).collect();
         let resent = load(&self.cluster.sites()[holders[0]], &stays).await?;
         ensure!(resent.stored == 0 && resent.suppressed > 0, "the erased patient's records were taken back");
         let version = short(self.cluster.settle().await?);
-        println!("   All serve version {version}. Their {} records were sent again, and kept out.", resent.suppressed);
+        println!(
+            "   All serve version {version}. Their {} records were sent again, and kept out.",
+            resent.suppressed
+        );
         Ok(id)
     }
 
     async fn verify(&self, id: Token) -> Result<()> {
         chapter("4. Anyone can check the certificate, offline: tamsin verify");
-        let (file, trust) = (self.cluster.scratch().join("certificate.json"), self.cluster.dir().join("trust.json"));
+        let (file, trust) =
+            (self.cluster.scratch().join("certificate.json"), self.cluster.dir().join("trust.json"));
         std::fs::write(&file, retry(PATIENCE, || self.cluster.site(1).certificate(id)).await?)?;
         self.show(&["verify".as_ref(), file.as_ref(), "--trust".as_ref(), trust.as_ref()])
     }
 
     async fn storm(&self) -> Result<()> {
         let started = chapter("5. A registry sends a storm of requests");
-        let patients: Vec<_> = (1..=STORM).map(|back| self.population.id(self.population.patients() - back)).collect();
+        let patients: Vec<_> =
+            (1..=STORM).map(|back| self.population.id(self.population.patients() - back)).collect();
         complete(self.cluster.site(2), &erase(self.cluster.site(2), &patients).await?).await?;
         println!("   {STORM} erasures were complete after {:.0?}.", started.elapsed());
         self.cluster.settle().await?;
@@ -123,7 +143,10 @@ impl Story<'_> {
         let id = self.reach(&patient, State::Fenced).await?;
         let erasure = site.erasure(id).await?;
         ensure!(erasure.state == State::Fenced, "it is {} while a holder is down", erasure.state);
-        println!("   The erasure is fenced but not complete: it waits for {}.", erasure.waiting_for.join(", "));
+        println!(
+            "   The erasure is fenced but not complete: it waits for {}.",
+            erasure.waiting_for.join(", ")
+        );
         let answer = retry(PATIENCE, || site.predict(&self.held_out[0].rows)).await?;
         println!("   Predictions go on, from {} of {} shards.", answer.shards_serving, answer.shards_total);
         self.cluster.start(away)?;
@@ -139,13 +162,15 @@ impl Story<'_> {
 
     /// The first patient whose hospitals are as `wanted`, and those hospitals.
     fn traveller(&self, wanted: impl Fn(&[usize]) -> bool) -> Result<(PatientId, Vec<usize>)> {
-        let mut all = (0..self.population.patients()).map(|patient| (patient, self.population.hospitals_of(patient)));
+        let mut all =
+            (0..self.population.patients()).map(|patient| (patient, self.population.hospitals_of(patient)));
         let (patient, holders) = all.find(|(_, holders)| wanted(holders)).context("no patient travels so")?;
         Ok((self.population.id(patient), holders))
     }
 
     async fn reach(&self, patient: &PatientId, state: State) -> Result<Token> {
-        let receipts = retry(PATIENCE, || self.cluster.site(1).erase(slice::from_ref(patient), state)).await?;
+        let receipts =
+            retry(PATIENCE, || self.cluster.site(1).erase(slice::from_ref(patient), state)).await?;
         let receipt = receipts.first().filter(|receipt| receipt.state >= state);
         Ok(receipt.with_context(|| format!("the erasure was not {state} in time"))?.id)
     }
