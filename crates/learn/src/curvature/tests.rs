@@ -73,7 +73,7 @@ fn digests(learner: &Curvature) -> [String; 4] {
 #[test]
 fn golden_digests_pin_the_arithmetic() {
     let golden =
-        [["3c12301f", "a5b65a25", "0d2768e8", "de9a3d0a"], ["90e0bfc5", "3b451ebe", "f1a829d7", "0e01d415"]];
+        [["3c12301f", "a5b65a25", "0d2768e8", "de9a3d0a"], ["84d1f1e0", "0406e099", "953b982b", "4ab847d4"]];
     assert_eq!(
         [digests(&small()), digests(&shipped())],
         golden,

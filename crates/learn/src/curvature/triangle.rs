@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use pulp::{Arch, Simd, WithSimd};
 
-/// Sums are split over this many lanes on every processor, so they always round alike.
-const LANES: usize = 8;
-/// Rows that are factorised together, so that each earlier row is read once for all of them.
-const BAND: usize = 4;
+/// Rows that are factorised side by side. Each has a vector lane to itself, so its sums are taken in
+/// the same order, and round alike, whatever the width of the processor's vectors.
+const BAND: usize = 32;
 
 /// How many cells a triangle with this many rows has.
 pub(super) const fn cells(side: usize) -> usize {
@@ -30,7 +29,7 @@ pub(super) fn solve(arch: Arch, mut matrix: Vec<f64>, right: &[f64]) -> Option<V
     arch.dispatch(Factorise { matrix: &mut matrix, side })?;
     let mut x = right.to_vec();
     for i in 0..side {
-        let [known] = dots([&matrix[row(i)]], &x[..i]);
+        let known: f64 = x[..i].iter().zip(&matrix[row(i)]).map(|(x, cell)| x * cell).sum();
         x[i] = (x[i] - known) / matrix[diagonal(i)];
     }
     for i in (0..side).rev() {
@@ -50,56 +49,35 @@ struct Factorise<'a> {
 impl WithSimd for Factorise<'_> {
     type Output = Option<()>;
 
-    // Inlined, with all that it calls, so that it is compiled anew for each instruction set.
+    // Inlined so that it is compiled anew for each instruction set.
     #[inline(always)]
     fn with_simd<S: Simd>(self, _: S) -> Option<()> {
         let Self { matrix, side } = self;
-        let banded = side - side % BAND;
-        for first in (0..banded).step_by(BAND) {
-            factorise::<BAND>(matrix, first)?;
-        }
-        for first in banded..side {
-            factorise::<1>(matrix, first)?;
+        for first in (0..side).step_by(BAND) {
+            let end = side.min(first + BAND);
+            // The band's finished columns.
+            let mut columns: Vec<[f64; BAND]> = Vec::with_capacity(end);
+            for j in 0..end {
+                let mut known = [0.0; BAND];
+                for (column, cell) in columns.iter().zip(&matrix[row(j)]) {
+                    for lane in 0..BAND {
+                        known[lane] += column[lane] * cell;
+                    }
+                }
+                let column = columns.push_mut(known);
+                for i in first.max(j)..end {
+                    let rest = matrix[cells(i) + j] - column[i - first];
+                    let cell = if i == j {
+                        (rest > 0.0).then_some(rest)?.sqrt()
+                    } else {
+                        rest / matrix[diagonal(j)]
+                    };
+                    (matrix[cells(i) + j], column[i - first]) = (cell, cell);
+                }
+                // Lanes above the diagonal are unused, and zeros keep them finite.
+                column[..j.saturating_sub(first)].fill(0.0);
+            }
         }
         Some(())
     }
-}
-
-/// Factorises `N` rows from `first` on, given that all above them are done.
-#[inline(always)]
-fn factorise<const N: usize>(matrix: &mut [f64], first: usize) -> Option<()> {
-    let rows: [usize; N] = std::array::from_fn(|offset| first + offset);
-    for j in 0..first {
-        let known = dots(rows.map(|i| &matrix[row(i)]), &matrix[row(j)][..j]);
-        for (i, known) in rows.into_iter().zip(known) {
-            matrix[cells(i) + j] = (matrix[cells(i) + j] - known) / matrix[diagonal(j)];
-        }
-    }
-    for i in rows {
-        for j in first..=i {
-            let [known] = dots([&matrix[row(i)]], &matrix[row(j)][..j]);
-            let rest = matrix[cells(i) + j] - known;
-            matrix[cells(i) + j] =
-                if j < i { rest / matrix[diagonal(j)] } else { (rest > 0.0).then_some(rest)?.sqrt() };
-        }
-    }
-    Some(())
-}
-
-/// The dot product of `other` with the start of each row.
-#[inline(always)]
-fn dots<const N: usize>(rows: [&[f64]; N], other: &[f64]) -> [f64; N] {
-    let (chunks, tail) = other.as_chunks::<LANES>();
-    let rows = rows.map(|row| row[..other.len()].as_chunks::<LANES>());
-    let mut sums = [[0.0; LANES]; N];
-    for (index, chunk) in chunks.iter().enumerate() {
-        for (sum, (row, _)) in sums.iter_mut().zip(&rows) {
-            for lane in 0..LANES {
-                sum[lane] += row[index][lane] * chunk[lane];
-            }
-        }
-    }
-    std::array::from_fn(|n| {
-        sums[n].iter().sum::<f64>() + rows[n].1.iter().zip(tail).map(|(a, b)| a * b).sum::<f64>()
-    })
 }
