@@ -43,6 +43,11 @@ impl<T: Content> Signed<T> {
         Self { format: T::FORMAT.into(), origin: origin.into(), issuer, content, signature }
     }
 
+    /// The file.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("every key is text or a number") + "\n"
+    }
+
     /// Reads a file, without judging what it says.
     pub fn parse(json: &[u8]) -> Result<Self, Invalid> {
         let malformed = |problem: serde_json::Error| Invalid::Malformed(problem.to_string());

@@ -20,10 +20,16 @@ pub struct Explanation {
     pub favourable: bool,
 }
 
+impl Explanation {
+    pub(crate) fn sections(&self) -> [(&str, &[String]); 2] {
+        [("Checked", &self.checked), ("Taken on trust", &self.trusted)]
+    }
+}
+
 impl fmt::Display for Explanation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.verdict)?;
-        for (heading, points) in [("Checked", &self.checked), ("Taken on trust", &self.trusted)] {
+        for (heading, points) in self.sections() {
             write!(f, "\n\n{heading}:")?;
             points.iter().try_for_each(|point| write!(f, "\n  - {point}"))?;
         }

@@ -15,7 +15,7 @@ mod notes;
 mod story;
 
 pub use archive::{Source, Unprovable};
-pub use certificate::{Certificate, Evidence, Summary};
+pub use certificate::{Certificate, Evidence, PRINT_STYLE, Summary};
 pub use document::{Content, Signed, verify};
 pub use explanation::Explanation;
 pub use invalid::Invalid;

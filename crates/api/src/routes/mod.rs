@@ -4,6 +4,7 @@ mod cds;
 pub mod erasures;
 mod lineage;
 mod predict;
+mod proof;
 mod records;
 pub mod status;
 
@@ -42,6 +43,15 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(lineage::shards))
                 .routes(routes!(lineage::chain))
                 .routes(routes!(status::network)),
+        ),
+        (
+            Lane::new(&[Erase, Audit], 256),
+            group()
+                .routes(routes!(proof::certificate))
+                .routes(routes!(proof::printable))
+                .routes(routes!(proof::head))
+                .routes(routes!(proof::entry))
+                .routes(routes!(proof::keys)),
         ),
         (
             Lane::new(ANYONE, 256),

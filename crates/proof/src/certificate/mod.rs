@@ -6,6 +6,7 @@
 mod check;
 mod explain;
 mod gather;
+mod print;
 #[cfg(test)]
 mod tests;
 
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 
 use ed25519_dalek::Signature;
 pub(crate) use gather::Docket;
+pub use print::PRINT_STYLE;
 use serde::{Deserialize, Serialize};
 use tamsin_node::Trust;
 use tamsin_protocol::{

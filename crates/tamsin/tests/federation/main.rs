@@ -1,6 +1,7 @@
 //! Tests of whole federations: real processes, sockets and disks, seen from outside. One module for each topic.
 #![allow(clippy::unwrap_used)]
 
+mod certificates;
 mod command_line;
 
 /// The binary under test.

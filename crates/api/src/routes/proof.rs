@@ -1,0 +1,87 @@
+//! What an outsider can check: certificates, and the ledger in the text formats of C2SP.
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{Html, IntoResponse};
+use serde::Deserialize;
+use tamsin_protocol::{Position, Token, Wanted};
+use utoipa::IntoParams;
+
+use crate::App;
+use crate::extract::{Named, Params};
+use crate::problem::Result;
+
+/// Get the certificate of a complete erasure
+///
+/// Keep it byte for byte, and check it with `tamsin verify`.
+#[utoipa::path(
+    get, path = "/v1/erasures/{id}/certificate", tag = "proof", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "The certificate.", body = Object),
+        (status = 404, description = "No erasure has that id."),
+        (status = 409, description = "The erasure is not complete yet."),
+    )
+)]
+pub async fn certificate(State(app): State<App>, Named(id): Named<Token>) -> Result<impl IntoResponse> {
+    let (certificate, _) = app.site.certificate(id).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], crate::workers::urgent(move || certificate.to_json()).await))
+}
+
+/// Get that certificate as a page to print
+#[utoipa::path(
+    get, path = "/v1/erasures/{id}/certificate.html", tag = "proof", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "A page that needs no other file.", body = String, content_type = "text/html"),
+        (status = 404, description = "No erasure has that id."),
+        (status = 409, description = "The erasure is not complete yet."),
+    )
+)]
+pub async fn printable(State(app): State<App>, Named(id): Named<Token>) -> Result<Html<String>> {
+    let (certificate, explanation) = app.site.certificate(id).await?;
+    Ok(Html(certificate.printable(&explanation)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Since {
+    /// The size of a head that you have. The reply then starts with the proof that the new one extends it, as in
+    /// <https://c2sp.org/tlog-witness>.
+    #[param(nullable = false)]
+    since: Option<u64>,
+}
+
+/// Get the ledger's head, signed by the hub and cosigned by the sites
+#[utoipa::path(
+    get, path = "/v1/ledger/head", tag = "proof", params(Since),
+    responses(
+        (status = 200, description = "A <https://c2sp.org/tlog-checkpoint>.", body = String),
+        (status = 404, description = "The ledger is shorter than `since`."),
+    )
+)]
+pub async fn head(State(app): State<App>, Params(Since { since }): Params<Since>) -> Result<String> {
+    Ok(app.site.proof(Wanted::Head { since }).await?)
+}
+
+/// Prove that an entry's header is in the ledger
+#[utoipa::path(
+    get, path = "/v1/ledger/entries/{position}", tag = "proof", params(("position" = u64, Path)),
+    responses(
+        (status = 200, description = "A <https://c2sp.org/tlog-proof> whose extra data is the leaf.", body = String),
+        (status = 404, description = "The ledger has no entry there."),
+    )
+)]
+pub async fn entry(State(app): State<App>, Named(position): Named<Position>) -> Result<String> {
+    Ok(app.site.proof(Wanted::Entry(position)).await?)
+}
+
+/// List the keys that sign heads
+///
+/// The founders' are those of `trust.json`, in another spelling.
+#[utoipa::path(
+    get, path = "/v1/ledger/keys", tag = "proof",
+    responses((status = 200, description = "A signed-note verifier key on each line: hubs, then sites.", body = String))
+)]
+pub async fn keys(State(app): State<App>) -> Result<String> {
+    let sites: String = app.site.proof(Wanted::Keys).await?;
+    Ok(tamsin_proof::hub_keys(&app.site.config().trust) + &sites)
+}

@@ -1,0 +1,89 @@
+//! A certificate as a page for the patient's file. It needs no other file, and runs no script.
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use tamsin_protocol::ShardHead;
+
+use super::Certificate;
+use crate::{Explanation, Signed};
+
+/// The text of the page's one `<style>` element, for a content security policy to name by its hash.
+pub const PRINT_STYLE: &str = include_str!("print.css");
+
+impl Signed<Certificate> {
+    /// The page, given the explanation that verifying this certificate gave.
+    pub fn printable(&self, explanation: &Explanation) -> String {
+        let Certificate { summary, evidence } = &self.content;
+        let retirements: Vec<_> = (evidence.holders.iter())
+            .flat_map(|holder| holder.retirements.iter().map(|retirement| (holder.site, retirement)))
+            .collect();
+        let page = html! {
+            (DOCTYPE)
+            html lang="en" {
+                head {
+                    meta charset="utf-8";
+                    title { "Certificate of erasure " (summary.id) }
+                    style { (PreEscaped(PRINT_STYLE)) }
+                }
+                body {
+                    header {
+                        h1 { "Certificate of erasure" }
+                        p { "Issued by " (self.issuer) " of the federation " code { (self.origin) } }
+                    }
+                    p {
+                        @if summary.holders.is_empty() {
+                            "No hospital had given this patient's records to the shared model. "
+                        } @else {
+                            "This patient's records were deleted from the shared model's training data at every \
+                             hospital that held them, and the model is now as if it had never seen them. "
+                        }
+                        "It will not take their records again. The hospitals' own medical records are not affected."
+                    }
+                    dl {
+                        dt { "Patient (to be filled in by hand)" } dd.blank {}
+                        dt { "Erasure" } dd { code { (summary.id) } }
+                        dt { "Request accepted" } dd { (moment(&summary.accepted_at)) }
+                        dt { "Out of all predictions" } dd { (moment(&summary.fenced_at)) }
+                        dt { "Complete" } dd { (moment(&summary.completed_at)) }
+                        dt { "Held by" }
+                        dd { @if summary.holders.is_empty() { "no hospital" } @else { (summary.holders.join(", ")) } }
+                    }
+                    @if !retirements.is_empty() {
+                        h2 { "Checkpoints" }
+                        table {
+                            tr { th { "Hospital" } th { "Shard" } th { "Deleted" } th { "In their place" } }
+                            @for (site, retirement) in retirements {
+                                tr {
+                                    td { (site) }
+                                    td { (retirement.shard) }
+                                    td { (chain(&retirement.retired)) }
+                                    td { (chain(&retirement.replacements)) }
+                                }
+                            }
+                        }
+                    }
+                    @for (heading, points) in explanation.sections() {
+                        h2 { (heading) }
+                        ul { @for point in points { li { (point) } } }
+                    }
+                    footer {
+                        "Paper proves nothing by itself. Keep the certificate's JSON file, which anyone can check \
+                         offline with " code { "tamsin verify FILE --trust trust.json" } "."
+                    }
+                }
+            }
+        };
+        page.into_string()
+    }
+}
+
+fn moment(rfc3339: &str) -> Markup {
+    html! { time datetime=(rfc3339) { (rfc3339.replace('T', " ").replace('Z', " UTC")) } }
+}
+
+/// The last checkpoint stands for its chain.
+fn chain(heads: &[ShardHead]) -> Markup {
+    html! {
+        (heads.len())
+        @if let Some(last) = heads.last() { ", ending in " code { (last.checkpoint.to_string()[..16]) "…" } }
+    }
+}

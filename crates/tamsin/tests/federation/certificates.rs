@@ -1,0 +1,124 @@
+//! Certificates from running sites, checked offline.
+
+use std::fs;
+use std::process::Output;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tamsin_client::{Client, retry};
+use tamsin_protocol::Token;
+use tamsin_records::{PatientId, Stay};
+use tamsin_testbed::synth::{Population, Settings};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, load};
+
+/// Three sites with 40 stays each. The first stay is also at site 3.
+pub async fn federation(spec: Spec) -> Result<(Cluster, Vec<Stay>)> {
+    let cluster = Cluster::launch(crate::TAMSIN, spec).await?;
+    let population = Population::new(Settings::new(1, 10_000));
+    let stays: Vec<Stay> = (0..120).map(|number| population.held_out(number)).collect();
+    for (site, stays) in cluster.sites().iter().zip(stays.chunks(40)) {
+        load(site, stays).await?;
+    }
+    load(cluster.site(3), &stays[..1]).await?;
+    cluster.settle().await?;
+    Ok((cluster, stays))
+}
+
+pub async fn erased(cluster: &Cluster, patient: &PatientId) -> Result<Token> {
+    let ids = erase(cluster.site(1), std::slice::from_ref(patient)).await?;
+    complete(cluster.site(1), &ids).await?;
+    Ok(ids[0])
+}
+
+pub async fn certificate(site: &Client, id: Token) -> Result<Value> {
+    Ok(serde_json::from_slice(&retry(PATIENCE, || site.certificate(id)).await?)?)
+}
+
+pub fn verify(cluster: &Cluster, document: &Value, flags: &[&str]) -> Output {
+    let file = cluster.scratch().join("document.json");
+    fs::write(&file, document.to_string()).unwrap();
+    let trust = cluster.dir().join("trust.json");
+    cluster.command().arg("verify").arg(file).arg("--trust").arg(trust).args(flags).output().unwrap()
+}
+
+pub async fn text(site: &Client, path: &str) -> Result<String> {
+    let body = retry(PATIENCE, || site.send(site.request("GET".parse().unwrap(), path))).await?;
+    Ok(String::from_utf8(body.into())?)
+}
+
+/// A roll waits only a second for each site, which a busy machine can outlast.
+async fn unanimous(cluster: &Cluster, id: Token) -> Result<Value> {
+    tamsin_testbed::eventually("every site to answer a roll", PATIENCE, || async {
+        let certificate = certificate(cluster.site(2), id).await?;
+        anyhow::ensure!(!certificate.to_string().contains("silent"));
+        Ok(certificate)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_certificate_agrees_with_the_status_and_verifies_with_every_node_gone() -> Result<()> {
+    let (cluster, stays) =
+        federation(Spec::new(3).with(["--learner=mlp", "--shards=2", "--slices=3"])).await?;
+    let before = cluster.settle().await?;
+    let seats = cluster.site(1).version(before).await?.sites;
+    let shard = cluster.site(1).placements(&[stays[0].patient.clone()]).await?[0][0].shard as usize;
+    let tainted = cluster.site(1).contribution(seats[0].contribution).await?.shards[shard].checkpoint;
+
+    let id = erased(&cluster, &stays[0].patient).await?;
+    let seats = cluster.site(1).version(cluster.settle().await?).await?.sites;
+    let clean = cluster.site(1).contribution(seats[0].contribution).await?.shards[shard].checkpoint;
+    let status = serde_json::to_value(cluster.site(2).erasure(id).await?)?;
+    let mut certificate = unanimous(&cluster, id).await?;
+    let page = text(cluster.site(2), &format!("/v1/erasures/{id}/certificate.html")).await?;
+    cluster.kill_all();
+
+    let (summary, holder) =
+        (&certificate["content"]["summary"], &certificate["content"]["evidence"]["holders"][0]);
+    assert_eq!(summary["holders"], json!(["site-1", "site-3"]));
+    assert_ne!(summary["first_clean_version"], json!(before));
+    for field in ["id", "accepted_at", "fenced_at", "completed_at"] {
+        assert_eq!(summary[field], status[field]);
+    }
+    let last =
+        |list: &str| holder["retirements"][0][list].as_array().unwrap().last().unwrap()["checkpoint"].clone();
+    assert_eq!([last("retired"), last("replacements")], [json!(tainted), json!(clean)]);
+    assert!(page.contains(&id.to_string()) && page.contains("site-1, site-3") && !page.contains("http"));
+    assert!(!(certificate.to_string() + &page).contains(stays[0].patient.expose()));
+
+    let verdict = verify(&cluster, &certificate, &["--strict"]);
+    assert!(verdict.status.success(), "{verdict:?}");
+    assert!(String::from_utf8(verdict.stdout)?.contains("held by site-1, site-3 and no other"));
+    certificate["content"]["evidence"]["holders"].as_array_mut().unwrap().pop();
+    assert_eq!(verify(&cluster, &certificate, &[]).status.code(), Some(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_silent_holder_withholds_the_certificate_and_a_silent_bystander_is_named_in_it() -> Result<()> {
+    let (cluster, stays) = federation(Spec::new(3)).await?;
+    cluster.pause("site-3");
+    let blocked = erase(cluster.site(1), &[stays[0].patient.clone()]).await?[0];
+    let id = erased(&cluster, &stays[1].patient).await?;
+    for (id, status) in [(blocked, 409), (Token::default(), 404)] {
+        let refusal = retry(PATIENCE, || cluster.site(2).certificate(id)).await.unwrap_err();
+        assert_eq!(refusal.status(), Some(status));
+    }
+
+    let without = certificate(cluster.site(2), id).await?;
+    let verdict = verify(&cluster, &without, &[]);
+    assert!(verdict.status.success(), "{verdict:?}");
+    assert!(String::from_utf8(verdict.stdout)?.contains("site-3 did not answer"));
+    assert!(!verify(&cluster, &without, &["--strict"]).status.success());
+
+    // A hub that has restarted has only its archive to go by.
+    cluster.kill("hub-1");
+    cluster.resume("site-3");
+    cluster.start_all().await?;
+    complete(cluster.site(2), &[blocked]).await?;
+    let unknown = erased(&cluster, &PatientId::new("nobody").unwrap()).await?;
+    for id in [id, blocked, unknown] {
+        assert!(verify(&cluster, &unanimous(&cluster, id).await?, &["--strict"]).status.success());
+    }
+    Ok(())
+}
