@@ -21,7 +21,7 @@ export const link = (id) =>
 export function progress({ accepted_at, completed_at, due_at }, now) {
   const [accepted, completed, due] = [accepted_at, completed_at, due_at].map(Date.parse);
   if (completed > due) return h("strong.bad", `took ${duration(completed - accepted)}, which was late`);
-  if (completed_at) return h("span.note", `took ${duration(completed - accepted)}`);
+  if (completed_at) return h("span.note", completed > accepted ? `took ${duration(completed - accepted)}` : "done at once");
   if (now >= due) return h("strong.bad", `overdue by ${duration(now - due)}`);
   const left = Math.min(due - now, due - accepted);
   const hoursLeft = Math.ceil(left / 3_600_000);

@@ -15,7 +15,7 @@ use hyper::body::Body as _;
 use serde::de::DeserializeOwned;
 use tamsin_client::shapes::{MAX_BODY_BYTES, MAX_IDS, PatientIds};
 use tamsin_node::access::Caller;
-use tamsin_records::{Batch, Format, Labels, PatientId};
+use tamsin_records::{Batch, Format, Labels, MAX_ROWS, PatientId, parse_within};
 
 use crate::lane::{Admitted, Room, SMALL_BODY_BYTES};
 use crate::problem::{Refusal, Result};
@@ -26,6 +26,9 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 
 /// How much more memory a byte of Parquet typically takes than a byte of CSV, once read.
 const PARQUET_WEIGHT: usize = 6;
+
+/// No row of CSV is shorter, so a table's rows are bounded by its room whatever its format.
+const MIN_ROW_BYTES: usize = 6;
 
 fn admitted(extensions: &Extensions) -> Result<&Admitted> {
     extensions.get().ok_or(Refusal::Unauthenticated)
@@ -80,15 +83,16 @@ impl Upload {
         if declared.is_some_and(|length| length > MAX_BODY_BYTES) {
             return Err(Refusal::TooLarge);
         }
-        let mut room = lane.reserve(declared.unwrap_or(0) * weight).await?;
+        let mut room = Room::default();
+        lane.widen(&mut room, declared.unwrap_or(0) * weight).await?;
         let mut bytes = Vec::with_capacity(declared.unwrap_or(0));
         while let Some(chunk) = next_chunk(&mut body).await? {
             if bytes.len() + chunk.len() > MAX_BODY_BYTES {
                 return Err(Refusal::TooLarge);
             }
             bytes.extend_from_slice(&chunk);
-            if room.is_none() && bytes.len() * weight > SMALL_BODY_BYTES {
-                room = lane.reserve(MAX_BODY_BYTES * weight).await?;
+            if declared.is_none() && bytes.len() > SMALL_BODY_BYTES {
+                lane.widen(&mut room, MAX_BODY_BYTES).await?;
             }
         }
         Ok(Self { bytes: bytes.into(), room })
@@ -97,10 +101,10 @@ impl Upload {
     /// Small bodies are parsed on the spot, since changing threads would cost more than the parsing.
     pub async fn parse<T: Send + 'static>(self, parse: fn(&[u8]) -> Result<T>) -> Result<(T, Room)> {
         let Self { bytes, room } = self;
-        match room {
-            None => Ok((parse(&bytes)?, room)),
-            Some(_) => workers::urgent(move || Ok((parse(&bytes)?, room))).await,
+        if bytes.len() <= SMALL_BODY_BYTES {
+            return Ok((parse(&bytes)?, room));
         }
+        workers::urgent(move || Ok((parse(&bytes)?, room))).await
     }
 }
 
@@ -191,6 +195,18 @@ pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
     let format = media_type(request.headers()).and_then(Format::from_media_type);
     let format = format.ok_or(Refusal::WrongMediaType("text/csv or application/vnd.apache.parquet"))?;
     let weight = if format == Format::Parquet { PARQUET_WEIGHT } else { 1 };
-    let Upload { bytes, room } = Upload::read(request, weight).await?;
-    workers::bulk(move || Ok((tamsin_records::parse(format, bytes, labels)?, room))).await
+    let lane = admitted(request.extensions())?.lane.clone();
+    let Upload { bytes, mut room } = Upload::read(request, weight).await?;
+    loop {
+        // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
+        let (bytes, max_rows) = (bytes.clone(), room.bytes() / MIN_ROW_BYTES);
+        let parsed;
+        (parsed, room) = workers::bulk(move || (parse_within(max_rows, format, bytes, labels), room)).await;
+        match parsed {
+            Err(tamsin_records::Error::TooLarge) if max_rows < MAX_ROWS => {
+                lane.widen(&mut room, MAX_BODY_BYTES).await?
+            }
+            parsed => return Ok((parsed?, room)),
+        }
+    }
 }

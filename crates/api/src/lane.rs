@@ -11,6 +11,7 @@ use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use tamsin_client::shapes::MAX_BODY_BYTES;
 use tamsin_node::access::{Caller, Gate, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -38,8 +39,15 @@ pub struct Admitted {
     pub lane: Arc<Lane>,
 }
 
-/// A share of a lane's memory, given back on drop.
-pub type Room = Option<OwnedSemaphorePermit>;
+/// A share of a lane's memory, given back on drop. Every request starts with enough for a small body.
+#[derive(Default)]
+pub struct Room(Vec<OwnedSemaphorePermit>);
+
+impl Room {
+    pub fn bytes(&self) -> usize {
+        SMALL_BODY_BYTES + self.0.iter().map(OwnedSemaphorePermit::num_permits).sum::<usize>()
+    }
+}
 
 impl Lane {
     /// A lane for callers with any of `roles`, which takes `max_requests` at a time.
@@ -52,18 +60,14 @@ impl Lane {
         routes.route_layer(from_fn_with_state((gate, Arc::new(self)), admit))
     }
 
-    /// Waits its turn for `bytes` of memory.
-    pub async fn reserve(&self, bytes: usize) -> Result<Room> {
-        if bytes <= SMALL_BODY_BYTES {
-            return Ok(None);
+    /// Waits its turn for `room` to grow to `bytes`, or to the size of the largest body.
+    pub async fn widen(&self, room: &mut Room, bytes: usize) -> Result<()> {
+        let lacking = bytes.min(MAX_BODY_BYTES).saturating_sub(room.bytes());
+        if lacking > 0 {
+            let turn = tokio::time::timeout(PATIENCE, self.room.clone().acquire_many_owned(lacking as u32));
+            room.0.push(turn.await.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)?);
         }
-        let turn = self.room.clone().acquire_many_owned(bytes.min(ROOM_BYTES) as u32);
-        tokio::time::timeout(PATIENCE, turn)
-            .await
-            .ok()
-            .and_then(Result::ok)
-            .map(Some)
-            .ok_or(Refusal::Overloaded)
+        Ok(())
     }
 
     pub fn role_names(&self) -> String {

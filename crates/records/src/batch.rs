@@ -47,18 +47,18 @@ pub struct BatchBuilder {
     batch: Batch,
     stays_by_key: HashMap<(PatientId, String), u32>,
     key_bytes: usize,
-    bounded: bool,
+    max_rows: Option<usize>,
 }
 
 impl BatchBuilder {
-    /// One that refuses more than a request may hold.
-    pub fn bounded() -> Self {
-        Self { bounded: true, ..Self::default() }
+    /// One that refuses more than `max_rows`, and more keys than a request may hold.
+    pub fn bounded(max_rows: usize) -> Self {
+        Self { max_rows: Some(max_rows), ..Self::default() }
     }
 
     /// Adds the next record.
     pub fn push(&mut self, record: Record) -> Result<(), Error> {
-        if self.bounded && (self.batch.places.len() == MAX_ROWS || self.key_bytes > MAX_KEY_BYTES) {
+        if self.max_rows.is_some_and(|max| self.batch.places.len() == max || self.key_bytes > MAX_KEY_BYTES) {
             return Err(Error::TooLarge);
         }
         let stay = self.stay_of(record)?;

@@ -53,7 +53,12 @@ impl Format {
 
 /// Reads a whole request of at most [`MAX_ROWS`] rows, or refuses all of it.
 pub fn parse(format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error> {
-    let mut batch = BatchBuilder::bounded();
+    parse_within(MAX_ROWS, format, body, labels)
+}
+
+/// The same, for a caller who has room for only `max_rows`.
+pub fn parse_within(max_rows: usize, format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error> {
+    let mut batch = BatchBuilder::bounded(max_rows.min(MAX_ROWS));
     let sink = &mut |record: Record| batch.push(record);
     match format {
         Format::Csv => delimited::scan_csv(&body[..], labels, sink)?,

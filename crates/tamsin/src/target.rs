@@ -24,9 +24,14 @@ pub struct Target {
 }
 
 impl Target {
+    /// SITE as a folder, which does not exist if SITE is a URL.
+    pub fn folder(&self) -> &Path {
+        Path::new(&self.place)
+    }
+
     /// The site that was named, or each of the federation's. There is at least one.
     pub fn sites(&self) -> Result<Vec<Client>> {
-        let folder = Path::new(&self.place);
+        let folder = self.folder();
         let sites = if self.place.contains("://") {
             let ca = self.ca.as_ref().context("a URL needs --ca, the ca.pem that `tamsin init` made")?;
             self.token_file.as_ref().context("a URL needs --token-file; make a token with `tamsin token`")?;

@@ -36,7 +36,7 @@ pub struct Args {
     /// Read FHIR NDJSON, labelled by this CSV file of patient_id,encounter_id,sepsis_onset
     #[arg(long, value_name = "FILE")]
     fhir_labels: Option<PathBuf>,
-    /// Your own LOINC codes and units [default: those that ship]
+    /// Your own LOINC codes and units [default: the site folder's fhir.toml, or else those that ship]
     #[arg(long, value_name = "FILE", requires = "fhir_labels")]
     fhir_mapping: Option<PathBuf>,
     /// Print the result as JSON
@@ -58,7 +58,11 @@ pub fn run(args: Args) -> Result<()> {
                 sites.len() == 1,
                 "an export belongs to one hospital; name its folder, such as DIR/site-1"
             );
-            vec![Source::Stays(read_fhir(&args.paths, labels, args.fhir_mapping.as_deref())?)]
+            let mapping = match &args.fhir_mapping {
+                Some(file) => Mapping::read(file)?,
+                None => Mapping::of_site(args.target.folder())?,
+            };
+            vec![Source::Stays(read_fhir(&args.paths, labels, &mapping)?)]
         }
         None => share_out(&args.paths, &sites)?.into_iter().map(Source::Files).collect(),
     };
@@ -127,7 +131,7 @@ fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
     Ok(shares)
 }
 
-fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: Option<&Path>) -> Result<Vec<Stay>> {
+fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: &Mapping) -> Result<Vec<Stay>> {
     let mut files = Vec::new();
     for path in paths {
         match path.read_dir() {
@@ -140,7 +144,7 @@ fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: Option<&Path>) -> Result
     }
     ensure!(!files.is_empty(), "found no .ndjson file");
     files.sort();
-    let export = read_export(&files, labels, &mapping.map(Mapping::read).transpose()?.unwrap_or_default())?;
+    let export = read_export(&files, labels, mapping)?;
     if export.unlabelled_observations > 0 {
         eprintln!(
             "Skipping {} observations of encounters that have no label.",

@@ -3,6 +3,7 @@
 
 mod certificates;
 mod command_line;
+mod http;
 
 /// The binary under test.
 const TAMSIN: &str = env!("CARGO_BIN_EXE_tamsin");
