@@ -1,0 +1,161 @@
+//! What every simulated node shares: true time, the agenda of events, and its machine's clock.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use tamsin_protocol::Millis;
+
+use crate::dice::Dice;
+use crate::network::Network;
+use crate::oracle::Oracle;
+use crate::{Scenario, Tally, hub, ledger, site};
+
+/// A machine, by its index among its kind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Node {
+    Hub(usize),
+    Site(usize),
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Hub(hub) => write!(f, "hub-{}", hub + 1),
+            Self::Site(site) => write!(f, "site-{}", site + 1),
+        }
+    }
+}
+
+/// One run of a node's process. What is addressed to it dies with it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Process {
+    pub node: Node,
+    pub run: u64,
+}
+
+pub(crate) enum Event {
+    Start(Node),
+    Hub(Process, hub::Input),
+    Site(Process, site::Input),
+    Ledger(Process, ledger::Request),
+    Client,
+    Fault,
+    Operator,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Machine {
+    /// The run of the process that is up, if one is.
+    pub run: Option<u64>,
+    pub paused_until: Millis,
+    /// What the clock read at time zero, and how far it moves in 1,000 ms.
+    clock: (Millis, Millis),
+}
+
+pub(crate) struct Env<'t> {
+    pub scenario: Scenario,
+    pub now: Millis,
+    pub dice: Dice,
+    pub network: Network,
+    pub oracle: Oracle,
+    pub tally: Tally,
+    /// What the hubs' wall clocks add to true time. It jumps about.
+    pub wall_offset_ms: u64,
+    machines: Vec<Machine>,
+    /// By time, and then in order of scheduling.
+    agenda: BTreeMap<(Millis, u64), Box<Event>>,
+    serial: u64,
+    trace: Option<&'t mut dyn FnMut(String)>,
+}
+
+impl<'t> Env<'t> {
+    pub fn new(scenario: Scenario, trace: Option<&'t mut dyn FnMut(String)>) -> Self {
+        Self {
+            now: 0,
+            dice: Dice::new(scenario.seed, 1),
+            network: Network::new(&scenario),
+            oracle: Oracle::new(&scenario),
+            tally: Tally::default(),
+            wall_offset_ms: 0,
+            machines: vec![Machine::default(); scenario.hubs + scenario.sites],
+            agenda: BTreeMap::new(),
+            serial: 0,
+            scenario,
+            trace,
+        }
+    }
+
+    pub fn note(&mut self, line: fmt::Arguments) {
+        if let Some(trace) = &mut self.trace {
+            trace(format!("{:>6} {line}", self.now));
+        }
+    }
+
+    /// A number never used before.
+    pub fn serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn at(&mut self, time: Millis, event: Event) {
+        let serial = self.serial();
+        self.agenda.insert((time, serial), Box::new(event));
+    }
+
+    /// Schedules `event` for some time within `longest`.
+    pub fn soon(&mut self, longest: Millis, event: Event) {
+        let time = self.now + self.dice.span(longest);
+        self.at(time, event);
+    }
+
+    /// Moves time on to the next event that can be delivered.
+    pub fn next(&mut self) -> Event {
+        loop {
+            let ((time, serial), event) = self.agenda.pop_first().expect("the operator always comes back");
+            self.now = time;
+            let (Event::Hub(process, _) | Event::Site(process, _)) = *event else { return *event };
+            let Machine { run, paused_until, .. } = *self.machine(process.node);
+            if run == Some(process.run) {
+                if paused_until <= time {
+                    return *event;
+                }
+                // The old serial keeps each link's messages in order.
+                self.agenda.insert((paused_until, serial), event);
+            }
+        }
+    }
+
+    /// Starts a process, on a clock that has nothing to do with its predecessor's.
+    pub fn boot(&mut self, node: Node) -> Process {
+        let (run, drift) = (self.serial(), self.scenario.drift_permille);
+        let clock = (self.dice.within(0..=100_000), self.dice.pick(&[1_000 - drift, 1_000, 1_000 + drift]));
+        *self.machine_mut(node) = Machine { run: Some(run), paused_until: 0, clock };
+        Process { node, run }
+    }
+
+    pub fn process(&self, node: Node) -> Option<Process> {
+        self.machine(node).run.map(|run| Process { node, run })
+    }
+
+    /// What a node's steady clock reads. It runs on through pauses.
+    pub fn clock(&self, node: Node) -> Millis {
+        let (origin, rate) = self.machine(node).clock;
+        origin + self.now * rate / 1_000
+    }
+
+    pub fn machine(&self, node: Node) -> &Machine {
+        &self.machines[self.index(node)]
+    }
+
+    pub fn machine_mut(&mut self, node: Node) -> &mut Machine {
+        let index = self.index(node);
+        &mut self.machines[index]
+    }
+
+    fn index(&self, node: Node) -> usize {
+        match node {
+            Node::Hub(hub) => hub,
+            Node::Site(site) => self.scenario.hubs + site,
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! What goes wrong.
+
+use tamsin_protocol::{Millis, State};
+
+use crate::Patients;
+use crate::env::{Event, Node};
+use crate::network::Way;
+use crate::workshop::Disk;
+use crate::world::World;
+
+/// A kind of fault. Each ends by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// A hub dies, most often the leader.
+    CrashHub,
+    /// A site dies, and loses what it had not saved.
+    CrashSite,
+    /// Every node dies at once.
+    CrashAll,
+    /// A hub freezes.
+    PauseHub,
+    /// A site freezes.
+    PauseSite,
+    /// A hub cannot reach some sites, one way or both.
+    PartitionHub,
+    /// A site cannot reach some hubs, one way or both.
+    PartitionSite,
+    /// A node's links break, with messages under way.
+    BreakLinks,
+    /// One hub or all cannot reach the ledger.
+    LoseLedger,
+    /// A site dies, and comes back with an empty disk or an old copy.
+    SwapDisk,
+    /// The hubs die, and come back with a shorter ledger.
+    RollBackLedger,
+    /// The hubs' wall clocks jump, either way.
+    JumpWallClock,
+    /// A minority of hubs dies, the leader among them, and etcd holds an election.
+    LoseMinority,
+}
+
+impl Fault {
+    /// Those that may be mixed freely.
+    pub(crate) const UNRULY: [Self; 12] = [
+        Self::CrashHub,
+        Self::CrashSite,
+        Self::CrashAll,
+        Self::PauseHub,
+        Self::PauseSite,
+        Self::PartitionHub,
+        Self::PartitionSite,
+        Self::BreakLinks,
+        Self::LoseLedger,
+        Self::SwapDisk,
+        Self::RollBackLedger,
+        Self::JumpWallClock,
+    ];
+}
+
+/// The longest that etcd takes to elect a leader.
+const ELECTION_MS: Millis = 1_700;
+
+impl World<'_> {
+    /// Injects one fault, and returns the least time before the next.
+    pub(crate) fn strike(&mut self, fault: Fault) -> Millis {
+        let (hubs, sites) = (self.hubs.len(), self.sites.len());
+        let leader = self.hubs.iter().position(|hub| hub.as_ref().is_some_and(|hub| hub.is_leading()));
+        let dice = &mut self.env.dice;
+        let hub = leader.filter(|_| !dice.one_in(4)).unwrap_or(dice.index(hubs));
+        let (site, mut some) = (dice.index(sites), dice.bits() | dice.bits());
+        let ways = dice.pick(&[&[Way::ToHub, Way::ToSite][..], &[Way::ToHub], &[Way::ToSite]]);
+        let until = self.env.now + dice.span(self.env.scenario.fault_ms);
+        let mut some = || {
+            some = some.rotate_right(1);
+            some & 1 == 1
+        };
+        self.env.tally.faults += 1;
+        self.env.note(format_args!("FAULT {fault:?} ({:?}, {:?}) until {until}", Node::Hub(hub), Node::Site(site)));
+        match fault {
+            Fault::CrashHub => self.crash(Node::Hub(hub), until),
+            Fault::CrashSite => self.crash(Node::Site(site), until),
+            Fault::CrashAll => self.nodes().for_each(|node| self.crash(node, until)),
+            Fault::PauseHub => self.pause(Node::Hub(hub), until),
+            Fault::PauseSite => self.pause(Node::Site(site), until),
+            Fault::PartitionHub => (0..sites).filter(|_| some()).for_each(|site| self.block(site, hub, ways, until)),
+            Fault::PartitionSite => (0..hubs).filter(|_| some()).for_each(|hub| self.block(site, hub, ways, until)),
+            Fault::BreakLinks if self.witness.is_some() => {}
+            Fault::BreakLinks => self.env.sever(if some() { Node::Site(site) } else { Node::Hub(hub) }, true),
+            Fault::LoseLedger if some() => self.ledger.cut_off(hub, until),
+            Fault::LoseLedger => (0..hubs).for_each(|hub| self.ledger.cut_off(hub, until)),
+            Fault::SwapDisk => self.swap_disk(site, until),
+            Fault::RollBackLedger => self.roll_back_ledger(until),
+            Fault::JumpWallClock => self.env.wall_offset_ms = self.env.dice.within(0..=1 << 40),
+            Fault::LoseMinority => {
+                let elected = self.env.now + self.env.dice.within(0..=ELECTION_MS);
+                (0..hubs).for_each(|hub| self.ledger.cut_off(hub, elected));
+                (0..hubs / 2).for_each(|next| self.crash(Node::Hub((hub + next) % hubs), until));
+                return (until - self.env.now).max(self.env.scenario.lease_ms);
+            }
+        }
+        0
+    }
+
+    fn is_spared(&self, node: Node) -> bool {
+        self.witness.is_some_and(|witness| node == Node::Site(witness))
+    }
+
+    fn crash(&mut self, node: Node, until: Millis) {
+        if self.is_spared(node) || self.env.machine_mut(node).run.take().is_none() {
+            return;
+        }
+        match node {
+            Node::Hub(hub) => self.hubs[hub] = None,
+            Node::Site(site) => self.sites[site] = None,
+        }
+        let abruptly = self.witness.is_none() && self.env.dice.one_in(2);
+        self.env.sever(node, abruptly);
+        let restart = until + self.env.dice.span(500);
+        self.env.at(restart, Event::Start(node));
+    }
+
+    fn pause(&mut self, node: Node, until: Millis) {
+        if !self.is_spared(node) {
+            let machine = self.env.machine_mut(node);
+            machine.paused_until = machine.paused_until.max(until);
+        }
+    }
+
+    fn block(&mut self, site: usize, hub: usize, ways: &[Way], until: Millis) {
+        if !self.is_spared(Node::Site(site)) {
+            ways.iter().for_each(|&way| self.env.network.block(site, hub, way, until));
+        }
+    }
+
+    fn swap_disk(&mut self, site: usize, until: Millis) {
+        if self.is_spared(Node::Site(site)) {
+            return;
+        }
+        self.crash(Node::Site(site), until);
+        let (backups, oracle) = (&self.backups[site], &mut self.env.oracle);
+        self.disks[site] = backups.get(self.env.dice.index(backups.len() + 1)).cloned().unwrap_or_default();
+        oracle.excused[site] |= self.disks[site].traces() & oracle.promised.accepted;
+        self.env.note(format_args!("its disk now holds {:?}", self.disks[site].held));
+        self.env.oracle.forgive(&self.disks);
+    }
+
+    /// Nobody can notice a rollback while all who know better are out of reach. So if a site that has
+    /// saved a later head is healthy, it is kept so until the ledger halts, and every promise must hold
+    /// throughout. If none is, only the ledger's own promises must, and the rest once it is recovered.
+    fn roll_back_ledger(&mut self, until: Millis) {
+        let length = self.ledger.entries().len();
+        let length = length - self.env.dice.span(length as u64) as usize;
+        self.ledger.roll_back(&mut self.env, length);
+        let mut state = State::new(&self.env.scenario.charter());
+        self.ledger.entries().iter().for_each(|entry| state.apply(entry));
+
+        let knows_better = |disk: &Disk| disk.head.is_some_and(|signed| !state.contains(&signed.head));
+        self.witness = (0..self.sites.len()).find(|&site| knows_better(&self.disks[site]) && self.is_healthy(site));
+        (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
+        self.env.note(format_args!("the ledger has {length} entries; witness {:?}", self.witness.map(Node::Site)));
+
+        let oracle = &mut self.env.oracle;
+        (oracle.ledger, oracle.rolled_back) = (state, true);
+        oracle.forgive(&self.disks);
+        if self.witness.is_none() {
+            oracle.promised = oracle.in_ledger();
+            oracle.excused.fill(Patients::ALL);
+        }
+    }
+
+    fn is_healthy(&self, site: usize) -> bool {
+        let (machine, now) = (self.env.machine(Node::Site(site)), self.env.now);
+        let linked = (0..self.hubs.len()).all(|hub| self.env.network.is_clear(site, hub, now));
+        machine.run.is_some() && machine.paused_until <= now && linked && self.env.network.noticed_by <= now
+    }
+}

@@ -1,0 +1,109 @@
+//! Drives a production [`Hub`] as its daemon does.
+
+use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
+use tamsin_protocol::{Answer, Entry, Millis, Position, Query, Reply, State, ToHub, ToSite};
+
+use crate::Patients;
+use crate::env::{Env, Event, Node, Process};
+use crate::ledger::Request;
+use crate::scenario::{blank_signer, site_key};
+
+const TICK_MS: Millis = 100;
+/// A write with no answer after this long is given up, though it may still land.
+const GIVE_UP_MS: Millis = 3_000;
+
+pub(crate) enum Input {
+    Tick,
+    Connect(LinkId, usize),
+    Message(LinkId, ToHub),
+    Closed(LinkId),
+    Page { entries: Vec<Entry>, pulse: u64 },
+    Outcome { attempt: u64, written: bool },
+    Merged(Position, Patients),
+}
+
+pub(crate) struct HubProcess {
+    process: Process,
+    hub: Hub,
+    /// The position that the read in flight starts after.
+    reading: Option<Position>,
+    /// The write in flight, and when it began.
+    writing: Option<(u64, Millis)>,
+}
+
+impl HubProcess {
+    pub fn start(env: &mut Env, index: usize) -> Self {
+        let process = env.boot(Node::Hub(index));
+        let charter = env.scenario.charter();
+        let state = State::new(&charter);
+        let (index, hubs) = (index as u8 + 1, env.scenario.hubs as u8);
+        let settings = Settings { index, hubs, run: process.run, charter, signer: blank_signer() };
+        env.soon(TICK_MS, Event::Hub(process, Input::Tick));
+        Self { process, hub: Hub::new(settings, state, env.clock(process.node)), reading: None, writing: None }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.hub.is_leading()
+    }
+
+    pub fn handle(&mut self, env: &mut Env, input: Input) {
+        let (node, latency_ms) = (self.process.node, env.scenario.latency_ms);
+        let now = env.clock(node);
+        match input {
+            Input::Tick => self.tick(env, now),
+            Input::Connect(link, site) => self.hub.connect(link, site_key(site)),
+            Input::Message(link, message) if env.network.carries(link) => {
+                env.note(format_args!("{node:?} gets on {link}: {message:?}"));
+                self.hub.receive(now, link, message);
+            }
+            Input::Message(..) => {}
+            Input::Closed(link) => self.hub.disconnect(link),
+            Input::Page { entries, pulse } => {
+                if self.reading.take() == Some(self.hub.state().position()) {
+                    self.hub.observe(now, &entries, pulse);
+                }
+            }
+            Input::Outcome { attempt, written } => match self.writing.take_if(|(ours, _)| *ours == attempt) {
+                Some(_) if written => self.hub.written(now),
+                Some(_) => self.hub.overtaken(now),
+                None => {}
+            },
+            Input::Merged(id, model) => self.hub.merged(id, model.to_model()),
+        }
+        if let Some(write) = self.hub.draft(now, env.now + env.wall_offset_ms) {
+            let attempt = env.serial();
+            self.writing = Some((attempt, now));
+            env.soon(latency_ms, Event::Ledger(self.process, Request::Write { attempt, write }));
+        }
+        for output in self.hub.take_outputs() {
+            self.carry_out(env, output);
+        }
+    }
+
+    fn tick(&mut self, env: &mut Env, now: Millis) {
+        env.at(env.now + TICK_MS, Event::Hub(self.process, Input::Tick));
+        if self.writing.take_if(|(_, since)| now >= *since + GIVE_UP_MS).is_some() {
+            self.hub.overtaken(now);
+        }
+        if self.hub.is_following() && self.reading.is_none() {
+            let position = *self.reading.insert(self.hub.state().position());
+            env.soon(env.scenario.latency_ms, Event::Ledger(self.process, Request::Read { from: position + 1 }));
+        }
+    }
+
+    fn carry_out(&mut self, env: &mut Env, output: Output) {
+        match output {
+            Output::Send(link, message) => env.send_to_site(link, message),
+            Output::Close(link) => env.close(link),
+            Output::Merge(merge) => {
+                let model = Patients::in_model(merge.contributions.iter().flat_map(|each| &each.parts));
+                env.soon(env.scenario.chore_ms, Event::Hub(self.process, Input::Merged(merge.id, model)));
+            }
+            Output::Answer(link, _, id, query) => {
+                let Query::Erasures { tokens, .. } = query else { unreachable!("clients ask nothing else") };
+                let statuses = tokens.into_iter().map(|token| self.hub.state().status(token)).collect();
+                env.send_to_site(link, ToSite::Reply(id, Reply::Answer(Answer::Erasures(statuses))));
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Runs the production protocol under seeded faults, on simulated time.
+//!
+//! The hubs and sites are the very state machines that the daemons run. All around them is a model:
+//! the ledger, the network, clocks, disks and training. A model here is simply the set of patients that
+//! it saw, so the [oracle](oracle) always knows what each site could answer from, and checks every
+//! promise after every step. When the faults end, everything must complete.
+//!
+//! A seed decides the scenario and every event in it, so it replays a failure exactly.
+
+mod dice;
+mod env;
+mod faults;
+mod hub;
+mod ledger;
+mod network;
+mod oracle;
+mod patients;
+mod scenario;
+mod site;
+mod workshop;
+mod world;
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rayon::prelude::*;
+use serde::Serialize;
+
+pub use faults::Fault;
+pub use oracle::Violation;
+pub use patients::Patients;
+pub use scenario::Scenario;
+use world::World;
+
+/// How much happened, which shows that passing was not trivial.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Tally {
+    /// Events, after each of which the promises were checked.
+    pub steps: u64,
+    /// Simulated time.
+    pub simulated_ms: u64,
+    /// Faults injected.
+    pub faults: u64,
+    /// Times that a hub took the lead.
+    pub takeovers: u64,
+    /// Times that a rolled-back ledger was halted for a recovery.
+    pub recoveries: u64,
+    /// Erasures completed.
+    pub erasures: u64,
+}
+
+impl std::ops::AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.steps += other.steps;
+        self.simulated_ms += other.simulated_ms;
+        self.faults += other.faults;
+        self.takeovers += other.takeovers;
+        self.recoveries += other.recoveries;
+        self.erasures += other.erasures;
+    }
+}
+
+/// A promise that was broken, and how to see it again.
+#[derive(Debug, thiserror::Error)]
+#[error("seed {seed}, at {at_ms} ms: {violation}")]
+pub struct Failure {
+    /// Replays it.
+    pub seed: u64,
+    /// When, in simulated time.
+    pub at_ms: u64,
+    /// What went wrong.
+    pub violation: Violation,
+}
+
+/// Runs one scenario, and hands `trace` a line for each thing that happens.
+pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<Tally, Failure> {
+    let seed = scenario.seed;
+    let mut world = World::new(scenario, trace.map(|trace| trace as _));
+    let ending = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or(Err(Violation::Panic));
+    ending.map_err(|violation| Failure { seed, at_ms: world.now(), violation })
+}
+
+/// Runs the scenario of each seed, on all cores, and calls `progress` after each. Failures are in order
+/// of seed.
+pub fn sweep(seeds: Range<u64>, progress: impl Fn() + Sync) -> (Tally, Vec<Failure>) {
+    let one = |seed| {
+        let ending = run(Scenario::of(seed), None);
+        progress();
+        ending.map_or_else(|failure| (Tally::default(), vec![failure]), |tally| (tally, Vec::new()))
+    };
+    seeds.into_par_iter().map(one).reduce(Default::default, |(mut tally, mut failures), (more, failed)| {
+        tally += more;
+        failures.extend(failed);
+        (tally, failures)
+    })
+}

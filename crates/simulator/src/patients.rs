@@ -1,0 +1,76 @@
+//! Sets of patients, which stand in for records, checkpoints and models alike.
+
+use std::fmt;
+use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Sub, SubAssign};
+
+use tamsin_protocol::{Part, Token};
+
+/// Some of the 64 patients that a simulation can have. Patient `n`'s token is the byte `n`, repeated.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Patients(pub(crate) u64);
+
+impl Patients {
+    pub(crate) const ALL: Self = Self(u64::MAX);
+
+    pub(crate) fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub(crate) fn has(self, token: Token) -> bool {
+        self.0 >> token.0[0] & 1 == 1
+    }
+
+    pub(crate) fn tokens(self) -> impl Iterator<Item = Token> {
+        let rests = std::iter::successors(Some(self.0), |rest| Some(rest & rest.wrapping_sub(1)));
+        rests.take_while(|&rest| rest != 0).map(|rest| Token([rest.trailing_zeros() as u8; 16]))
+    }
+
+    /// A model that saw these patients.
+    pub(crate) fn to_model(self) -> Vec<Part> {
+        vec![Part::new(self.0.to_le_bytes().to_vec())]
+    }
+
+    /// The patients that a model saw.
+    pub(crate) fn in_model<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Self {
+        let seen = |part: &Part| u64::from_le_bytes(part.bytes()[..].try_into().expect("made by `to_model`"));
+        Self(parts.into_iter().map(seen).fold(0, u64::bitor))
+    }
+}
+
+impl FromIterator<Token> for Patients {
+    fn from_iter<I: IntoIterator<Item = Token>>(tokens: I) -> Self {
+        Self(tokens.into_iter().fold(0, |set, token| set | 1 << token.0[0]))
+    }
+}
+
+/// In hexadecimal, like the tokens beside them in a trace.
+impl fmt::Debug for Patients {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let numbers: Vec<String> = self.tokens().map(|token| format!("{:02x}", token.0[0])).collect();
+        write!(f, "{{{}}}", numbers.join(" "))
+    }
+}
+
+macro_rules! operators {
+    ($($op:ident $method:ident, $assign:ident $assign_method:ident: $bits:expr;)*) => {$(
+        impl $op for Patients {
+            type Output = Self;
+
+            fn $method(self, other: Self) -> Self {
+                Self($bits(self.0, other.0))
+            }
+        }
+
+        impl $assign for Patients {
+            fn $assign_method(&mut self, other: Self) {
+                *self = self.$method(other);
+            }
+        }
+    )*};
+}
+
+operators! {
+    BitOr bitor, BitOrAssign bitor_assign: u64::bitor;
+    BitAnd bitand, BitAndAssign bitand_assign: u64::bitand;
+    Sub sub, SubAssign sub_assign: |these: u64, those: u64| these & !those;
+}

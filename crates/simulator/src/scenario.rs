@@ -1,0 +1,116 @@
+//! The shape of one simulation. Each seed turns a different mix of faults on and the rest off, because
+//! a little of everything in every run would hide the bugs that need a lot of one thing.
+
+use std::sync::LazyLock;
+
+use ed25519_dalek::{Signature, SignatureError, SigningKey, VerifyingKey};
+use tamsin_protocol::{Charter, Course, Layout, Millis, Recipe, Signer};
+
+use crate::Fault;
+use crate::dice::Dice;
+
+const SITES_MAX: usize = 5;
+
+/// What is simulated. Times are the longest of their kind; each instance is drawn at random.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides every event.
+    pub seed: u64,
+    /// How many hubs.
+    pub hubs: usize,
+    /// How many sites.
+    pub sites: usize,
+    /// How many patients. The fewer, the more often a load and an erasure meet.
+    pub patients: u64,
+    /// The length of a lease.
+    pub lease_ms: Millis,
+    /// How long clients and faults go on.
+    pub duration_ms: Millis,
+    /// The time between two clients' requests.
+    pub request_gap_ms: Millis,
+    /// Whether operators change recipes and remove hospitals.
+    pub governed: bool,
+    /// A message's time on the network, or to or from the ledger.
+    pub latency_ms: Millis,
+    /// A disk write, a merge or a prediction.
+    pub chore_ms: Millis,
+    /// A retrain.
+    pub training_ms: Millis,
+    /// How far a clock's rate may be off, in thousandths. The protocol allows for 25.
+    pub drift_permille: u64,
+    /// The kinds of fault that may strike.
+    pub faults: Vec<Fault>,
+    /// The time between two faults.
+    pub fault_gap_ms: Millis,
+    /// How long a fault lasts.
+    pub fault_ms: Millis,
+    /// Whether a site that has begun to serve must never stop.
+    pub always_serving: bool,
+}
+
+impl Scenario {
+    /// The scenario that a seed stands for.
+    pub fn of(seed: u64) -> Self {
+        let mut dice = Dice::new(seed, 0);
+        let scenario = Self {
+            seed,
+            hubs: dice.pick(&[1, 3, 3, 3, 5]),
+            sites: dice.pick(&[1, 2, 2, 3, 3, 4, SITES_MAX]),
+            patients: dice.pick(&[8, 24, 64]),
+            lease_ms: dice.pick(&[1_000, 2_000, 5_000]),
+            duration_ms: dice.pick(&[10_000, 15_000, 25_000]),
+            request_gap_ms: dice.pick(&[400, 1_000, 2_000]),
+            governed: dice.one_in(4),
+            latency_ms: dice.pick(&[2, 40, 150]),
+            chore_ms: dice.pick(&[2, 50, 1_500]),
+            training_ms: dice.pick(&[10, 500, 3_000, 14_000]),
+            drift_permille: 25,
+            faults: Fault::UNRULY.into_iter().filter(|_| dice.one_in(2)).collect(),
+            fault_gap_ms: dice.pick(&[1_000, 4_000, 10_000]),
+            fault_ms: dice.pick(&[1_000, 6_000, 12_000]),
+            always_serving: false,
+        };
+        if dice.one_in(16) { scenario.losing_a_minority() } else { scenario }
+    }
+
+    /// The one failure that must not cost a single prediction, at the default lease.
+    fn losing_a_minority(self) -> Self {
+        Self {
+            hubs: self.hubs.max(3),
+            lease_ms: 5_000,
+            governed: false,
+            latency_ms: self.latency_ms.min(40),
+            chore_ms: self.chore_ms.min(50),
+            faults: vec![Fault::LoseMinority],
+            always_serving: true,
+            ..self
+        }
+    }
+
+    pub(crate) fn charter(&self) -> Charter {
+        let sites = (0..self.sites).map(site_key).collect();
+        Charter { origin: "simulation".into(), sites, course: course(0), lease_ms: self.lease_ms }
+    }
+}
+
+pub(crate) fn course(seed: u64) -> Course {
+    let recipe = Recipe { learner: "sets".into(), seed, features: String::new(), settings: String::new() };
+    Course { recipe, layout: Layout { shards: 1, slices: 1 } }
+}
+
+pub(crate) fn site_key(site: usize) -> VerifyingKey {
+    static KEYS: LazyLock<[VerifyingKey; SITES_MAX]> =
+        LazyLock::new(|| std::array::from_fn(|site| SigningKey::from_bytes(&[site as u8; 32]).verifying_key()));
+    KEYS[site]
+}
+
+/// Links check signatures, not the state machines, and real ones would be most of a simulation's cost.
+pub(crate) fn blank_signer() -> Signer {
+    struct Blank;
+    impl ed25519_dalek::Signer<Signature> for Blank {
+        fn try_sign(&self, _: &[u8]) -> Result<Signature, SignatureError> {
+            Ok(Signature::from_bytes(&[0; 64]))
+        }
+    }
+    Box::new(Blank)
+}

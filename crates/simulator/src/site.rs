@@ -1,0 +1,284 @@
+//! Drives a production [`Site`] as its daemon does.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tamsin_protocol::hub::LinkId;
+use tamsin_protocol::site::{Errand, Outcome, Output, Settings, Site};
+use tamsin_protocol::{
+    Answer, CallId, Holding, Lessee, Millis, Position, Reply, Request, SignedHead, SiteId, ToHub, ToSite, Token,
+};
+
+use crate::Patients;
+use crate::env::{Env, Event, Node, Process};
+use crate::oracle::Told;
+use crate::scenario::blank_signer;
+use crate::workshop::{Disk, Report, View, Workshop};
+
+const TICK_MS: Millis = 100;
+
+pub(crate) enum Input {
+    Tick,
+    Message(LinkId, ToSite),
+    Closed(LinkId),
+    Submit(Errand),
+    Recover,
+    /// The oldest save is durable.
+    Saved,
+    Load(Vec<(Token, Option<Holding>)>),
+    RollBack,
+    Trained,
+    /// The workshop's oldest report arrives.
+    Reported,
+    /// The last prediction from an old version has ended.
+    Released(Position),
+}
+
+/// A version that a prediction could answer from.
+struct Installed {
+    position: Position,
+    model: Patients,
+    until: Millis,
+    /// New predictions get it. The others are held only by predictions in progress.
+    newest: bool,
+}
+
+/// What a client waits for.
+enum Waiting {
+    Load(Patients),
+    /// With what all clients had been told when it asked.
+    Statuses(Vec<Token>, Told),
+}
+
+pub(crate) struct SiteProcess {
+    index: usize,
+    process: Process,
+    pub site: Site,
+    pub workshop: Workshop,
+    /// By hub.
+    links: Vec<Option<LinkId>>,
+    greeted_by: Option<LinkId>,
+    installed: Vec<Installed>,
+    has_served: bool,
+    saves: VecDeque<(SignedHead, Vec<Request>, Option<(CallId, Outcome)>)>,
+    /// The requests of every save so far, durable or not.
+    requests: Vec<Request>,
+    reports: VecDeque<Report>,
+    waiting: BTreeMap<CallId, Waiting>,
+}
+
+impl SiteProcess {
+    pub fn start(env: &mut Env, index: usize, disk: &Disk) -> Self {
+        let process = env.boot(Node::Site(index));
+        let settings = Settings {
+            lessee: Lessee { site: SiteId(index as u16 + 1), run: process.run },
+            origin: env.oracle.ledger.origin().into(),
+            signer: blank_signer(),
+            secret: [index as u8; 32],
+            lease_ms: env.scenario.lease_ms,
+        };
+        env.soon(TICK_MS, Event::Site(process, Input::Tick));
+        Self {
+            index,
+            process,
+            site: Site::new(settings, disk.head),
+            workshop: Workshop::default(),
+            links: vec![None; env.scenario.hubs],
+            greeted_by: None,
+            installed: Vec::new(),
+            has_served: false,
+            saves: VecDeque::new(),
+            requests: Vec::new(),
+            reports: VecDeque::new(),
+            waiting: BTreeMap::new(),
+        }
+    }
+
+    /// Everyone whom an answer given right now could owe something to.
+    pub fn exposed(&self, env: &Env) -> Patients {
+        self.leased(env).fold(Patients::default(), |exposed, version| exposed | version.model)
+    }
+
+    /// The model that a new prediction would get.
+    pub fn serving(&self, env: &Env) -> Option<Patients> {
+        self.leased(env).find(|version| version.newest).map(|version| version.model)
+    }
+
+    pub fn has_stopped_serving(&self, env: &Env) -> bool {
+        self.has_served && self.serving(env).is_none()
+    }
+
+    fn leased(&self, env: &Env) -> impl Iterator<Item = &Installed> {
+        let now = env.clock(self.process.node);
+        self.installed.iter().filter(move |version| now < version.until)
+    }
+
+    pub fn handle(&mut self, env: &mut Env, disk: &mut Disk, input: Input) {
+        let now = env.clock(self.process.node);
+        match input {
+            Input::Tick => self.tick(env),
+            Input::Message(link, message) => self.receive(env, disk, link, message),
+            Input::Closed(link) => self.drop_link(env, link),
+            Input::Submit(errand) => self.submit(env, errand),
+            Input::Recover => self.site.recover(Vec::new()),
+            Input::Saved => {
+                let (head, requests, then) = self.saves.pop_front().expect("one event for each save");
+                disk.save(head, &requests);
+                then.into_iter().for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
+            }
+            Input::Load(admitted) => {
+                let holdings = self.workshop.load(disk, admitted);
+                env.note(format_args!("{:?} now holds {:?}", self.process.node, disk.held));
+                self.submit(env, Errand::Confirm(holdings));
+            }
+            Input::RollBack => {
+                let report = self.workshop.roll_back(disk, Patients(env.dice.bits()));
+                self.report(env, report);
+            }
+            Input::Trained => {
+                let reports = self.workshop.finish(disk);
+                env.note(format_args!("{:?} has trained on {:?}", self.process.node, disk.trained));
+                self.report(env, reports);
+            }
+            Input::Reported => match self.reports.pop_front().expect("one event for each report") {
+                Report::Contribution(order, contribution) => self.site.contributed(order, contribution),
+                Report::Purged(purges) => self.site.purged(purges),
+            },
+            Input::Released(position) => {
+                let old = self.installed.iter().position(|version| version.position == position && !version.newest);
+                self.installed.remove(old.expect("one event for each old version"));
+                self.site.released(position);
+            }
+        }
+        self.site.advance(now, &View(disk, &self.requests));
+        for output in self.site.take_outputs() {
+            self.carry_out(env, disk, output);
+        }
+        if self.workshop.begin(disk) {
+            self.soon(env, env.scenario.training_ms, Input::Trained);
+        }
+        self.has_served |= self.serving(env).is_some();
+    }
+
+    fn tick(&mut self, env: &mut Env) {
+        env.at(env.now + TICK_MS, Event::Site(self.process, Input::Tick));
+        for (hub, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.is_none()) {
+            *link = env.dial(self.index, hub);
+        }
+    }
+
+    fn receive(&mut self, env: &mut Env, disk: &Disk, link: LinkId, message: ToSite) {
+        if !env.network.carries(link) || !self.links.contains(&Some(link)) {
+            return;
+        }
+        let node = self.process.node;
+        env.note(format_args!("{node:?} gets on {link}: {message:?}"));
+        if self.greeted_by == Some(link) {
+            self.site.receive(env.clock(node), message, &View(disk, &self.requests));
+        } else if message == ToSite::Greeting {
+            self.greeted_by.into_iter().for_each(|old| self.drop_link(env, old));
+            self.greeted_by = Some(link);
+            self.site.greeted();
+        }
+    }
+
+    fn drop_link(&mut self, env: &mut Env, link: LinkId) {
+        env.close(link);
+        self.links.iter_mut().for_each(|slot| _ = slot.take_if(|id| *id == link));
+        if self.greeted_by.take_if(|id| *id == link).is_some() {
+            self.site.disconnected();
+        }
+    }
+
+    fn submit(&mut self, env: &mut Env, errand: Errand) {
+        env.note(format_args!("{:?} is asked: {errand:?}", self.process.node));
+        let waiting = match &errand {
+            Errand::Confirm(holdings) => Some(Waiting::Load(holdings.iter().map(|&(token, _)| token).collect())),
+            Errand::Erase(tokens) | Errand::Query(tamsin_protocol::Query::Erasures { tokens, .. }) => {
+                Some(Waiting::Statuses(tokens.clone(), env.oracle.told))
+            }
+            _ => None,
+        };
+        let id = self.site.submit(env.clock(self.process.node), errand);
+        self.waiting.extend(waiting.map(|waiting| (id, waiting)));
+    }
+
+    /// Tells a client how its errand ended.
+    fn finish(&mut self, env: &mut Env, disk: &Disk, id: CallId, outcome: Outcome) {
+        env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
+        match (self.waiting.remove(&id), outcome) {
+            (_, Outcome::Admitted(admitted)) => self.soon(env, env.scenario.chore_ms, Input::Load(admitted)),
+            (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
+                env.oracle.confirmed[self.index] |= patients;
+            }
+            (Some(Waiting::Statuses(tokens, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
+                env.oracle.acknowledged(tokens.iter().copied().collect(), disk);
+                env.oracle.answered(&tokens, statuses.iter(), before);
+            }
+            (Some(Waiting::Statuses(tokens, before)), Outcome::Reply(Reply::Answer(Answer::Erasures(statuses)))) => {
+                env.oracle.answered(&tokens, statuses.iter().flatten(), before);
+            }
+            _ => {}
+        }
+    }
+
+    fn carry_out(&mut self, env: &mut Env, disk: &Disk, output: Output) {
+        let chore_ms = env.scenario.chore_ms;
+        match output {
+            Output::Send(message) => {
+                if matches!(message, ToHub::Ask { .. } | ToHub::Offer { .. }) {
+                    env.oracle.takes_part(self.index, disk);
+                }
+                self.greeted_by.into_iter().zip([message]).for_each(|(link, message)| env.send_to_hub(link, message));
+            }
+            Output::Hangup => self.greeted_by.into_iter().for_each(|link| self.drop_link(env, link)),
+            Output::Finish(id, outcome) => self.finish(env, disk, id, outcome),
+            Output::Save { head, requests, then } => {
+                self.requests.extend(&requests);
+                self.saves.push_back((head, requests, then));
+                self.soon(env, chore_ms, Input::Saved);
+            }
+            Output::Follow(courses) => self.workshop.follow(courses.serving.recipe.name()),
+            Output::Erase { order, tokens } => {
+                self.workshop.erase(order, tokens.into_iter().collect());
+                if env.scenario.always_serving || !env.dice.one_in(3) {
+                    self.soon(env, chore_ms, Input::RollBack);
+                }
+            }
+            Output::Forget(_) => {}
+            Output::Install { version, until } => {
+                self.retire(env);
+                let (position, model) = (version.position, Patients::in_model(&version.parts));
+                env.note(format_args!("{:?} installs version {position}, of {model:?}", self.process.node));
+                self.installed.push(Installed { position, model, until, newest: true });
+            }
+            Output::Extend { floor, until } => {
+                let covered = self.installed.iter_mut().filter(|version| version.position >= floor);
+                covered.for_each(|version| version.until = until);
+            }
+            Output::Withdraw => {
+                self.retire(env);
+                self.installed.iter_mut().for_each(|version| version.until = 0);
+            }
+        }
+    }
+
+    /// Keeps new predictions off the newest version.
+    fn retire(&mut self, env: &mut Env) {
+        if let Some(version) = self.installed.iter_mut().find(|version| version.newest) {
+            version.newest = false;
+            let released = Input::Released(version.position);
+            self.soon(env, env.scenario.chore_ms, released);
+        }
+    }
+
+    fn report(&mut self, env: &mut Env, reports: impl IntoIterator<Item = Report>) {
+        for report in reports {
+            self.reports.push_back(report);
+            self.soon(env, env.scenario.chore_ms, Input::Reported);
+        }
+    }
+
+    fn soon(&self, env: &mut Env, longest: Millis, input: Input) {
+        env.soon(longest, Event::Site(self.process, input));
+    }
+}

@@ -1,0 +1,213 @@
+//! One simulation: clients and faults for a while, then calm until everything has completed.
+
+use tamsin_protocol::site::{Errand, Trouble};
+use tamsin_protocol::{Decree, Millis, Query};
+
+use crate::env::{Env, Event, Node};
+use crate::hub::HubProcess;
+use crate::ledger::Ledger;
+use crate::oracle::site_id;
+use crate::scenario::course;
+use crate::site::{self, SiteProcess};
+use crate::workshop::Disk;
+use crate::{Patients, Scenario, Tally, Violation};
+
+/// How long after the last fault has ended everything must be complete: several of the slowest retrains.
+const HEALING_MS: Millis = 90_000;
+/// How often the operator takes backups, looks for trouble and checks whether all is done.
+const ROUNDS_MS: Millis = 500;
+/// More steps than this can only be nodes answering each other for ever.
+const STEPS_MAX: u64 = 2_000_000;
+
+pub(crate) struct World<'t> {
+    pub env: Env<'t>,
+    pub ledger: Ledger,
+    /// Nothing for a node that is down.
+    pub hubs: Vec<Option<HubProcess>>,
+    pub sites: Vec<Option<SiteProcess>>,
+    pub disks: Vec<Disk>,
+    pub backups: Vec<Vec<Disk>>,
+    /// The site that faults spare until it has reported a rollback.
+    pub witness: Option<usize>,
+}
+
+impl<'t> World<'t> {
+    pub fn new(scenario: Scenario, trace: Option<&'t mut dyn FnMut(String)>) -> Self {
+        let Scenario { hubs, sites, .. } = scenario;
+        Self {
+            env: Env::new(scenario, trace),
+            ledger: Ledger::new(hubs),
+            hubs: (0..hubs).map(|_| None).collect(),
+            sites: (0..sites).map(|_| None).collect(),
+            disks: vec![Disk::default(); sites],
+            backups: vec![Vec::new(); sites],
+            witness: None,
+        }
+    }
+
+    pub fn now(&self) -> Millis {
+        self.env.now
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.hubs.len()).map(Node::Hub).chain((0..self.sites.len()).map(Node::Site))
+    }
+
+    pub fn run(&mut self) -> Result<Tally, Violation> {
+        let scenario = self.env.scenario.clone();
+        self.env.note(format_args!("{scenario:?}"));
+        self.nodes().for_each(|node| self.env.soon(500, Event::Start(node)));
+        self.env.at(0, Event::Operator);
+        self.env.at(1_000, Event::Client);
+        let first_fault = self.env.dice.within(0..=scenario.duration_ms / 2);
+        self.env.at(first_fault, Event::Fault);
+        let calm_at = scenario.duration_ms + scenario.fault_ms;
+        loop {
+            let event = self.env.next();
+            let is_round = matches!(event, Event::Operator);
+            self.step(event);
+            self.check()?;
+            let overdue = self.now() > calm_at + HEALING_MS || self.env.tally.steps > STEPS_MAX;
+            if overdue || (is_round && self.now() > scenario.duration_ms) {
+                match self.unfinished() {
+                    None => return self.conclude(),
+                    Some(what) if overdue => return Err(Violation::Stuck(what)),
+                    Some(_) => {}
+                }
+            }
+        }
+    }
+
+    fn step(&mut self, event: Event) {
+        let env = &mut self.env;
+        env.tally.steps += 1;
+        let busy = env.now < env.scenario.duration_ms;
+        match event {
+            Event::Start(node) => {
+                env.note(format_args!("{node:?} starts"));
+                match node {
+                    Node::Hub(hub) => self.hubs[hub] = Some(HubProcess::start(env, hub)),
+                    Node::Site(site) => self.sites[site] = Some(SiteProcess::start(env, site, &self.disks[site])),
+                }
+            }
+            Event::Hub(process, input) => {
+                let Node::Hub(hub) = process.node else { unreachable!("a hub's input goes to a hub") };
+                self.hubs[hub].as_mut().expect("only live processes get input").handle(env, input);
+            }
+            Event::Site(process, input) => {
+                let Node::Site(site) = process.node else { unreachable!("a site's input goes to a site") };
+                let process = self.sites[site].as_mut().expect("only live processes get input");
+                process.handle(env, &mut self.disks[site], input);
+            }
+            Event::Ledger(from, request) => self.ledger.handle(env, from, request),
+            Event::Client if busy => self.client(),
+            Event::Fault if busy && !env.scenario.faults.is_empty() => {
+                let fault = env.dice.pick(&env.scenario.faults);
+                let next = self.strike(fault) + self.now() + self.env.dice.span(self.env.scenario.fault_gap_ms);
+                self.env.at(next, Event::Fault);
+            }
+            Event::Client | Event::Fault => {}
+            Event::Operator => self.operator(busy),
+        }
+    }
+
+    fn client(&mut self) {
+        let Env { dice, scenario, .. } = &mut self.env;
+        let site = dice.index(scenario.sites);
+        let everyone = Patients(u64::MAX >> (64 - scenario.patients));
+        let one = Patients(1 << dice.within(0..=scenario.patients - 1));
+        let few = (one | Patients(dice.bits() & dice.bits() & dice.bits())) & everyone;
+        let errand = match dice.within(0..=19) {
+            0..=7 => Errand::Admit(few.tokens().collect()),
+            8..=11 => Errand::Erase(one.tokens().collect()),
+            12 => Errand::Erase(few.tokens().collect()),
+            13 | 14 if scenario.governed => Errand::Govern(match dice.within(0..=9) {
+                0 => Decree::Remove(site_id(dice.index(scenario.sites))),
+                1 => Decree::Abandon,
+                2..=5 => Decree::Propose(course(dice.within(0..=2))),
+                _ => Decree::Switch,
+            }),
+            _ => Errand::Query(Query::Erasures { tokens: everyone.tokens().collect(), wait: None }),
+        };
+        self.tell(site, site::Input::Submit(errand));
+        self.env.soon(self.env.scenario.request_gap_ms, Event::Client);
+    }
+
+    fn operator(&mut self, busy: bool) {
+        for site in 0..self.sites.len() {
+            if busy && self.env.dice.one_in(4) {
+                self.backups[site].push(self.disks[site].clone());
+            }
+            let Some(process) = &self.sites[site] else { continue };
+            let alarmed = matches!(process.site.trouble(), Some(Trouble::Diverged | Trouble::Forked));
+            if alarmed && !self.env.oracle.rolled_back {
+                self.env.oracle.violation = Some(Violation::FalseAlarm);
+            }
+            if alarmed && !process.site.is_recovering() && self.env.dice.one_in(2) {
+                self.tell(site, site::Input::Recover);
+            }
+        }
+        self.env.at(self.now() + ROUNDS_MS, Event::Operator);
+    }
+
+    fn tell(&mut self, site: usize, input: site::Input) {
+        if let Some(process) = self.env.process(Node::Site(site)) {
+            self.env.at(self.now(), Event::Site(process, input));
+        }
+    }
+
+    fn check(&mut self) -> Result<(), Violation> {
+        self.witness.take_if(|_| self.env.oracle.ledger.is_halted());
+        for (site, (process, disk)) in self.sites.iter().zip(&self.disks).enumerate() {
+            let exposed = process.as_ref().map(|process| process.exposed(&self.env)).unwrap_or_default();
+            self.env.oracle.watch(site, exposed, disk);
+            if self.env.scenario.always_serving && process.as_ref().is_some_and(|p| p.has_stopped_serving(&self.env)) {
+                return Err(Violation::Refuses(site_id(site)));
+            }
+        }
+        self.env.oracle.violation.take().map_or(Ok(()), Err)
+    }
+
+    /// What is not yet as it should end up, if anything.
+    fn unfinished(&self) -> Option<String> {
+        let oracle = &self.env.oracle;
+        let erasures = oracle.in_ledger();
+        let open = (oracle.acknowledged | erasures.accepted) - erasures.complete;
+        if oracle.ledger.is_halted() {
+            return Some(format!("the ledger waits for {:?} to vouch", oracle.ledger.awaiting_vouch()));
+        }
+        if !open.is_empty() {
+            return Some(format!("the erasures of {open:?} are not complete"));
+        }
+        let is_member = |site| oracle.ledger.member(site_id(site)).is_some_and(|member| !member.removed);
+        let members = (0..self.sites.len()).filter(|&site| is_member(site));
+        let everyone = members.fold(Patients::default(), |everyone, site| everyone | self.disks[site].held);
+        self.sites.iter().enumerate().find_map(|(site, process)| {
+            let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
+            let Some(process) = process else { return Some(format!("{id} is down")) };
+            let serving = process.serving(&self.env);
+            let settled = process.site.settled_at().is_some() && process.workshop.is_idle();
+            if !kept.is_empty() {
+                Some(format!("{id} still has {kept:?}"))
+            } else if is_member(site) && (!settled || serving != Some(everyone)) {
+                Some(format!("{id} serves {serving:?}, the sites hold {everyone:?}, and settled is {settled}"))
+            } else {
+                None
+            }
+        })
+    }
+
+    fn conclude(&mut self) -> Result<Tally, Violation> {
+        let oracle = &self.env.oracle;
+        for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
+            let lost = oracle.confirmed[site] - disk.held - oracle.promised.accepted;
+            let patients = disk.held.0.count_ones().into();
+            let admits = |process: &mut SiteProcess| !process.site.is_connected() || process.site.records_missing(patients);
+            if !lost.is_empty() && !oracle.rolled_back && !process.as_mut().is_some_and(admits) {
+                return Err(Violation::SilentLoss(site_id(site), lost));
+            }
+        }
+        let erasures = oracle.in_ledger().complete.0.count_ones().into();
+        Ok(Tally { simulated_ms: self.now(), erasures, ..self.env.tally })
+    }
+}
