@@ -84,7 +84,7 @@ impl World<'_> {
             Fault::PauseSite => self.pause(Node::Site(site), until),
             Fault::PartitionHub => (0..sites).filter(|_| some()).for_each(|site| self.block(site, hub, ways, until)),
             Fault::PartitionSite => (0..hubs).filter(|_| some()).for_each(|hub| self.block(site, hub, ways, until)),
-            Fault::BreakLinks if self.witness.is_some() => {}
+            Fault::BreakLinks if self.env.oracle.witness.is_some() => {}
             Fault::BreakLinks => self.env.sever(if some() { Node::Site(site) } else { Node::Hub(hub) }, true),
             Fault::LoseLedger if some() => self.ledger.cut_off(hub, until),
             Fault::LoseLedger => (0..hubs).for_each(|hub| self.ledger.cut_off(hub, until)),
@@ -102,7 +102,7 @@ impl World<'_> {
     }
 
     fn is_spared(&self, node: Node) -> bool {
-        self.witness.is_some_and(|witness| node == Node::Site(witness))
+        self.env.oracle.witness.is_some_and(|witness| node == Node::Site(witness))
     }
 
     fn crash(&mut self, node: Node, until: Millis) {
@@ -113,7 +113,7 @@ impl World<'_> {
             Node::Hub(hub) => self.hubs[hub] = None,
             Node::Site(site) => self.sites[site] = None,
         }
-        let abruptly = self.witness.is_none() && self.env.dice.one_in(2);
+        let abruptly = self.env.oracle.witness.is_none() && self.env.dice.one_in(2);
         self.env.sever(node, abruptly);
         let restart = until + self.env.dice.span(500);
         self.env.at(restart, Event::Start(node));
@@ -155,14 +155,14 @@ impl World<'_> {
         self.ledger.entries().iter().for_each(|entry| state.apply(entry));
 
         let knows_better = |disk: &Disk| disk.head.is_some_and(|signed| !state.contains(&signed.head));
-        self.witness = (0..self.sites.len()).find(|&site| knows_better(&self.disks[site]) && self.is_healthy(site));
+        self.env.oracle.witness = (0..self.sites.len()).find(|&site| knows_better(&self.disks[site]) && self.is_healthy(site));
         (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
-        self.env.note(format_args!("the ledger has {length} entries; witness {:?}", self.witness.map(Node::Site)));
+        self.env.note(format_args!("the ledger has {length} entries; witness {:?}", self.env.oracle.witness.map(Node::Site)));
 
         let oracle = &mut self.env.oracle;
         (oracle.ledger, oracle.rolled_back) = (state, true);
         oracle.forgive(&self.disks);
-        if self.witness.is_none() {
+        if oracle.witness.is_none() {
             oracle.promised = oracle.in_ledger();
             oracle.excused.fill(Patients::ALL);
         }

@@ -93,7 +93,12 @@ impl HubProcess {
 
     fn carry_out(&mut self, env: &mut Env, output: Output) {
         match output {
-            Output::Send(link, message) => env.send_to_site(link, message),
+            Output::Send(link, message) => {
+                if matches!(message, ToSite::Grant { .. }) {
+                    env.oracle.hub_acts();
+                }
+                env.send_to_site(link, message);
+            }
             Output::Close(link) => env.close(link),
             Output::Merge(merge) => {
                 let model = Patients::in_model(merge.contributions.iter().flat_map(|each| &each.parts));

@@ -24,6 +24,8 @@ pub enum Violation {
     WrongStatus(Patients),
     #[error("{0} stopped serving, though only a minority of hubs was lost")]
     Refuses(SiteId),
+    #[error("a hub acted on a rolled-back ledger, though {0} was there to tell it so")]
+    UnheardWitness(SiteId),
     #[error("a rollback or fork was reported where there was none")]
     FalseAlarm,
     #[error("{0} lacks the confirmed records of {1:?}, and does not say so")]
@@ -80,6 +82,8 @@ pub(crate) struct Oracle {
     /// By site: patients on its disk through no fault of the protocol, who must only never be served.
     pub excused: Vec<Patients>,
     pub rolled_back: bool,
+    /// A site that knows of a rollback which the ledger has yet to halt for. Faults spare it.
+    pub witness: Option<usize>,
     pub violation: Option<Violation>,
 }
 
@@ -93,6 +97,7 @@ impl Oracle {
             confirmed: vec![Patients::default(); scenario.sites],
             excused: vec![Patients::default(); scenario.sites],
             rolled_back: false,
+            witness: None,
             violation: None,
         }
     }
@@ -109,6 +114,17 @@ impl Oracle {
         tally.recoveries += u64::from(self.ledger.is_halted() && !was_halted);
         if self.ledger.is_halted() && !self.rolled_back {
             self.violation = Some(Violation::FalseAlarm);
+        }
+        self.witness.take_if(|_| self.ledger.is_halted());
+        if !entry.events.iter().all(|event| matches!(event, Event::Found(_) | Event::Lead { .. })) {
+            self.hub_acts();
+        }
+    }
+
+    /// A hub builds on the ledger, or grants a lease from it.
+    pub fn hub_acts(&mut self) {
+        if let Some(witness) = self.witness {
+            self.violation = Some(Violation::UnheardWitness(site_id(witness)));
         }
     }
 

@@ -12,7 +12,7 @@ use crate::Patients;
 use crate::env::{Env, Event, Node, Process};
 use crate::oracle::Told;
 use crate::scenario::blank_signer;
-use crate::workshop::{Disk, Report, View, Workshop};
+use crate::workshop::{Disk, Report, Workshop};
 
 const TICK_MS: Millis = 100;
 
@@ -40,6 +40,8 @@ struct Installed {
     until: Millis,
     /// New predictions get it. The others are held only by predictions in progress.
     newest: bool,
+    /// No lease will cover it again.
+    withdrawn: bool,
 }
 
 /// What a client waits for.
@@ -60,8 +62,6 @@ pub(crate) struct SiteProcess {
     installed: Vec<Installed>,
     has_served: bool,
     saves: VecDeque<(SignedHead, Vec<Request>, Option<(CallId, Outcome)>)>,
-    /// The requests of every save so far, durable or not.
-    requests: Vec<Request>,
     reports: VecDeque<Report>,
     waiting: BTreeMap<CallId, Waiting>,
 }
@@ -87,7 +87,6 @@ impl SiteProcess {
             installed: Vec::new(),
             has_served: false,
             saves: VecDeque::new(),
-            requests: Vec::new(),
             reports: VecDeque::new(),
             waiting: BTreeMap::new(),
         }
@@ -109,7 +108,7 @@ impl SiteProcess {
 
     fn leased(&self, env: &Env) -> impl Iterator<Item = &Installed> {
         let now = env.clock(self.process.node);
-        self.installed.iter().filter(move |version| now < version.until)
+        self.installed.iter().filter(move |version| now < version.until && !version.withdrawn)
     }
 
     pub fn handle(&mut self, env: &mut Env, disk: &mut Disk, input: Input) {
@@ -149,7 +148,7 @@ impl SiteProcess {
                 self.site.released(position);
             }
         }
-        self.site.advance(now, &View(disk, &self.requests));
+        self.site.advance(now, disk);
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);
         }
@@ -173,7 +172,7 @@ impl SiteProcess {
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
-            self.site.receive(env.clock(node), message, &View(disk, &self.requests));
+            self.site.receive(env.clock(node), message, disk);
         } else if message == ToSite::Greeting {
             self.greeted_by.into_iter().for_each(|old| self.drop_link(env, old));
             self.greeted_by = Some(link);
@@ -233,7 +232,6 @@ impl SiteProcess {
             Output::Hangup => self.greeted_by.into_iter().for_each(|link| self.drop_link(env, link)),
             Output::Finish(id, outcome) => self.finish(env, disk, id, outcome),
             Output::Save { head, requests, then } => {
-                self.requests.extend(&requests);
                 self.saves.push_back((head, requests, then));
                 self.soon(env, chore_ms, Input::Saved);
             }
@@ -249,7 +247,7 @@ impl SiteProcess {
                 self.retire(env);
                 let (position, model) = (version.position, Patients::in_model(&version.parts));
                 env.note(format_args!("{:?} installs version {position}, of {model:?}", self.process.node));
-                self.installed.push(Installed { position, model, until, newest: true });
+                self.installed.push(Installed { position, model, until, newest: true, withdrawn: false });
             }
             Output::Extend { floor, until } => {
                 let covered = self.installed.iter_mut().filter(|version| version.position >= floor);
@@ -257,7 +255,7 @@ impl SiteProcess {
             }
             Output::Withdraw => {
                 self.retire(env);
-                self.installed.iter_mut().for_each(|version| version.until = 0);
+                self.installed.iter_mut().for_each(|version| version.withdrawn = true);
             }
         }
     }

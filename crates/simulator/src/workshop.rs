@@ -34,20 +34,17 @@ impl Disk {
     }
 }
 
-/// The disk as the running process sees it, with the requests that are still on their way there.
-pub(crate) struct View<'a>(pub &'a Disk, pub &'a [Request]);
-
-impl site::Disk for View<'_> {
+impl site::Disk for Disk {
     fn holdings(&self) -> Vec<(Token, Holding)> {
-        self.0.records.iter().map(|(&token, &holding)| (token, holding)).collect()
+        self.records.iter().map(|(&token, &holding)| (token, holding)).collect()
     }
 
     fn holds(&self, token: Token) -> bool {
-        self.0.held.has(token)
+        self.held.has(token)
     }
 
     fn requests(&self) -> Vec<Request> {
-        [&self.0.requests[..], self.1].concat()
+        self.requests.clone()
     }
 }
 
@@ -103,7 +100,8 @@ impl Workshop {
     /// Contributes at once from checkpoints that saw nobody erased: `kept` says how far back they are.
     pub fn roll_back(&mut self, disk: &Disk, kept: Patients) -> Option<Report> {
         self.reported = (self.order, self.suppressed);
-        Some(self.contribute(self.recipe?, disk.trained & kept))
+        let recipe = self.recipe.filter(|_| !self.is_idle())?;
+        Some(self.contribute(recipe, disk.trained & kept))
     }
 
     /// Begins a run if one is due.

@@ -27,8 +27,6 @@ pub(crate) struct World<'t> {
     pub sites: Vec<Option<SiteProcess>>,
     pub disks: Vec<Disk>,
     pub backups: Vec<Vec<Disk>>,
-    /// The site that faults spare until it has reported a rollback.
-    pub witness: Option<usize>,
 }
 
 impl<'t> World<'t> {
@@ -41,7 +39,6 @@ impl<'t> World<'t> {
             sites: (0..sites).map(|_| None).collect(),
             disks: vec![Disk::default(); sites],
             backups: vec![Vec::new(); sites],
-            witness: None,
         }
     }
 
@@ -157,7 +154,6 @@ impl<'t> World<'t> {
     }
 
     fn check(&mut self) -> Result<(), Violation> {
-        self.witness.take_if(|_| self.env.oracle.ledger.is_halted());
         for (site, (process, disk)) in self.sites.iter().zip(&self.disks).enumerate() {
             let exposed = process.as_ref().map(|process| process.exposed(&self.env)).unwrap_or_default();
             self.env.oracle.watch(site, exposed, disk);

@@ -72,7 +72,7 @@ pub enum Output {
     Install { version: Version, until: Millis },
     /// Extends the lease of every installed version from `floor` on.
     Extend { floor: Position, until: Millis },
-    /// Ends every lease at once.
+    /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.
     Withdraw,
 }
 

@@ -11,6 +11,7 @@ mod load;
 mod predict;
 mod run;
 mod status;
+mod simulate;
 mod synth;
 mod token;
 mod up;
@@ -49,5 +50,6 @@ commands! {
     Bench => bench,
     Status => status,
     Demo => demo,
+    Simulate => simulate,
     Completions => completions,
 }
