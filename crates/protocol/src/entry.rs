@@ -109,6 +109,7 @@ pub enum Event {
     /// The first event of all.
     Found(Charter),
     /// A hub takes over. Every write is a compare-and-swap, so its predecessor can write no more.
+    /// A hub that starts cold repeats it until it has heard the sites.
     Lead { hub: u8, run: u64 },
     /// A site's process may be granted leases, and must be waited for.
     Join(Lessee),

@@ -31,6 +31,9 @@ use crate::{
 const GRACE_MS: Millis = 1_000;
 /// Hubs take over one after another, this far apart, so that they seldom race.
 const STAGGER_MS: Millis = 150;
+/// A follower that sees the pulse change this often under one settled leader knows that the ledger was
+/// not just restored. One change proves nothing: it may be a lagging member catching up with the copy.
+const WITNESS_PULSES: u32 = 8;
 
 /// Names one connection from a site. Never reused.
 pub type LinkId = u64;
@@ -84,6 +87,8 @@ pub struct Hub {
     role: Role,
     /// Whether this process has seen the ledger alive, and so knows that it was not just restored.
     witnessed: bool,
+    /// Changes of pulse seen since the last [`Event::Lead`].
+    pulses_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
     hubs_voting: u32,
@@ -98,6 +103,7 @@ impl Hub {
             state,
             role: Role::Following { quiet_since: now, pulse: None },
             witnessed: false,
+            pulses_seen: 0,
             links: BTreeMap::new(),
             in_flight: None,
             hubs_voting: 0,
@@ -153,7 +159,12 @@ impl Hub {
         let Role::Following { quiet_since, pulse } = &mut self.role else { return };
         entries.iter().for_each(|entry| self.state.apply(entry));
         if *pulse != Some(latest_pulse) || !entries.is_empty() {
-            self.witnessed |= pulse.is_some_and(|pulse| pulse != latest_pulse);
+            let mut events = entries.iter().flat_map(|entry| &entry.events);
+            self.pulses_seen = match events.any(|event| matches!(event, Event::Lead { .. })) {
+                true => 0,
+                false => self.pulses_seen.saturating_add(pulse.is_some_and(|old| old != latest_pulse).into()),
+            };
+            self.witnessed |= self.pulses_seen >= WITNESS_PULSES;
             (*quiet_since, *pulse) = (now, Some(latest_pulse));
         }
     }
@@ -206,16 +217,17 @@ impl Hub {
         if self.in_flight.is_some() {
             return None;
         }
+        let lead = Event::Lead { hub: self.settings.index, run: self.settings.run };
         let events = match &mut self.role {
             Role::Following { quiet_since, pulse } => {
-                let Settings { index, hubs, run, .. } = self.settings;
+                let Settings { index, hubs, .. } = self.settings;
                 let wait_ms = if hubs == 1 { 0 } else { GRACE_MS + STAGGER_MS * Millis::from(index - 1) };
                 if pulse.is_none() || now < *quiet_since + wait_ms {
                     return None;
                 }
                 self.role = Role::Claiming;
                 let found = (self.state.position() == 0).then(|| Event::Found(self.settings.charter.clone()));
-                found.into_iter().chain([Event::Lead { hub: index, run }]).collect()
+                found.into_iter().chain([lead]).collect()
             }
             Role::Claiming => return None,
             // A leader that can reach the ledger but no site gives another hub the chance.
@@ -223,7 +235,12 @@ impl Hub {
                 self.follow(now + GRACE_MS);
                 return None;
             }
-            Role::Leading(term) => term.draft(&self.state, now, wall_ms)?,
+            Role::Leading(term) => {
+                let mut events = term.draft(&self.state, now, wall_ms)?;
+                // Saying it again keeps followers from taking this pulse for that of a settled leader.
+                events.extend(term.is_canvassing().then_some(lead));
+                events
+            }
         };
         self.in_flight = Some(if events.is_empty() {
             Write::Touch(self.state.position())

@@ -58,9 +58,10 @@ pub(super) struct Term {
     /// What to say once the write in flight succeeds.
     pub(super) promises: Vec<(LinkId, Promise)>,
     pub(super) drafted_at: Millis,
-    /// A hub that starts cold cannot tell whether the ledger was restored from an old copy. Until this
-    /// time, or until all sites have shown their heads, it acts on nothing.
-    canvass_until: Option<Millis>,
+    /// A hub that starts cold cannot tell whether the ledger was restored from an old copy. Until it has
+    /// listened for this much longer, or all sites have shown their heads, it acts on nothing.
+    canvass_ms: Option<Millis>,
+    written_at: Millis,
     head: Option<SignedHead>,
     heard_at: Millis,
     ticked_at: Millis,
@@ -78,7 +79,8 @@ impl Term {
             rolls: Rolls::default(),
             promises: Vec::new(),
             drafted_at: now,
-            canvass_until: cold.then_some(now + state.lease_ms().max(GRACE_MS)),
+            canvass_ms: cold.then_some(state.lease_ms().max(GRACE_MS)),
+            written_at: now,
             head: None,
             heard_at: now,
             ticked_at: now,
@@ -86,7 +88,7 @@ impl Term {
     }
 
     pub(super) fn is_canvassing(&self) -> bool {
-        self.canvass_until.is_some()
+        self.canvass_ms.is_some()
     }
 
     pub(super) fn is_isolated(&self, state: &State, now: Millis) -> bool {
@@ -215,10 +217,10 @@ impl Term {
             self.seats.excuse(deaf_ms);
             self.heard_at += deaf_ms;
         }
-        if let Some(until) = self.canvass_until {
+        if let Some(left_ms) = self.canvass_ms {
             let mut members = state.members().filter(|(_, member)| !member.removed);
-            if now >= until || members.all(|(site, _)| self.sessions.contains_key(&site)) {
-                self.canvass_until = None;
+            if left_ms == 0 || members.all(|(site, _)| self.sessions.contains_key(&site)) {
+                self.canvass_ms = None;
                 self.seats.call_for_offers(now);
             }
         }
@@ -260,6 +262,9 @@ impl Term {
             self.head = Some(SignedHead::sign(state.head(), state.origin(), written.signer));
         }
         self.leases.follow(state, now);
+        // A hub that was paused, or could not write and so could not greet, was not listening.
+        let listened_ms = (now - std::mem::replace(&mut self.written_at, now)).min(GRACE_MS / 4);
+        self.canvass_ms = self.canvass_ms.map(|left_ms| left_ms.saturating_sub(listened_ms));
         if !written.events.is_empty() {
             // Duties go first: they start the longest work.
             for (site, requests) in state.erasures().duties_at(state.position()) {
