@@ -3,9 +3,9 @@
 use tamsin_protocol::{Millis, State};
 
 use crate::Patients;
-use crate::env::{Event, Node};
+use crate::env::{Env, Event, Node};
 use crate::network::Way;
-use crate::workshop::Disk;
+use crate::oracle::site_id;
 use crate::world::World;
 
 /// A kind of fault. Each ends by itself.
@@ -75,15 +75,23 @@ impl World<'_> {
             some & 1 == 1
         };
         self.env.tally.faults += 1;
-        self.env.note(format_args!("FAULT {fault:?} ({:?}, {:?}) until {until}", Node::Hub(hub), Node::Site(site)));
+        self.env.note(format_args!(
+            "FAULT {fault:?} ({:?}, {:?}) until {until}",
+            Node::Hub(hub),
+            Node::Site(site)
+        ));
         match fault {
             Fault::CrashHub => self.crash(Node::Hub(hub), until),
             Fault::CrashSite => self.crash(Node::Site(site), until),
             Fault::CrashAll => self.nodes().for_each(|node| self.crash(node, until)),
             Fault::PauseHub => self.pause(Node::Hub(hub), until),
             Fault::PauseSite => self.pause(Node::Site(site), until),
-            Fault::PartitionHub => (0..sites).filter(|_| some()).for_each(|site| self.block(site, hub, ways, until)),
-            Fault::PartitionSite => (0..hubs).filter(|_| some()).for_each(|hub| self.block(site, hub, ways, until)),
+            Fault::PartitionHub => {
+                (0..sites).filter(|_| some()).for_each(|site| self.block(site, hub, ways, until))
+            }
+            Fault::PartitionSite => {
+                (0..hubs).filter(|_| some()).for_each(|hub| self.block(site, hub, ways, until))
+            }
             Fault::BreakLinks if self.env.oracle.witness.is_some() => {}
             Fault::BreakLinks => self.env.sever(if some() { Node::Site(site) } else { Node::Hub(hub) }, true),
             Fault::LoseLedger if some() => self.ledger.cut_off(hub, until),
@@ -139,7 +147,9 @@ impl World<'_> {
         self.crash(Node::Site(site), until);
         let (backups, oracle) = (&self.backups[site], &mut self.env.oracle);
         self.disks[site] = backups.get(self.env.dice.index(backups.len() + 1)).cloned().unwrap_or_default();
-        oracle.excused[site] |= self.disks[site].traces() & oracle.promised.accepted;
+        // A copy from an abandoned history can also have patients whom no roster lists.
+        let unknown = if oracle.rolled_back { Patients::ALL } else { oracle.promised.accepted };
+        oracle.excused[site] |= self.disks[site].traces() & unknown;
         self.env.note(format_args!("its disk now holds {:?}", self.disks[site].held));
         self.env.oracle.forgive(&self.disks);
     }
@@ -154,10 +164,12 @@ impl World<'_> {
         let mut state = State::new(&self.env.scenario.charter());
         self.ledger.entries().iter().for_each(|entry| state.apply(entry));
 
-        let knows_better = |disk: &Disk| disk.head.is_some_and(|signed| !state.contains(&signed.head));
-        self.env.oracle.witness = (0..self.sites.len()).find(|&site| knows_better(&self.disks[site]) && self.is_healthy(site));
+        self.env.oracle.witness = (0..self.sites.len()).find(|&site| self.can_witness(site, &state));
         (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
-        self.env.note(format_args!("the ledger has {length} entries; witness {:?}", self.env.oracle.witness.map(Node::Site)));
+        self.env.note(format_args!(
+            "the ledger has {length} entries; witness {:?}",
+            self.env.oracle.witness.map(Node::Site)
+        ));
 
         let oracle = &mut self.env.oracle;
         (oracle.ledger, oracle.rolled_back) = (state, true);
@@ -168,9 +180,16 @@ impl World<'_> {
         }
     }
 
-    fn is_healthy(&self, site: usize) -> bool {
-        let (machine, now) = (self.env.machine(Node::Site(site)), self.env.now);
-        let linked = (0..self.hubs.len()).all(|hub| self.env.network.is_clear(site, hub, now));
-        machine.run.is_some() && machine.paused_until <= now && linked && self.env.network.noticed_by <= now
+    /// Whether a site is a member in good health that knows of more than `ledger` has.
+    fn can_witness(&self, site: usize, ledger: &State) -> bool {
+        let Env { network, now, .. } = &self.env;
+        // In mid-recovery a site is about to let go of what it knows.
+        let process = self.sites[site].as_ref().filter(|process| !process.site.is_recovering());
+        let heads = [self.disks[site].head, process.and_then(|process| process.site.head())];
+        heads.iter().all(|head| head.is_some_and(|signed| !ledger.contains(&signed.head)))
+            && ledger.member(site_id(site)).is_some_and(|member| !member.removed)
+            && self.env.machine(Node::Site(site)).paused_until <= *now
+            && (0..self.hubs.len()).all(|hub| network.is_clear(site, hub, *now))
+            && network.noticed_by <= *now
     }
 }

@@ -39,7 +39,12 @@ impl HubProcess {
         let (index, hubs) = (index as u8 + 1, env.scenario.hubs as u8);
         let settings = Settings { index, hubs, run: process.run, charter, signer: blank_signer() };
         env.soon(TICK_MS, Event::Hub(process, Input::Tick));
-        Self { process, hub: Hub::new(settings, state, env.clock(process.node)), reading: None, writing: None }
+        Self {
+            process,
+            hub: Hub::new(settings, state, env.clock(process.node)),
+            reading: None,
+            writing: None,
+        }
     }
 
     pub fn is_leading(&self) -> bool {
@@ -87,7 +92,10 @@ impl HubProcess {
         }
         if self.hub.is_following() && self.reading.is_none() {
             let position = *self.reading.insert(self.hub.state().position());
-            env.soon(env.scenario.latency_ms, Event::Ledger(self.process, Request::Read { from: position + 1 }));
+            env.soon(
+                env.scenario.latency_ms,
+                Event::Ledger(self.process, Request::Read { from: position + 1 }),
+            );
         }
     }
 

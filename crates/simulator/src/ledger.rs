@@ -53,7 +53,9 @@ impl Ledger {
                 let lag = if env.dice.one_in(8) { env.dice.index(unread.len() + 1) } else { 0 };
                 Input::Page { entries: unread[..unread.len() - lag].to_vec(), pulse: self.pulse - lag as u64 }
             }
-            Request::Write { attempt, write } => Input::Outcome { attempt, written: self.write(env, from.node, write) },
+            Request::Write { attempt, write } => {
+                Input::Outcome { attempt, written: self.write(env, from.node, write) }
+            }
         };
         env.soon(env.scenario.latency_ms, Event::Hub(from, reply));
     }

@@ -40,7 +40,11 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { links: BTreeMap::new(), blocked_until: vec![vec![[0; 2]; scenario.hubs]; scenario.sites], noticed_by: 0 }
+        Self {
+            links: BTreeMap::new(),
+            blocked_until: vec![vec![[0; 2]; scenario.hubs]; scenario.sites],
+            noticed_by: 0,
+        }
     }
 
     pub fn block(&mut self, site: usize, hub: usize, way: Way, until: Millis) {
@@ -65,7 +69,9 @@ impl Env<'_> {
             return None;
         }
         let id = self.serial();
-        self.network.links.insert(id, Link { site, hub, route, busy_until: [0; 2], broken: false, closed: false });
+        self.network
+            .links
+            .insert(id, Link { site, hub, route, busy_until: [0; 2], broken: false, closed: false });
         self.transmit(id, Way::ToHub, |hub| Event::Hub(hub, hub::Input::Connect(id, route.0)));
         Some(id)
     }
@@ -90,7 +96,8 @@ impl Env<'_> {
     /// Breaks the links of `node`, or closes them as its kernel would after a crash.
     pub fn sever(&mut self, node: Node, abruptly: bool) {
         let of_node = |link: &Link| !link.closed && (link.site.node == node || link.hub.node == node);
-        let ids: Vec<LinkId> = self.network.links.iter().filter(|(_, link)| of_node(link)).map(|(&id, _)| id).collect();
+        let ids: Vec<LinkId> =
+            self.network.links.iter().filter(|(_, link)| of_node(link)).map(|(&id, _)| id).collect();
         for id in ids {
             let Some(link) = self.network.links.get_mut(&id).filter(|_| abruptly) else {
                 self.close(id);

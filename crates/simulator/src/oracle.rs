@@ -46,8 +46,13 @@ pub(crate) struct Told {
 
 impl Told {
     fn of(stages: impl Iterator<Item = (Token, Stage)> + Clone) -> Self {
-        let reached = |least| stages.clone().filter(|&(_, stage)| stage >= least).map(|(token, _)| token).collect();
-        Self { accepted: reached(Stage::Accepted), fenced: reached(Stage::Fenced), complete: reached(Stage::Complete) }
+        let reached =
+            |least| stages.clone().filter(|&(_, stage)| stage >= least).map(|(token, _)| token).collect();
+        Self {
+            accepted: reached(Stage::Accepted),
+            fenced: reached(Stage::Fenced),
+            complete: reached(Stage::Complete),
+        }
     }
 
     fn add(&mut self, other: Self) {
@@ -85,6 +90,8 @@ pub(crate) struct Oracle {
     /// A site that knows of a rollback which the ledger has yet to halt for. Faults spare it.
     pub witness: Option<usize>,
     pub violation: Option<Violation>,
+    /// The run of the hub that last took the lead.
+    leader: Option<u64>,
 }
 
 impl Oracle {
@@ -99,6 +106,7 @@ impl Oracle {
             rolled_back: false,
             witness: None,
             violation: None,
+            leader: None,
         }
     }
 
@@ -110,7 +118,9 @@ impl Oracle {
         let was_halted = self.ledger.is_halted();
         self.ledger.apply(entry);
         self.promised.add(self.in_ledger());
-        tally.takeovers += u64::from(entry.events.iter().any(|event| matches!(event, Event::Lead { .. })));
+        if let Some(&Event::Lead { run, .. }) = entry.events.last() {
+            tally.takeovers += u64::from(self.leader.replace(run) != Some(run));
+        }
         tally.recoveries += u64::from(self.ledger.is_halted() && !was_halted);
         if self.ledger.is_halted() && !self.rolled_back {
             self.violation = Some(Violation::FalseAlarm);
@@ -161,14 +171,17 @@ impl Oracle {
 
     /// The checks that follow every step.
     pub fn watch(&mut self, site: usize, exposed: Patients, disk: &Disk) {
-        self.forbid(exposed & self.promised.fenced, |patients| Violation::ServesFenced(site_id(site), patients));
+        self.forbid(exposed & self.promised.fenced, |patients| {
+            Violation::ServesFenced(site_id(site), patients)
+        });
         let kept = (disk.traces() & self.promised.complete) - self.excused[site];
         self.forbid(kept, |patients| Violation::KeepsErased(site_id(site), patients));
     }
 
     /// Releases the promises of which every copy is gone: from the ledger and from all the sites' disks.
     pub fn forgive(&mut self, disks: &[Disk]) {
-        let saved: Patients = disks.iter().flat_map(|disk| &disk.requests).map(|request| request.token).collect();
+        let saved: Patients =
+            disks.iter().flat_map(|disk| &disk.requests).map(|request| request.token).collect();
         let remembered = saved | self.in_ledger().accepted;
         self.acknowledged &= remembered;
         self.promised.keep(remembered);

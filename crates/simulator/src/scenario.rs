@@ -99,8 +99,9 @@ pub(crate) fn course(seed: u64) -> Course {
 }
 
 pub(crate) fn site_key(site: usize) -> VerifyingKey {
-    static KEYS: LazyLock<[VerifyingKey; SITES_MAX]> =
-        LazyLock::new(|| std::array::from_fn(|site| SigningKey::from_bytes(&[site as u8; 32]).verifying_key()));
+    static KEYS: LazyLock<[VerifyingKey; SITES_MAX]> = LazyLock::new(|| {
+        std::array::from_fn(|site| SigningKey::from_bytes(&[site as u8; 32]).verifying_key())
+    });
     KEYS[site]
 }
 

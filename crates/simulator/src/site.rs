@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::site::{Errand, Outcome, Output, Settings, Site};
 use tamsin_protocol::{
-    Answer, CallId, Holding, Lessee, Millis, Position, Reply, Request, SignedHead, SiteId, ToHub, ToSite, Token,
+    Answer, CallId, Holding, Lessee, Millis, Position, Reply, Request, SignedHead, SiteId, ToHub, ToSite,
+    Token,
 };
 
 use crate::Patients;
@@ -44,6 +45,13 @@ struct Installed {
     withdrawn: bool,
 }
 
+/// A write on its way to the disk.
+struct Save {
+    head: SignedHead,
+    requests: Vec<Request>,
+    then: Option<(CallId, Outcome)>,
+}
+
 /// What a client waits for.
 enum Waiting {
     Load(Patients),
@@ -61,7 +69,7 @@ pub(crate) struct SiteProcess {
     greeted_by: Option<LinkId>,
     installed: Vec<Installed>,
     has_served: bool,
-    saves: VecDeque<(SignedHead, Vec<Request>, Option<(CallId, Outcome)>)>,
+    saves: VecDeque<Save>,
     reports: VecDeque<Report>,
     waiting: BTreeMap<CallId, Waiting>,
 }
@@ -120,7 +128,7 @@ impl SiteProcess {
             Input::Submit(errand) => self.submit(env, errand),
             Input::Recover => self.site.recover(Vec::new()),
             Input::Saved => {
-                let (head, requests, then) = self.saves.pop_front().expect("one event for each save");
+                let Save { head, requests, then } = self.saves.pop_front().expect("one event for each save");
                 disk.save(head, &requests);
                 then.into_iter().for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
             }
@@ -143,7 +151,8 @@ impl SiteProcess {
                 Report::Purged(purges) => self.site.purged(purges),
             },
             Input::Released(position) => {
-                let old = self.installed.iter().position(|version| version.position == position && !version.newest);
+                let old =
+                    self.installed.iter().position(|version| version.position == position && !version.newest);
                 self.installed.remove(old.expect("one event for each old version"));
                 self.site.released(position);
             }
@@ -191,7 +200,9 @@ impl SiteProcess {
     fn submit(&mut self, env: &mut Env, errand: Errand) {
         env.note(format_args!("{:?} is asked: {errand:?}", self.process.node));
         let waiting = match &errand {
-            Errand::Confirm(holdings) => Some(Waiting::Load(holdings.iter().map(|&(token, _)| token).collect())),
+            Errand::Confirm(holdings) => {
+                Some(Waiting::Load(holdings.iter().map(|&(token, _)| token).collect()))
+            }
             Errand::Erase(tokens) | Errand::Query(tamsin_protocol::Query::Erasures { tokens, .. }) => {
                 Some(Waiting::Statuses(tokens.clone(), env.oracle.told))
             }
@@ -213,7 +224,10 @@ impl SiteProcess {
                 env.oracle.acknowledged(tokens.iter().copied().collect(), disk);
                 env.oracle.answered(&tokens, statuses.iter(), before);
             }
-            (Some(Waiting::Statuses(tokens, before)), Outcome::Reply(Reply::Answer(Answer::Erasures(statuses)))) => {
+            (
+                Some(Waiting::Statuses(tokens, before)),
+                Outcome::Reply(Reply::Answer(Answer::Erasures(statuses))),
+            ) => {
                 env.oracle.answered(&tokens, statuses.iter().flatten(), before);
             }
             _ => {}
@@ -227,12 +241,15 @@ impl SiteProcess {
                 if matches!(message, ToHub::Ask { .. } | ToHub::Offer { .. }) {
                     env.oracle.takes_part(self.index, disk);
                 }
-                self.greeted_by.into_iter().zip([message]).for_each(|(link, message)| env.send_to_hub(link, message));
+                self.greeted_by
+                    .into_iter()
+                    .zip([message])
+                    .for_each(|(link, message)| env.send_to_hub(link, message));
             }
             Output::Hangup => self.greeted_by.into_iter().for_each(|link| self.drop_link(env, link)),
             Output::Finish(id, outcome) => self.finish(env, disk, id, outcome),
             Output::Save { head, requests, then } => {
-                self.saves.push_back((head, requests, then));
+                self.saves.push_back(Save { head, requests, then });
                 self.soon(env, chore_ms, Input::Saved);
             }
             Output::Follow(courses) => self.workshop.follow(courses.serving.recipe.name()),

@@ -86,11 +86,18 @@ impl Workshop {
     }
 
     /// Stores each patient's one record, and returns what the disk now holds of them.
-    pub fn load(&mut self, disk: &mut Disk, admitted: Vec<(Token, Option<Holding>)>) -> Vec<(Token, Holding)> {
+    pub fn load(
+        &mut self,
+        disk: &mut Disk,
+        admitted: Vec<(Token, Option<Holding>)>,
+    ) -> Vec<(Token, Holding)> {
         let mut holdings = Vec::new();
         for (token, confirmed) in admitted.into_iter().filter(|(token, _)| !self.suppressed.has(*token)) {
             let revision = confirmed.map_or(0, |confirmed| confirmed.revision) + 1;
-            holdings.push((token, *disk.records.entry(token).or_insert(Holding { revision, rows: 1, digest: 1 })));
+            holdings.push((
+                token,
+                *disk.records.entry(token).or_insert(Holding { revision, rows: 1, digest: 1 }),
+            ));
         }
         disk.held |= holdings.iter().map(|&(token, _)| token).collect();
         self.dirty = true;

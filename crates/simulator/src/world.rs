@@ -84,7 +84,9 @@ impl<'t> World<'t> {
                 env.note(format_args!("{node:?} starts"));
                 match node {
                     Node::Hub(hub) => self.hubs[hub] = Some(HubProcess::start(env, hub)),
-                    Node::Site(site) => self.sites[site] = Some(SiteProcess::start(env, site, &self.disks[site])),
+                    Node::Site(site) => {
+                        self.sites[site] = Some(SiteProcess::start(env, site, &self.disks[site]))
+                    }
                 }
             }
             Event::Hub(process, input) => {
@@ -100,7 +102,8 @@ impl<'t> World<'t> {
             Event::Client if busy => self.client(),
             Event::Fault if busy && !env.scenario.faults.is_empty() => {
                 let fault = env.dice.pick(&env.scenario.faults);
-                let next = self.strike(fault) + self.now() + self.env.dice.span(self.env.scenario.fault_gap_ms);
+                let next =
+                    self.strike(fault) + self.now() + self.env.dice.span(self.env.scenario.fault_gap_ms);
                 self.env.at(next, Event::Fault);
             }
             Event::Client | Event::Fault => {}
@@ -157,7 +160,9 @@ impl<'t> World<'t> {
         for (site, (process, disk)) in self.sites.iter().zip(&self.disks).enumerate() {
             let exposed = process.as_ref().map(|process| process.exposed(&self.env)).unwrap_or_default();
             self.env.oracle.watch(site, exposed, disk);
-            if self.env.scenario.always_serving && process.as_ref().is_some_and(|p| p.has_stopped_serving(&self.env)) {
+            if self.env.scenario.always_serving
+                && process.as_ref().is_some_and(|p| p.has_stopped_serving(&self.env))
+            {
                 return Err(Violation::Refuses(site_id(site)));
             }
         }
@@ -186,7 +191,9 @@ impl<'t> World<'t> {
             if !kept.is_empty() {
                 Some(format!("{id} still has {kept:?}"))
             } else if is_member(site) && (!settled || serving != Some(everyone)) {
-                Some(format!("{id} serves {serving:?}, the sites hold {everyone:?}, and settled is {settled}"))
+                Some(format!(
+                    "{id} serves {serving:?}, the sites hold {everyone:?}, and settled is {settled}"
+                ))
             } else {
                 None
             }
@@ -198,7 +205,9 @@ impl<'t> World<'t> {
         for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
             let lost = oracle.confirmed[site] - disk.held - oracle.promised.accepted;
             let patients = disk.held.0.count_ones().into();
-            let admits = |process: &mut SiteProcess| !process.site.is_connected() || process.site.records_missing(patients);
+            let admits = |process: &mut SiteProcess| {
+                !process.site.is_connected() || process.site.records_missing(patients)
+            };
             if !lost.is_empty() && !oracle.rolled_back && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }

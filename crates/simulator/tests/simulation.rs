@@ -6,7 +6,11 @@ use tamsin_simulator::{Fault, Scenario, Violation, run, sweep};
 fn ten_thousand_seeds_keep_every_promise() {
     let (tally, failures) = sweep(0..10_000, || ());
     if let Some(first) = failures.first() {
-        panic!("{} seeds failed. {first}\nSee it with `tamsin simulate --seed {}`", failures.len(), first.seed);
+        panic!(
+            "{} seeds failed. {first}\nSee it with `tamsin simulate --seed {}`",
+            failures.len(),
+            first.seed
+        );
     }
     assert!(tally.erasures > 50_000 && tally.takeovers > 20_000 && tally.recoveries > 1_000, "{tally:?}");
 }

@@ -38,7 +38,8 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let bar = progress::bar("seeds", Some(args.seeds));
-    let (tally, failures) = tamsin_simulator::sweep(args.from..args.from.saturating_add(args.seeds), || bar.inc(1));
+    let (tally, failures) =
+        tamsin_simulator::sweep(args.from..args.from.saturating_add(args.seeds), || bar.inc(1));
     bar.finish_and_clear();
     if args.json {
         let failures: Vec<_> = (failures.iter())
