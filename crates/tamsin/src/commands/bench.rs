@@ -95,7 +95,7 @@ impl Federation {
         let given =
             [("learner", learner), ("shards", shards), ("slices", slices), ("checkpoints", checkpoints)];
         let given = given.into_iter().chain(settings.into_iter().map(|setting| ("setting", Some(setting))));
-        Spec { hubs, lease, ..Spec::new(sites) }
+        Spec { hubs, lease, print_logs: false, ..Spec::new(sites) }
             .with(given.filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))))
     }
 }

@@ -1,16 +1,148 @@
 //! The commands, as a user at a terminal or a script meets them.
 
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
 use std::process::Command;
 
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
+
 use crate::TAMSIN;
+use crate::support::Region;
+
+struct Ran {
+    code: i32,
+    out: String,
+    err: String,
+}
+
+/// Runs a command line, split at spaces, in `folder`.
+fn tamsin(folder: &Path, line: &str) -> Ran {
+    let output = Command::new(TAMSIN).args(line.split(' ')).current_dir(folder).output().unwrap();
+    let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    Ran { code: output.status.code().unwrap(), out, err }
+}
+
+impl Ran {
+    #[track_caller]
+    fn succeeds(self) -> String {
+        assert_eq!(self.code, 0, "{}{}", self.out, self.err);
+        self.out
+    }
+
+    #[track_caller]
+    fn json(self) -> Value {
+        serde_json::from_str(&self.succeeds()).unwrap()
+    }
+
+    #[track_caller]
+    fn fails(self, code: i32, saying: &str) {
+        let said = self.out + &self.err;
+        assert!(self.code == code && said.contains(saying), "exit {}: {said}", self.code);
+    }
+}
+
+#[tokio::test]
+async fn from_synthetic_records_to_a_verified_certificate() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
+    let run = |line: &str| tamsin(cluster.scratch(), line);
+    run("synth records --sites 2 --records 10k --held-out 3").succeeds();
+    run("synth records --sites 2 --records 10k").fails(1, "is not empty; name a new folder");
+    assert_eq!(
+        run("load federation records --json").json(),
+        json!({"stored": 10_000, "unchanged": 0, "suppressed": 0})
+    );
+    let version = cluster.settle().await?;
+    assert!(run("status federation").succeeds().starts_with("Nothing is late."));
+
+    fs::write(cluster.scratch().join("stay.json"), r#"{"hours": [{"hour": 1, "HR": 130}]}"#)?;
+    let access = "--ca federation/ca.pem --token-file federation/site-2/admin.token";
+    let prediction =
+        run(&format!("predict {} stay.json --explain --json {access}", cluster.site(2).url())).json();
+    assert_eq!(prediction["model_version"], version.to_string());
+    assert!(prediction["drivers"][0]["measurement"].is_string());
+    let table = run("predict federation/site-1 records/held-out.parquet").succeeds();
+    assert!(
+        table.starts_with("patient_id,encounter_id,hour,risk,model_version\nheld-out-1-00000000,stay-1,1,0.")
+    );
+
+    fs::write(cluster.scratch().join("registry.txt"), "\u{feff}patient-1-00000007\r\n")?;
+    let erasure =
+        &run("erase federation --file registry.txt --certificates proofs --json").json()["erasures"][0];
+    run(&format!("verify proofs/{}.json --trust federation/trust.json", erasure["id"].as_str().unwrap()))
+        .succeeds();
+    assert_ne!(run("load federation records --json").json()["suppressed"], 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_load_with_one_bad_row_in_its_last_file_changes_nothing() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let run = |line: &str| tamsin(cluster.scratch(), line);
+    // More than one request's worth.
+    run("synth records --sites 1 --records 120k").succeeds();
+    fs::write(cluster.scratch().join("records/z.psv"), "HR|ICULOS|SepsisLabel\n80|1|0\nfast|2|0\n")?;
+    run("load federation/site-1 records")
+        .fails(1, "nothing was loaded: records/z.psv: row 2, column HR: must be a number");
+    assert_eq!(cluster.site(1).status().await?.records, 0);
+
+    fs::write(cluster.scratch().join("records/z.psv"), "HR|ICULOS|SepsisLabel\n80|1|0\nNaN|2|0\n")?;
+    assert_eq!(run("load federation/site-1 records --json").json()["stored"], 120_002);
+    Ok(())
+}
+
+#[tokio::test]
+async fn erase_and_status_name_the_hospital_that_holds_things_up() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let run = |line: &str| tamsin(region.scratch(), line);
+    region.kill("site-2");
+    let erase = format!("erase federation {}", region.held_by(&[2])[0].expose());
+    run(&format!("{erase} --wait fenced")).succeeds();
+    run(&format!("{erase} --timeout 0s")).fails(3, "waiting for site-2");
+    eventually("the status to say why", PATIENCE, || async {
+        let Ran { code, out, .. } = run("status federation/site-1");
+        ensure!(
+            code == 4 && out.starts_with("1 erasure is waiting for site-2, which has been silent"),
+            "{out}"
+        );
+        Ok(())
+    })
+    .await?;
+    run("status federation/site-2").fails(3, "is it running");
+    Ok(())
+}
 
 #[test]
-fn synth_never_overwrites() {
-    let folder = tempfile::tempdir().unwrap();
-    let synth =
-        || Command::new(TAMSIN).args(["synth", "--sites=2", "--records=1k"]).arg(folder.path()).output();
-    assert!(synth().unwrap().status.success());
-    let again = synth().unwrap();
-    assert_eq!(again.status.code(), Some(1));
-    assert!(String::from_utf8_lossy(&again.stderr).contains("is not empty; name a new folder"));
+fn a_taken_port_or_broken_settings_say_what_to_do_and_change_nothing() -> Result<()> {
+    let cluster = Cluster::init(TAMSIN, Spec::new(1))?;
+    let (files, address) = (cluster.files(), cluster.site(1).url().trim_start_matches("https://"));
+    let _squatter = TcpListener::bind(address)?;
+    tamsin(cluster.dir(), "run site-1").fails(1, address);
+    cluster.edit("hub-1", "hub.toml", |text| text.replace("lease =", "leese ="))?;
+    tamsin(cluster.dir(), "run hub-1").fails(1, "hub.toml");
+    tamsin(cluster.dir(), "init . --sites 2").fails(1, "empty");
+    assert_eq!(cluster.files(), files);
+    Ok(())
+}
+
+#[test]
+fn the_demonstration_tells_the_whole_story() {
+    assert!(tamsin(Path::new("."), "demo").succeeds().contains("All of that took"));
+}
+
+#[test]
+fn the_benchmark_runs_every_scenario_and_sees_no_promise_broken() {
+    let sizes =
+        "--sites 3 --hubs 3 --records 45k --storm 50 --singles 3 --over 200ms --rate 100 --held-out 50";
+    let report = tamsin(Path::new("."), &format!("bench {sizes} --lease 3s")).json();
+    let scenarios = report["scenarios"].as_object().unwrap();
+    assert_eq!(scenarios.len(), 7);
+    for outcome in scenarios.values() {
+        assert_eq!(outcome["violations"], json!({}));
+        assert!(outcome["wait_ms"]["p99"].is_f64() && outcome["rows_trained"] != 0, "{outcome}");
+    }
+    assert_ne!(scenarios["hospital-down"]["held_up"], 0);
+    assert_eq!(report["full_retrain"]["same_version"], true);
 }

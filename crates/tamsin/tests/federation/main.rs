@@ -3,7 +3,12 @@
 
 mod certificates;
 mod command_line;
+mod erasure;
+mod exactness;
 mod http;
+mod interface;
+mod support;
+mod traces;
 
 /// The binary under test.
 const TAMSIN: &str = env!("CARGO_BIN_EXE_tamsin");

@@ -38,12 +38,21 @@ pub struct Spec {
     pub flags: Vec<String>,
     /// More of the environment for every node.
     pub env: Vec<(String, String)>,
+    /// Whether to print the ends of the nodes' logs when the cluster is dropped. A test shows them if it fails.
+    pub print_logs: bool,
 }
 
 impl Spec {
     /// One hub, the default learner and layout, and a lease that is short but outlasts a busy machine's stalls.
     pub fn new(sites: usize) -> Self {
-        Self { sites, hubs: 1, lease: Duration::from_secs(3), flags: Vec::new(), env: Vec::new() }
+        Self {
+            sites,
+            hubs: 1,
+            lease: Duration::from_secs(3),
+            flags: Vec::new(),
+            env: Vec::new(),
+            print_logs: true,
+        }
     }
 
     /// With more arguments for `tamsin init`, such as `["--learner", "mlp"]`.
@@ -53,8 +62,8 @@ impl Spec {
     }
 }
 
-/// A federation in a temporary folder. Dropping it kills the nodes and deletes the folder, and during a panic
-/// prints the ends of their logs. Nodes go by their names, such as `site-1` and `hub-1`.
+/// A federation in a temporary folder. Dropping it kills the nodes and deletes the folder.
+/// Nodes go by their names, such as `site-1` and `hub-1`.
 pub struct Cluster {
     // First, so that the nodes end before their folder and ports are given up.
     running: Mutex<BTreeMap<String, Process>>,
@@ -307,7 +316,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.kill_all();
-        if std::thread::panicking() {
+        if self.spec.print_logs {
             for node in self.nodes() {
                 eprintln!("--- the log of {node} ends:\n{}", self.log_tail(&node));
             }

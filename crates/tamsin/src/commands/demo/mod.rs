@@ -27,7 +27,8 @@ pub struct Args {
 
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> Result<()> {
-    let cluster = Cluster::init(std::env::current_exe()?, Spec::new(HOSPITALS))?;
+    let cluster =
+        Cluster::init(std::env::current_exe()?, Spec { print_logs: false, ..Spec::new(HOSPITALS) })?;
     let population = Arc::new(Population::new(Settings::new(HOSPITALS, RECORDS)));
     unless_interrupted(story::tell(&cluster, &population)).await?;
     if args.serve {

@@ -1,0 +1,92 @@
+//! After erasures, a federation is its twin that never held the patients, to the byte.
+
+use anyhow::Result;
+use tamsin_records::{PatientId, Stay};
+use tamsin_testbed::{Cluster, Spec, complete, erase, load};
+
+use crate::support::{MLP, REPLAYING, Region, SMALL_LAYOUT, SUBTRACTING, checkpoints, fenced};
+
+#[tokio::test]
+async fn subtracting_is_exact() -> Result<()> {
+    check(SUBTRACTING).await
+}
+
+#[tokio::test]
+async fn replaying_is_exact() -> Result<()> {
+    check(REPLAYING).await
+}
+
+#[tokio::test]
+async fn replaying_a_neural_network_is_exact() -> Result<()> {
+    check(MLP).await
+}
+
+async fn check(training: [&str; 2]) -> Result<()> {
+    let region = Region::init(Spec::new(3).with(SMALL_LAYOUT).with(training))?;
+    let twin = region.twin()?;
+    set_threads(&region, 4)?;
+    set_threads(&twin, 1)?;
+    region.fill().await?;
+    let tainted = region.settle().await?;
+
+    let patients = awkward_patients(&region).await?;
+    let (calm, interrupted) = patients.split_at(3);
+    for patient in calm.chunks(1) {
+        complete(region.site(3), &erase(region.site(3), patient).await?).await?;
+    }
+    let ids = erase(region.site(3), interrupted).await?;
+    region.kill("site-1");
+    region.start("site-1")?;
+    fenced(region.site(3), ids[0]).await?;
+    region.kill("site-2");
+    region.start("site-2")?;
+    complete(region.site(3), &ids).await?;
+
+    twin.start_all().await?;
+    for site in (1..=3).rev() {
+        let mut stays = region.stays(site);
+        stays.retain(|stay| !patients.contains(&stay.patient));
+        stays.reverse();
+        // Every stay's later hours first, then its earlier ones.
+        let part = |stay: &Stay, early| Stay {
+            rows: stay.rows.iter().filter(|row| (row.hour < 5) == early).copied().collect(),
+            ..stay.clone()
+        };
+        for early in [false, true] {
+            load(twin.site(site), &Vec::from_iter(stays.iter().map(|stay| part(stay, early)))).await?;
+        }
+    }
+
+    let (erased, never_held) = (region.settle().await?, twin.settle().await?);
+    assert_ne!(erased, tainted);
+    assert_eq!(erased, never_held);
+    assert_eq!(region.answers(region.site(1)).await?, region.answers(twin.site(2)).await?);
+    for site in ["site-1", "site-2", "site-3"] {
+        let (erased, never_held) = (checkpoints(&region, site), checkpoints(&twin, site));
+        assert!(!erased.is_empty() && erased == never_held, "the checkpoints of {site} differ");
+    }
+    Ok(())
+}
+
+fn set_threads(cluster: &Cluster, threads: usize) -> Result<()> {
+    let set = |text: String| text.replace("[training]", &format!("[training]\nthreads = {threads}"));
+    cluster.sites().iter().try_for_each(|site| cluster.edit(site.name(), "site.toml", set))
+}
+
+/// One in each slice, then those with several stays at one hospital, and some at two and at three hospitals.
+async fn awkward_patients(region: &Region) -> Result<Vec<PatientId>> {
+    let locals = region.held_by(&[1]);
+    let places = region.site(1).placements(&locals).await?;
+    let in_slice = |slice| locals[places.iter().position(|places| places[0].slice == slice).unwrap()].clone();
+    let mut patients = Vec::from([0, 1, 2].map(in_slice));
+    let stays = region.stays(1);
+    patients.extend(
+        stays
+            .windows(2)
+            .filter(|pair| pair[0].patient == pair[1].patient)
+            .map(|pair| pair[0].patient.clone()),
+    );
+    assert!(patients.len() > 3, "nobody has several stays");
+    patients.extend([region.held_by(&[1, 2])[0].clone(), region.held_by(&[1, 2, 3])[0].clone()]);
+    Ok(patients)
+}

@@ -1,0 +1,109 @@
+//! A small federation with patients in it, which is where most tests begin.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tamsin_client::shapes::{Erasure, State};
+use tamsin_client::{Client, retry};
+use tamsin_protocol::Token;
+use tamsin_records::{PatientId, Stay};
+use tamsin_testbed::synth::{Population, Settings};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually, load_population};
+
+use crate::TAMSIN;
+
+const RECORDS_A_SITE: u64 = 5000;
+
+/// Few enough checkpoints to be quick, and enough for first, middle and last to differ.
+pub const SMALL_LAYOUT: [&str; 2] = ["--shards=2", "--slices=3"];
+
+/// The ways of training that every promise must hold for.
+pub const SUBTRACTING: [&str; 2] = ["--learner=curvature", "--checkpoints=head"];
+pub const REPLAYING: [&str; 2] = ["--learner=curvature", "--checkpoints=every-slice"];
+pub const MLP: [&str; 2] = ["--learner=mlp", "--checkpoints=every-slice"];
+
+pub struct Region {
+    pub cluster: Cluster,
+    pub population: Arc<Population>,
+}
+
+impl Deref for Region {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Region {
+    /// Founded, but not yet running.
+    pub fn init(spec: Spec) -> Result<Self> {
+        let settings = Settings {
+            skew: 1.0,
+            shared: 0.3,
+            ..Settings::new(spec.sites, RECORDS_A_SITE * spec.sites as u64)
+        };
+        Ok(Self { population: Arc::new(Population::new(settings)), cluster: Cluster::init(TAMSIN, spec)? })
+    }
+
+    /// Running, loaded and settled.
+    pub async fn launch(spec: Spec) -> Result<Self> {
+        let region = Self::init(spec)?;
+        region.fill().await?;
+        Ok(region)
+    }
+
+    /// Starts all, loads everyone, and settles.
+    pub async fn fill(&self) -> Result<()> {
+        self.start_all().await?;
+        load_population(self.sites(), &self.population, |_| ()).await?;
+        self.settle().await.map(drop)
+    }
+
+    /// The patients who are held by exactly the sites of these numbers.
+    pub fn held_by(&self, sites: &[usize]) -> Vec<PatientId> {
+        let is_so = |&patient: &u32| {
+            self.population.hospitals_of(patient).iter().map(|at| at + 1).eq(sites.iter().copied())
+        };
+        let patients: Vec<_> =
+            (0..self.population.patients()).filter(is_so).map(|at| self.population.id(at)).collect();
+        assert!(!patients.is_empty(), "nobody is held by {sites:?}");
+        patients
+    }
+
+    /// The stays at the site of this number.
+    pub fn stays(&self, site: usize) -> Vec<Stay> {
+        self.population.stays_at(site - 1).collect()
+    }
+
+    /// The bits of `site`'s answers for a few patients whom nobody holds.
+    pub async fn answers(&self, site: &Client) -> Result<Vec<u64>> {
+        let stays: Vec<_> = (0..5).map(|number| self.population.held_out(number)).collect();
+        Ok(retry(PATIENCE, || site.predict_stays(&stays))
+            .await?
+            .risks
+            .into_iter()
+            .map(f64::to_bits)
+            .collect())
+    }
+}
+
+/// Waits until the erasure is at least fenced.
+pub async fn fenced(site: &Client, id: Token) -> Result<Erasure> {
+    eventually("the fence", PATIENCE, || async {
+        let erasure = site.erasure(id).await?;
+        ensure!(erasure.state >= State::Fenced, "{erasure:?}");
+        Ok(erasure)
+    })
+    .await
+}
+
+/// The contents of a site's checkpoint files, sorted.
+pub fn checkpoints(cluster: &Cluster, site: &str) -> Vec<Vec<u8>> {
+    let folder = cluster.data(site).join("checkpoints");
+    let files = cluster.files().into_iter().filter(|file| file.starts_with(&folder));
+    let mut contents: Vec<_> = files.filter_map(|file| std::fs::read(file).ok()).collect();
+    contents.sort();
+    contents
+}

@@ -1,0 +1,98 @@
+//! Complete means gone: no byte of any node's folder or log tells of the patient.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use memchr::memmem;
+use tamsin_records::{PatientId, Stay};
+use tamsin_testbed::{Cluster, Spec, complete, erase, load, load_population};
+
+use crate::support::{MLP, Region, SMALL_LAYOUT, SUBTRACTING, checkpoints};
+
+const ID: &str = "MRN-7731-unmistakable";
+const ENCOUNTER: &str = "VISIT-5519-unmistakable";
+
+/// Three neighbouring measurements, so that their twelve bytes occur nowhere by chance.
+type Mark = [f32; 3];
+const SUPERSEDED: Mark = [173.4321, 61.98765, 41.23457];
+const CORRECTED: Mark = [169.8765, 63.45679, 40.87654];
+
+const WINDOW_BYTES: usize = 64;
+
+#[tokio::test]
+async fn subtracting_leaves_no_trace() -> Result<()> {
+    check(SUBTRACTING).await
+}
+
+#[tokio::test]
+async fn replaying_leaves_no_trace() -> Result<()> {
+    check(MLP).await
+}
+
+async fn check(training: [&str; 2]) -> Result<()> {
+    let env = vec![("TAMSIN_LOG".into(), "tamsin=trace".into())];
+    let region = Region::init(Spec { env, ..Spec::new(2) }.with(SMALL_LAYOUT).with(training))?;
+    region.edit("site-2", "site.toml", |text| format!("mirror = \"second-disk\"\n{text}"))?;
+    region.fill().await?;
+    let clean = [checkpoints(&region, "site-1"), checkpoints(&region, "site-2")].concat().concat();
+
+    let patient = PatientId::new(ID).unwrap();
+    let mut traces = Vec::new();
+    for mark in [SUPERSEDED, CORRECTED] {
+        let mut stay =
+            Stay { patient: patient.clone(), encounter: ENCOUNTER.into(), ..region.population.held_out(0) };
+        stay.rows[0].values[..3].copy_from_slice(&mark);
+        for site in region.sites() {
+            load(site, std::slice::from_ref(&stay)).await?;
+        }
+        region.settle().await?;
+        region.site(1).predict(&stay.rows).await?;
+
+        // Nothing on a disk is compressed. Were it, the scan would come up empty here and the test would fail.
+        let values = mark.map(f32::to_le_bytes).concat();
+        assert!(holders(&region, &values).len() >= 3, "the values are at both sites and in the mirror");
+        traces.extend([values, mark[0].to_string().into()]);
+        for site in ["site-1", "site-2"] {
+            let windows: Vec<_> =
+                checkpoints(&region, site).iter().filter_map(|file| telling_window(file, &clean)).collect();
+            assert!(!windows.is_empty() && windows.iter().all(|window| !holders(&region, window).is_empty()));
+            traces.extend(windows);
+        }
+    }
+    // Ids are never written, so to show that the scan would find one we must plant it.
+    for id in [ID, ENCOUNTER] {
+        let planted = region.data("hub-1").join("planted");
+        fs::write(&planted, id)?;
+        assert_eq!(holders(&region, id.as_bytes()), std::slice::from_ref(&planted));
+        fs::remove_file(planted)?;
+        traces.push(id.into());
+    }
+
+    // Sending everyone again gives the erasure something to share the disk with.
+    let (ids, resent) = tokio::join!(
+        erase(region.site(1), std::slice::from_ref(&patient)),
+        load_population(region.sites(), &region.population, |_| ())
+    );
+    complete(region.site(1), &resent.and(ids)?).await?;
+    region.kill_all();
+    for trace in traces {
+        assert_eq!(holders(&region, &trace), Vec::<PathBuf>::new());
+    }
+    Ok(())
+}
+
+/// The files that have `needle` in their contents or their name.
+fn holders(cluster: &Cluster, needle: &[u8]) -> Vec<PathBuf> {
+    let has = |bytes: &[u8]| memmem::find(bytes, needle).is_some();
+    let mut files = cluster.files();
+    files.retain(|file| has(file.as_os_str().as_encoded_bytes()) || has(&fs::read(file).unwrap_or_default()));
+    files
+}
+
+/// Some bytes of a checkpoint that no `clean` checkpoint has; none if it is clean itself.
+fn telling_window(checkpoint: &[u8], clean: &[u8]) -> Option<Vec<u8>> {
+    let mut windows =
+        checkpoint.chunks_exact(WINDOW_BYTES).step_by(checkpoint.len() / WINDOW_BYTES / 50 + 1).skip(1);
+    windows.find(|window| memmem::find(clean, window).is_none()).map(Vec::from)
+}
