@@ -9,6 +9,8 @@
 //! this one goes on for the sake of those it carries, though its output is not kept. An erasure thus
 //! waits for two runs of its shard at most, however many others keep arriving.
 
+use std::collections::BTreeSet;
+
 use tamsin_protocol::Layout;
 
 use crate::Placement;
@@ -38,6 +40,7 @@ struct Run {
     tainted: bool,
     /// It has read records that have since changed.
     outdated: bool,
+    restarts: u32,
 }
 
 impl Run {
@@ -57,6 +60,7 @@ struct Shard {
     waiting: Vec<Ticket>,
     /// The shard's place in the queue for loads.
     turn: u64,
+    restarts: u32,
 }
 
 impl Shard {
@@ -64,111 +68,153 @@ impl Shard {
         self.run.as_ref().and_then(|run| run.tickets.first()).or(self.waiting.first()).copied()
     }
 
-    /// Ends the run if it is only for loads, erasures are waiting, and it is between slices.
-    fn yield_to_erasures(&mut self) {
-        self.run
-            .take_if(|run| !run.busy && run.tickets.is_empty() && (run.tainted || !self.waiting.is_empty()));
+    /// The shard's place in the queue, if it has a slice to train and is not training one.
+    fn rank(&self, slices: u32) -> Option<Rank> {
+        match (&self.run, self.oldest_ticket()) {
+            (Some(run), _) if run.busy => None,
+            (_, Some(ticket)) => Some(Rank::Erasure(ticket)),
+            (Some(_), None) => Some(Rank::LoadUnderWay(self.turn)),
+            (None, None) => (self.current < slices).then_some(Rank::Load(self.turn)),
+        }
     }
+}
+
+/// The most pressing comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Erasure(Ticket),
+    LoadUnderWay(u64),
+    Load(u64),
 }
 
 /// The replay that one lineage has left to do.
 pub(crate) struct Schedule {
     slices: u32,
     shards: Vec<Shard>,
+    queue: BTreeSet<(Rank, u32)>,
     turns: u64,
+    /// How often a batch of erasures may start over because its run has read a patient erased since.
+    pub restarts_allowed: u32,
 }
 
 impl Schedule {
     /// `trained` says how many slices of a shard have checkpoints of the present records.
-    pub fn new(layout: Layout, trained: impl Fn(u32) -> u32) -> Self {
+    pub fn new(Layout { shards, slices }: Layout, trained: impl Fn(u32) -> u32) -> Self {
         let shard = |kept| Shard { kept, current: kept, ..Shard::default() };
-        Self { slices: layout.slices, shards: (0..layout.shards).map(trained).map(shard).collect(), turns: 0 }
+        let shards: Vec<Shard> = (0..shards).map(trained).map(shard).collect();
+        let queue = shards
+            .iter()
+            .zip(0..)
+            .filter_map(|(shard, number)| Some((shard.rank(slices)?, number)))
+            .collect();
+        Self { slices, shards, queue, turns: 0, restarts_allowed: 0 }
     }
 
     /// A slice's records were added to or corrected.
     pub fn change(&mut self, at: Placement) {
-        let shard = &mut self.shards[at.shard as usize];
-        if shard.current == self.slices {
-            self.turns += 1;
-            shard.turn = self.turns;
-        }
-        shard.current = shard.current.min(at.slice);
-        if let Some(run) = &mut shard.run {
-            run.outdated |= run.has_read(at.slice);
-        }
+        self.update(at.shard, |shard| {
+            shard.current = shard.current.min(at.slice);
+            shard.run.iter_mut().for_each(|run| run.outdated |= run.has_read(at.slice));
+        });
     }
 
     /// The checkpoints from this slice on are gone, or must go.
     pub fn roll_back(&mut self, to: Placement) {
         self.change(to);
-        let shard = &mut self.shards[to.shard as usize];
-        shard.kept = shard.kept.min(to.slice);
-        if let Some(run) = &mut shard.run {
-            run.tainted |= run.has_read(to.slice);
-        }
-        shard.yield_to_erasures();
+        self.update(to.shard, |shard| {
+            shard.kept = shard.kept.min(to.slice);
+            shard.run.iter_mut().for_each(|run| run.tainted |= run.has_read(to.slice));
+        });
     }
 
     /// Has `ticket` cleared by the first run to read this slice from now on and reach the end.
     pub fn await_replay(&mut self, at: Placement, ticket: Ticket) {
-        let shard = &mut self.shards[at.shard as usize];
-        match &mut shard.run {
+        self.update(at.shard, |shard| match &mut shard.run {
             Some(run) if !run.tickets.is_empty() && !run.has_read(at.slice) => run.tickets.push(ticket),
             _ => shard.waiting.push(ticket),
-        }
-        shard.yield_to_erasures();
+        });
     }
 
     /// Begins the most pressing slice among the shards that are `ready`: for the oldest erasure, or else,
     /// if `loads` may be trained, for the shard that has been out of date the longest.
     pub fn begin(&mut self, loads: bool, ready: impl Fn(u32) -> bool) -> Option<Placement> {
-        let free =
-            (0..).zip(&self.shards).filter(|(_, shard)| !shard.run.as_ref().is_some_and(|run| run.busy));
-        let ranked = free.filter_map(|(number, shard)| match shard.oldest_ticket() {
-            Some(ticket) => Some(((0, ticket), number)),
-            None if !loads || shard.current == self.slices => None,
-            None => Some(((if shard.run.is_some() { 1 } else { 2 }, shard.turn), number)),
-        });
-        let (_, number) = ranked.filter(|&(_, number)| ready(number)).min()?;
-        let shard = &mut self.shards[number as usize];
-        let run = shard.run.get_or_insert_with(|| {
-            // Erasures start from the last clean checkpoint, even if loads have outdated it.
-            let first =
-                if shard.waiting.is_empty() { shard.current } else { shard.kept.min(self.slices - 1) };
-            let tickets = std::mem::take(&mut shard.waiting);
-            Run { slice: first, busy: false, tickets, tainted: false, outdated: first > shard.current }
-        });
-        run.busy = true;
-        Some(Placement { shard: number, slice: run.slice })
+        let mut allowed = self.queue.iter().take_while(|(rank, _)| loads || matches!(rank, Rank::Erasure(_)));
+        let &(_, number) = allowed.find(|&&(_, number)| ready(number))?;
+        let last = self.slices - 1;
+        Some(self.update(number, |shard| {
+            let run = shard.run.get_or_insert_with(|| {
+                // Erasures start from the last clean checkpoint, even if loads have outdated it.
+                let first = if shard.waiting.is_empty() { shard.current } else { shard.kept.min(last) };
+                let tickets = std::mem::take(&mut shard.waiting);
+                let restarts = std::mem::take(&mut shard.restarts);
+                Run {
+                    slice: first,
+                    busy: false,
+                    tickets,
+                    tainted: false,
+                    outdated: first > shard.current,
+                    restarts,
+                }
+            });
+            run.busy = true;
+            Placement { shard: number, slice: run.slice }
+        }))
     }
 
     /// The slice that was begun has been trained.
-    pub fn finish(&mut self, shard: u32) -> Trained {
-        let shard = &mut self.shards[shard as usize];
-        let run = shard.run.as_mut().expect("a slice is finished only after it was begun");
-        run.busy = false;
-        run.slice += 1;
-        let keep = !run.tainted;
-        if keep {
-            shard.kept = shard.kept.max(run.slice);
+    pub fn finish(&mut self, number: u32) -> Trained {
+        let slices = self.slices;
+        let (keep, ended) = self.update(number, |shard| {
+            let run = shard.run.as_mut().expect("a slice is finished only after it was begun");
+            (run.busy, run.slice) = (false, run.slice + 1);
+            if !run.tainted {
+                shard.kept = shard.kept.max(run.slice);
+            }
+            if !run.outdated {
+                shard.current = run.slice;
+            }
+            (!run.tainted, shard.run.take_if(|run| run.slice == slices))
+        });
+        Trained {
+            keep,
+            continues: self.is_running(number),
+            cleared: ended.map_or(Vec::new(), |run| run.tickets),
         }
-        if keep && !run.outdated {
-            shard.current = run.slice;
-        }
-        let ended = shard.run.take_if(|run| run.slice == self.slices);
-        if ended.is_some() {
-            self.turns += 1;
-            shard.turn = self.turns;
-        }
-        shard.yield_to_erasures();
-        Trained { keep, continues: shard.run.is_some(), cleared: ended.map_or(Vec::new(), |run| run.tickets) }
     }
 
     /// The slice that was begun has failed. Its run ends, and its erasures wait for the next.
     pub fn fail(&mut self, shard: u32) {
-        let shard = &mut self.shards[shard as usize];
-        shard.waiting.extend(shard.run.take().into_iter().flat_map(|run| run.tickets));
-        shard.waiting.sort_unstable();
+        self.update(shard, |shard| {
+            shard.waiting.extend(shard.run.take().into_iter().flat_map(|run| run.tickets));
+            shard.waiting.sort_unstable();
+        });
+    }
+
+    /// Changes a shard, and then its place in the queue.
+    fn update<T>(&mut self, number: u32, change: impl FnOnce(&mut Shard) -> T) -> T {
+        let shard = &mut self.shards[number as usize];
+        let was_queued = shard.run.is_none() && shard.current < self.slices;
+        if let Some(rank) = shard.rank(self.slices) {
+            self.queue.remove(&(rank, number));
+        }
+        let result = change(shard);
+        // A run that is only for loads gives way to erasures between two slices.
+        shard
+            .run
+            .take_if(|run| !run.busy && run.tickets.is_empty() && (run.tainted || !shard.waiting.is_empty()));
+        if let Some(run) =
+            shard.run.take_if(|run| !run.busy && run.tainted && run.restarts < self.restarts_allowed)
+        {
+            shard.waiting.extend(run.tickets);
+            shard.waiting.sort_unstable();
+            shard.restarts = run.restarts + 1;
+        }
+        if shard.run.is_none() && !was_queued {
+            self.turns += 1;
+            shard.turn = self.turns;
+        }
+        self.queue.extend(shard.rank(self.slices).map(|rank| (rank, number)));
+        result
     }
 
     /// How many leading slices of a shard have checkpoints that may be served.
