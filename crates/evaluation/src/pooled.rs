@@ -1,0 +1,47 @@
+//! The yardstick for a learner that trains in steps: all records in one shard, for as long as that helps.
+
+use std::sync::Arc;
+
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+use rayon::prelude::*;
+use tamsin_learn::{Error, Learner, Model, metrics};
+use tamsin_records::Row;
+
+/// One stay in this many, up to a limit, is kept from training to tell when to stop.
+const VALIDATION_ONE_IN: usize = 10;
+const VALIDATION_STAYS_MAX: usize = 5_000;
+
+/// The model is tried after each portion. Training stops once this many in a row have brought no better AUROC.
+const PATIENCE_PORTIONS: usize = 15;
+const PORTION_STAYS: usize = 2_500;
+const PORTIONS_MAX: usize = 1_000;
+
+/// The best model on the way. `stays` should be in no meaningful order; `progress` is told the rows of each portion.
+pub fn train_pooled(learner: &dyn Learner, stays: &[&[Row]], progress: impl Fn(u64)) -> Result<Arc<dyn Model>, Error> {
+    let (validation, training) = stays.split_at((stays.len() / VALIDATION_ONE_IN).min(VALIDATION_STAYS_MAX));
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut seed = || std::array::from_fn(|_| random.next_u32() as u8);
+    let mut checkpoint = learner.start(seed())?;
+    let (mut best, mut best_auroc, mut since_best) = (learner.model(&[])?, f64::MIN, 0);
+    for portion in training.chunks(PORTION_STAYS).cycle().take(PORTIONS_MAX) {
+        checkpoint = learner.train(checkpoint, portion, seed())?;
+        progress(portion.iter().map(|stay| stay.len() as u64).sum());
+        let mut tally = learner.tally();
+        tally.insert(0, &checkpoint)?;
+        let model = learner.model(&tally.parts(seed()))?;
+
+        let scored = |stay: &&'_ [Row]| {
+            model.risks(stay).into_iter().zip(stay.iter().map(|row| row.label == Some(true))).collect::<Vec<_>>()
+        };
+        let areas = metrics::areas(validation.par_iter().flat_map_iter(scored).collect::<Vec<_>>());
+        let auroc = areas.ok_or_else(|| Error::Training("too few septic patients to tell when to stop".into()))?.auroc;
+        since_best += 1;
+        if auroc > best_auroc {
+            (best, best_auroc, since_best) = (model, auroc, 0);
+        } else if since_best == PATIENCE_PORTIONS {
+            break;
+        }
+    }
+    Ok(best)
+}
