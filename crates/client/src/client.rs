@@ -242,7 +242,7 @@ impl Client {
         self.json(self.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body)).await
     }
 
-    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+    pub(crate) async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
         serde_json::from_slice(&self.send(request).await?)
             .map_err(|error| Error::Garbled { site: self.name.to_string(), reason: error.to_string() })
     }

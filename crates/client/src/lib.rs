@@ -2,6 +2,7 @@
 
 mod client;
 mod error;
+mod model;
 mod overview;
 pub mod shapes;
 mod timestamp;

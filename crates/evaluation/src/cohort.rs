@@ -6,7 +6,8 @@ use tamsin_records::{MEASUREMENTS, Stay};
 
 use crate::utility;
 
-const AGE_BANDS: [(f32, &str); 4] = [(80.0, "80 and over"), (65.0, "65 to 79"), (45.0, "45 to 64"), (0.0, "under 45")];
+const AGE_BANDS: [(f32, &str); 4] =
+    [(80.0, "80 and over"), (65.0, "65 to 79"), (45.0, "45 to 64"), (0.0, "under 45")];
 const SEXES: [&str; 2] = ["female", "male"];
 const UNKNOWN: &str = "not recorded";
 
@@ -79,7 +80,8 @@ impl Cohort {
     /// Each stay's class by the first value that it has of `measurement`.
     fn classify(&self, measurement: &str, class: impl Fn(f32) -> Option<&'static str>) -> Vec<&'static str> {
         let column = MEASUREMENTS.iter().position(|name| *name == measurement).expect("a known measurement");
-        let first = |stay: &Stay| stay.rows.iter().map(|row| row.values[column]).find(|value| !value.is_nan());
+        let first =
+            |stay: &Stay| stay.rows.iter().map(|row| row.values[column]).find(|value| !value.is_nan());
         self.stays.iter().map(|stay| first(stay).and_then(&class).unwrap_or(UNKNOWN)).collect()
     }
 
@@ -93,8 +95,11 @@ impl Cohort {
             }
             start += stay.rows.len();
         }
-        let septic: BTreeSet<_> =
-            records.iter().filter(|(record, _)| self.outcomes[*record].label).map(|(_, patient)| patient).collect();
+        let septic: BTreeSet<_> = records
+            .iter()
+            .filter(|(record, _)| self.outcomes[*record].label)
+            .map(|(_, patient)| patient)
+            .collect();
         Group { by, name: name.into(), patients: numbers.len(), septic_patients: septic.len(), records }
     }
 }

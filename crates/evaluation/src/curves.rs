@@ -34,7 +34,8 @@ impl Curves {
         let (mut alerts, mut plotted) = (Sums::default(), Sums::default());
         for tied in hours.chunk_by(|a, b| a.risk == b.risk) {
             tied.iter().for_each(|hour| alerts.add(hour, 1.0));
-            let moved = ((alerts.hours - plotted.hours) / all.hours).max((alerts.positive - plotted.positive) / all.positive);
+            let moved = ((alerts.hours - plotted.hours) / all.hours)
+                .max((alerts.positive - plotted.positive) / all.positive);
             if moved >= STEP || alerts.hours == all.hours {
                 let sensitivity = alerts.positive / all.positive;
                 curves.roc.push([(alerts.hours - alerts.positive) / (all.hours - all.positive), sensitivity]);

@@ -71,7 +71,11 @@ pub(crate) struct Ranking(pub Vec<Hour>);
 impl Ranking {
     pub fn new(cohort: &Cohort, group: &Group, risks: &[f64]) -> Self {
         assert_eq!(risks.len(), cohort.outcomes.len(), "a model must give one risk for each record");
-        let hour = |&(record, patient): &(usize, u32)| Hour { risk: risks[record], outcome: cohort.outcomes[record], patient };
+        let hour = |&(record, patient): &(usize, u32)| Hour {
+            risk: risks[record],
+            outcome: cohort.outcomes[record],
+            patient,
+        };
         let mut hours: Vec<Hour> = group.records.iter().map(hour).collect();
         hours.sort_by(|a, b| b.risk.total_cmp(&a.risk));
         Self(hours)
@@ -86,7 +90,9 @@ impl Ranking {
                 alerts = all;
             }
         }
-        let areas = metrics::areas_under(metrics::curve(weighted.map(|(hour, weight)| (hour.risk, hour.outcome.label, weight))));
+        let areas = metrics::areas_under(metrics::curve(
+            weighted.map(|(hour, weight)| (hour.risk, hour.outcome.label, weight)),
+        ));
         let ratio = |part: f64, whole: f64| (whole > 0.0).then(|| part / whole);
         let value = |measure| match measure {
             Measure::Auroc => areas.map(|areas| areas.auroc),

@@ -18,7 +18,11 @@ const PORTION_STAYS: usize = 2_500;
 const PORTIONS_MAX: usize = 1_000;
 
 /// The best model on the way. `stays` should be in no meaningful order; `progress` is told the rows of each portion.
-pub fn train_pooled(learner: &dyn Learner, stays: &[&[Row]], progress: impl Fn(u64)) -> Result<Arc<dyn Model>, Error> {
+pub fn train_pooled(
+    learner: &dyn Learner,
+    stays: &[&[Row]],
+    progress: impl Fn(u64),
+) -> Result<Arc<dyn Model>, Error> {
     let (validation, training) = stays.split_at((stays.len() / VALIDATION_ONE_IN).min(VALIDATION_STAYS_MAX));
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut seed = || std::array::from_fn(|_| random.next_u32() as u8);
@@ -32,10 +36,16 @@ pub fn train_pooled(learner: &dyn Learner, stays: &[&[Row]], progress: impl Fn(u
         let model = learner.model(&tally.parts(seed()))?;
 
         let scored = |stay: &&'_ [Row]| {
-            model.risks(stay).into_iter().zip(stay.iter().map(|row| row.label == Some(true))).collect::<Vec<_>>()
+            model
+                .risks(stay)
+                .into_iter()
+                .zip(stay.iter().map(|row| row.label == Some(true)))
+                .collect::<Vec<_>>()
         };
         let areas = metrics::areas(validation.par_iter().flat_map_iter(scored).collect::<Vec<_>>());
-        let auroc = areas.ok_or_else(|| Error::Training("too few septic patients to tell when to stop".into()))?.auroc;
+        let auroc = areas
+            .ok_or_else(|| Error::Training("too few septic patients to tell when to stop".into()))?
+            .auroc;
         since_best += 1;
         if auroc > best_auroc {
             (best, best_auroc, since_best) = (model, auroc, 0);

@@ -16,7 +16,8 @@ fn stay(patient: usize, labels: impl IntoIterator<Item = bool>) -> Stay {
 fn judged(stays: Vec<Stay>, models: &[Vec<f64>]) -> Evaluation {
     let mut cohort = Cohort::default();
     cohort.add("<St Mary's>".into(), stays);
-    let models: Vec<_> = models.iter().map(|risks| Scored { name: "model".into(), risks: risks.clone() }).collect();
+    let models: Vec<_> =
+        models.iter().map(|risks| Scored { name: "model".into(), risks: risks.clone() }).collect();
     evaluate(&cohort, "version".into(), &models, SETTINGS)
 }
 
@@ -27,7 +28,10 @@ fn overall(evaluation: &Evaluation, measure: Measure) -> Estimate {
 /// Every other patient is septic, and has a somewhat higher risk, the same in each of `hours`.
 fn noisy(patients: usize, hours: usize) -> (Vec<Stay>, Vec<f64>) {
     let risk = |patient: usize| vec![(patient * 37 % 101) as f64 / 200.0 + 0.2 * (patient % 2) as f64; hours];
-    ((0..patients).map(|patient| stay(patient, vec![patient % 2 == 1; hours])).collect(), (0..patients).flat_map(risk).collect())
+    (
+        (0..patients).map(|patient| stay(patient, vec![patient % 2 == 1; hours])).collect(),
+        (0..patients).flat_map(risk).collect(),
+    )
 }
 
 #[test]

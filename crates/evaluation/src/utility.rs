@@ -20,7 +20,9 @@ pub fn onset(stay: &[Row]) -> Option<f64> {
 pub fn alert_gain(hour: u32, onset: Option<f64>) -> f64 {
     match onset.map(|onset| f64::from(hour) - onset) {
         None => FALSE_ALERT,
-        Some(since) if since <= BEST_HOURS => ((since - EARLIEST_HOURS) / (BEST_HOURS - EARLIEST_HOURS)).max(FALSE_ALERT),
+        Some(since) if since <= BEST_HOURS => {
+            ((since - EARLIEST_HOURS) / (BEST_HOURS - EARLIEST_HOURS)).max(FALSE_ALERT)
+        }
         Some(since) if since <= LATEST_HOURS => {
             let lateness = (since - BEST_HOURS) / (LATEST_HOURS - BEST_HOURS);
             (1.0 - lateness) - WORST_SILENCE * lateness

@@ -5,6 +5,8 @@ use tamsin_node::clock;
 use tamsin_protocol::hub::{Hub, LinkId};
 use tamsin_protocol::{Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State};
 
+use crate::changeover::Reports;
+
 /// No query is held longer than this.
 const WAIT_MAX_MS: Millis = 30_000;
 
@@ -33,7 +35,7 @@ impl Question {
         self.reached == tokens.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
     }
 
-    pub(crate) fn answer(&self, rules: &Hub, ledger: &dyn Ledger) -> Reply {
+    pub(crate) fn answer(&self, rules: &Hub, ledger: &dyn Ledger, reports: &mut Reports) -> Reply {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
@@ -43,6 +45,10 @@ impl Question {
             Query::Proof(_) => unreachable!("the notary's desk takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),
+            Query::Changeover(progress) => {
+                progress.iter().for_each(|progress| reports.hear(clock::now(), self.site, progress));
+                Ok(Some(Answer::Changeover(Box::new(reports.changeover(clock::now(), state)))))
+            }
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Network => Ok(Some(Answer::Network(overview().network()))),
             &Query::Page { offset, limit } => {

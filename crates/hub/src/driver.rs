@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::answers::Question;
+use crate::changeover::Reports;
 use crate::learners::Learners;
 use crate::merging::{self, Job};
 use crate::notary::{Caller, Desk};
@@ -49,6 +50,7 @@ pub(crate) struct Driver {
     inputs: mpsc::Sender<Input>,
     outboxes: HashMap<LinkId, mpsc::Sender<ToSite>>,
     questions: Vec<Question>,
+    reports: Reports,
     desk: Desk,
     reading: bool,
     caught_up: bool,
@@ -86,6 +88,7 @@ impl Driver {
             inputs: inputs.clone(),
             outboxes: HashMap::new(),
             questions: Vec::new(),
+            reports: Reports::default(),
             reading: false,
             caught_up: false,
             leading: false,
@@ -195,7 +198,9 @@ impl Driver {
         let due =
             self.questions.extract_if(.., |question| crowded || question.is_due(self.rules.state(), now));
         let replies: Vec<(LinkId, _, Reply)> = due
-            .map(|question| (question.link, question.call, question.answer(&self.rules, &*self.ledger)))
+            .map(|question| {
+                (question.link, question.call, question.answer(&self.rules, &*self.ledger, &mut self.reports))
+            })
             .collect();
         replies.into_iter().for_each(|(link, call, reply)| self.send(link, ToSite::Reply(call, reply)));
     }

@@ -15,7 +15,7 @@ impl Learners {
         if let Some(learner) = self.lock().get(&name) {
             return Ok(Arc::clone(learner));
         }
-        let learner = tamsin_learn::learner(recipe)?;
+        let learner = tamsin_worker::learner(recipe, None)?;
         self.lock().insert(name, Arc::clone(&learner));
         Ok(learner)
     }

@@ -4,6 +4,7 @@
 //! and writes the ledger, `merging` makes models and `notary` makes proofs, so that none holds up another.
 
 mod answers;
+mod changeover;
 mod driver;
 mod learners;
 mod links;

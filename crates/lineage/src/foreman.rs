@@ -255,6 +255,7 @@ impl Shift {
         let status = Status {
             idle: owes_nothing && sweeper.is_idle() && lineages.is_idle(),
             layout: Some(contributing.course.layout),
+            candidate: lineages.candidate(),
             candidate_ready: lineages.is_candidate_ready(),
             trouble: sweeper.trouble().or_else(|| lineages.active.iter().find_map(Lineage::trouble)),
             shards: contributing.shard_statuses(),

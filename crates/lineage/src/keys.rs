@@ -1,6 +1,7 @@
 //! Hashes keyed with the site's secret, which let nobody else test a guess at its records.
 
-use tamsin_protocol::Digest;
+use tamsin_learn::Seed;
+use tamsin_protocol::{Digest, ShardHead, Token};
 
 /// The site's secret.
 #[derive(Clone)]
@@ -20,6 +21,16 @@ impl Secret {
     pub fn short_hash(&self, purpose: &str, fields: &[&[u8]]) -> u128 {
         let hash = self.hash(purpose, fields);
         u128::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
+    }
+
+    /// Stands for an encounter's id, which is never stored.
+    pub fn encounter(&self, token: Token, id: &str) -> u128 {
+        self.short_hash("encounter", &[&token.0, id.as_bytes()])
+    }
+
+    /// Seeds the noise of the contribution that is made of these checkpoints.
+    pub fn noise(&self, heads: &[ShardHead]) -> Seed {
+        self.hash("noise", &heads.iter().map(|head| &head.checkpoint.0[..]).collect::<Vec<_>>()).0
     }
 
     /// The digest that the ledger commits to and an audit recomputes.

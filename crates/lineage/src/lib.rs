@@ -27,6 +27,7 @@ mod lineages;
 mod load;
 mod pacing;
 mod placement;
+mod reference;
 mod replay;
 mod retry;
 mod schedule;

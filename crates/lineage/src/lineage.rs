@@ -119,8 +119,7 @@ impl Lineage {
     pub fn contribute(&mut self) -> Contribution {
         while !self.shards().all(|shard| self.update_tally(shard)) {}
         self.contributed = self.heads().collect();
-        let digests: Vec<&[u8]> = self.contributed.iter().map(|head| &head.checkpoint.0[..]).collect();
-        let noise = self.tools.secret.hash("noise", &digests).0;
+        let noise = self.tools.secret.noise(&self.contributed);
         let manifest = Manifest {
             recipe: self.course.recipe.name(),
             shards: self.contributed.clone(),

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use tamsin_protocol::Digest;
+
 use crate::checkpoint::Leftovers;
 use crate::lineage::{Lineage, LineageId};
 use crate::trainer::Tools;
@@ -86,6 +88,10 @@ impl Lineages {
 
     pub fn contributing_mut(&mut self) -> &mut Lineage {
         &mut self.active[0]
+    }
+
+    pub fn candidate(&self) -> Option<Digest> {
+        self.courses.candidate.as_ref().map(|candidate| candidate.recipe.name())
     }
 
     pub fn is_candidate_ready(&self) -> bool {

@@ -122,7 +122,7 @@ fn merge(tools: &Tools, patient: &Patient) -> Result<Merged, Error> {
     let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
     let mut rows_changed = 0;
     for stay in &patient.stays {
-        let encounter = tools.secret.short_hash("encounter", &[&patient.token.0, stay.encounter.as_bytes()]);
+        let encounter = tools.secret.encounter(patient.token, &stay.encounter);
         rows_changed += chart.merge(encounter, &stay.rows);
     }
     let mut frame = tools.store.frame(patient.token, &chart);

@@ -24,6 +24,8 @@ pub struct Status {
     pub layout: Option<Layout>,
     /// There is a candidate, and each of its shards has been trained to the end.
     pub candidate_ready: bool,
+    /// The name of that candidate's recipe, ready or not.
+    pub candidate: Option<Digest>,
     /// Why some work has failed and is waiting to be tried again.
     pub trouble: Option<String>,
     /// The shards of the lineage that contributes.

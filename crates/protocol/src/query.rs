@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::overview::{Backlog, Bookmark, Feed, Network};
-use crate::{Digest, Manifest, Millis, Position, SiteId, Token};
+use crate::{Courses, Digest, Manifest, Millis, Position, SiteId, Token};
 
 /// How far an erasure has come. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +34,26 @@ pub struct ErasureStatus {
     pub completed_ms: Option<u64>,
 }
 
+/// How far a site has come with a candidate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The name of the candidate's recipe.
+    pub candidate: Digest,
+    /// Whether every shard has been trained to the end.
+    pub ready: bool,
+    /// Why training fails, if it does.
+    pub trouble: Option<String>,
+}
+
+/// What the sites train.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changeover {
+    /// What serves, and the candidate.
+    pub courses: Courses,
+    /// While there is a candidate, each site and what it has lately said of it.
+    pub sites: Vec<(SiteId, Option<Progress>)>,
+}
+
 /// A question. Like every call, it is answered only after a ledger write that followed it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
@@ -48,6 +68,8 @@ pub enum Query {
     Version(Digest),
     /// The manifest of one of the asking site's contributions.
     Contribution(Digest),
+    /// What the sites train. A site that trains a candidate says here how far it has come.
+    Changeover(Option<Progress>),
     /// Erasures, counted.
     Backlog,
     /// The whole federation.
@@ -97,6 +119,8 @@ pub enum Answer {
     Version(Vec<(SiteId, Digest)>),
     /// What the contribution was made from.
     Contribution(Manifest),
+    /// What the sites train.
+    Changeover(Box<Changeover>),
     /// Erasures, counted.
     Backlog(Backlog),
     /// The whole federation.

@@ -75,6 +75,8 @@ pub(crate) struct Driver {
     layout: Option<Layout>,
     courses: Option<Courses>,
     learners: HashMap<Digest, Arc<dyn Learner>>,
+    /// Where the site keeps the commands that start workers.
+    folder: PathBuf,
     logged_trouble: Option<Trouble>,
 }
 
@@ -99,6 +101,7 @@ impl Driver {
             layout: site.config.layout,
             courses: None,
             learners: HashMap::new(),
+            folder: site.config.folder.clone(),
             logged_trouble: None,
         };
         std::thread::Builder::new().name("journal".into()).spawn(move || save_all(journal, &queue))?;
@@ -178,6 +181,7 @@ impl Driver {
                 Output::Forget(tokens) => self.disk.workshop.attested(&tokens),
                 Output::Install { version, until } => {
                     let learner = self.learners.get(&version.recipe).cloned();
+                    self.forget_learners(version.recipe);
                     self.installer.install(version, learner, until);
                 }
                 Output::Extend { floor, until } => self.installer.extend(floor, until),
@@ -199,11 +203,21 @@ impl Driver {
         }
     }
 
+    /// Lets go of old learners, and so of their workers. The newest version may still be of an old recipe.
+    fn forget_learners(&mut self, installed: Digest) {
+        let Some(Courses { serving, candidate }) = self.courses.as_ref().filter(|_| self.learners.len() > 1)
+        else {
+            return;
+        };
+        let wanted: Vec<_> = candidate.iter().chain([serving]).map(|course| course.recipe.name()).collect();
+        self.learners.retain(|name, _| *name == installed || wanted.contains(name));
+    }
+
     fn prepare(&mut self, Course { recipe, layout }: Course) -> Option<tamsin_lineage::Course> {
         let name = recipe.name();
         let learner = match self.learners.get(&name) {
             Some(learner) => Arc::clone(learner),
-            None => tamsin_learn::learner(&recipe)
+            None => tamsin_worker::learner(&recipe, Some(&self.folder))
                 .inspect_err(
                     |error| tracing::error!(%error, "this site cannot build the federation's learner"),
                 )

@@ -4,6 +4,7 @@
 //! requests, the [`Workshop`] keeps records and trains, and `serving` holds the model. A prediction
 //! touches only the last of these, and takes no lock.
 
+mod changeover;
 mod driver;
 mod error;
 mod journal;
@@ -72,6 +73,7 @@ impl Site {
         let site = Self { config: Arc::new(config), workshop: Arc::new(workshop), serving, inputs };
         Driver::start(&site, rules::Site::new(settings, head), journal, inbox)?;
         links::start(&site.config, &site.inputs);
+        tokio::spawn(changeover::report_progress(site.clone()));
         Ok(site)
     }
 

@@ -3,12 +3,13 @@
 mod cds;
 pub mod erasures;
 mod lineage;
+mod model;
 mod predict;
 mod proof;
 mod records;
 pub mod status;
 
-use tamsin_node::access::Role::{Audit, Erase, Load, Predict};
+use tamsin_node::access::Role::{Admin, Audit, Erase, Load, Predict};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -38,6 +39,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(erasures::lookup))
                 .routes(routes!(erasures::preview))
                 .routes(routes!(records::placements))
+                .routes(routes!(model::model))
                 .routes(routes!(lineage::version))
                 .routes(routes!(lineage::contribution))
                 .routes(routes!(lineage::shards))
@@ -52,6 +54,10 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(proof::head))
                 .routes(routes!(proof::entry))
                 .routes(routes!(proof::keys)),
+        ),
+        (
+            Lane::new(&[Admin], 4),
+            group().routes(routes!(model::propose, model::abandon)).routes(routes!(model::switch)),
         ),
         (
             Lane::new(ANYONE, 256),

@@ -53,11 +53,18 @@ impl Evaluation {
     }
 
     fn plots(&self) -> Markup {
-        let lines = |pick: fn(&Curves) -> &Vec<[f64; 2]>| self.curves.iter().map(pick).map(Vec::as_slice).collect();
-        let largest = |lines: &Vec<&[[f64; 2]]>, axis: usize| lines.concat().iter().map(|point| point[axis]).fold(0.0, f64::max);
-        let (precision, calibration, utility) =
-            (lines(|curves| &curves.precision_recall), lines(|curves| &curves.calibration), lines(|curves| &curves.utility));
-        let (top_risk, threshold) = (largest(&calibration, 0).max(largest(&calibration, 1)), self.settings.threshold);
+        let lines =
+            |pick: fn(&Curves) -> &Vec<[f64; 2]>| self.curves.iter().map(pick).map(Vec::as_slice).collect();
+        let largest = |lines: &Vec<&[[f64; 2]]>, axis: usize| {
+            lines.concat().iter().map(|point| point[axis]).fold(0.0, f64::max)
+        };
+        let (precision, calibration, utility) = (
+            lines(|curves| &curves.precision_recall),
+            lines(|curves| &curves.calibration),
+            lines(|curves| &curves.utility),
+        );
+        let (top_risk, threshold) =
+            (largest(&calibration, 0).max(largest(&calibration, 1)), self.settings.threshold);
         let diagonal = Some([[0.0, 0.0], [1.0, 1.0]]);
         let plots = [
             Plot {
@@ -80,7 +87,10 @@ impl Evaluation {
             },
             Plot {
                 title: "Utility by threshold",
-                axes: [Axis::up_to("Threshold", (2.0 * threshold).clamp(0.2, 1.0)), Axis::up_to("Utility", largest(&utility, 1))],
+                axes: [
+                    Axis::up_to("Threshold", (2.0 * threshold).clamp(0.2, 1.0)),
+                    Axis::up_to("Utility", largest(&utility, 1)),
+                ],
                 lines: utility,
                 guide: Some([[threshold, 0.0], [threshold, 1.0]]),
             },
@@ -141,7 +151,9 @@ fn cell(estimates: &Estimates, measure: Measure) -> Markup {
 }
 
 fn texts(estimates: &Estimates, measure: Measure) -> (String, String) {
-    let Some(Estimate { value, interval }) = estimates.get(&measure) else { return ("-".into(), String::new()) };
+    let Some(Estimate { value, interval }) = estimates.get(&measure) else {
+        return ("-".into(), String::new());
+    };
     let digits = if measure == Measure::Brier { 4 } else { 3 };
     let interval = interval.map(|[low, high]| format!("{low:.digits$} to {high:.digits$}"));
     (format!("{value:.digits$}"), interval.unwrap_or_default())

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tamsin_node::{Host, Keep, Plan};
-use tamsin_protocol::{Layout, Recipe, SiteId};
-use tamsin_worker::{Identity, Launch};
+use tamsin_protocol::{Course, Layout, SiteId};
+use tamsin_worker::Identity;
 
-use super::learner;
+use crate::course::CourseArgs;
 
 /// Found a federation: make a folder of settings and keys for each node
 ///
@@ -37,75 +37,28 @@ pub struct Args {
     /// Keep the ledger in your own etcd cluster
     #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     etcd: Vec<String>,
-    /// Shards at each site [default: what suits the learner]
-    #[arg(long, value_name = "S", help_heading = "Model")]
-    shards: Option<u32>,
-    /// Slices in each shard [default: what suits the learner]
-    #[arg(long, value_name = "R", help_heading = "Model")]
-    slices: Option<u32>,
     /// Keep only each shard's last checkpoint, or one after every slice [default: what suits the learner]
     #[arg(long, help_heading = "Model", value_parser = keep())]
     checkpoints: Option<Keep>,
     #[command(flatten, next_help_heading = "Model")]
-    recipe: RecipeArgs,
+    course: CourseArgs,
     /// Print cluster.json
     #[arg(long, help_heading = "Output")]
     json: bool,
 }
 
-/// The flags that say what to learn.
-#[derive(clap::Args)]
-pub struct RecipeArgs {
-    /// What trains each shard
-    #[arg(long, value_name = "NAME", default_value = tamsin_learn::DEFAULT_LEARNER)]
-    learner: String,
-    /// Train with your own learner, started by a command such as "python -m tamsin.worker my_learner.py"
-    #[arg(long, value_name = "COMMAND", value_parser = learner::launch, conflicts_with_all = ["learner", "settings"])]
-    worker: Option<Launch>,
-    /// The root of all randomness in training
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    seed: u64,
-    /// Declares the model's inputs [default: the features that ship with the learner]
-    #[arg(long, value_name = "FILE")]
-    features: Option<PathBuf>,
-    /// Change one of the learner's own settings
-    #[arg(long = "setting", value_name = "KEY=VALUE", value_parser = key_and_value)]
-    settings: Vec<(String, toml::Value)>,
-}
-
-impl RecipeArgs {
-    /// The learner's default recipe with these changes, not yet checked by the learner.
-    pub fn recipe(&self) -> Result<Recipe> {
-        let features = learner::features(self.features.as_deref())?;
-        let usual = match &self.worker {
-            Some(worker) => learner::vet(worker, &features)?.recipe(self.seed),
-            None => tamsin_learn::default_recipe(&self.learner, self.seed)?,
-        };
-        let mut recipe = Recipe { features, ..usual };
-        if !self.settings.is_empty() {
-            let mut settings: toml::Table = recipe.settings.parse()?;
-            settings.extend(self.settings.iter().cloned());
-            recipe.settings = settings.to_string();
-        }
-        Ok(recipe)
-    }
-}
-
 pub fn run(args: Args) -> Result<()> {
     let Args { dir, sites, hubs, lease, base_port, hosts, etcd, checkpoints, .. } = args;
-    let recipe = args.recipe.recipe()?;
+    let Course { recipe, layout } = args.course.course(None)?;
     let learner = tamsin_worker::learner(&recipe, None)?;
     anyhow::ensure!(
         checkpoints != Some(Keep::Head) || learner.reversible().is_some(),
         "{} erases by replaying slices, so it needs --checkpoints every-slice",
         recipe.learner
     );
-    let usual = tamsin_learn::default_layout(&recipe.learner);
-    let layout =
-        Layout { shards: args.shards.unwrap_or(usual.shards), slices: args.slices.unwrap_or(usual.slices) };
     let plan = Plan { sites, hubs, layout, checkpoints, recipe, lease, base_port, hosts, etcd };
     let directory = tamsin_node::init(&dir, &plan)?;
-    if let Some(worker) = &args.recipe.worker {
+    if let Some(worker) = &args.course.worker {
         let identity = Identity::in_recipe(&plan.recipe)?;
         (1..=sites).try_for_each(|site| worker.install(&dir.join(SiteId(site).to_string()), &identity))?;
     }
@@ -137,10 +90,4 @@ fn keep() -> impl TypedValueParser<Value = Keep> {
 fn node_and_host(text: &str) -> Result<(String, Host)> {
     let (node, host) = text.split_once('=').context("expected something like site-1=icu.example.org")?;
     Ok((node.into(), host.parse()?))
-}
-
-/// A value that is not TOML is a string, which spares the user two layers of quotes.
-fn key_and_value(text: &str) -> Result<(String, toml::Value)> {
-    let (key, value) = text.split_once('=').context("expected something like epochs=3")?;
-    Ok((key.trim().into(), value.parse().unwrap_or_else(|_| value.into())))
 }

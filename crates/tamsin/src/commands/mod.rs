@@ -5,9 +5,11 @@ mod bench;
 mod completions;
 mod demo;
 mod erase;
+mod evaluate;
 mod init;
-mod learner;
+pub mod learner;
 mod load;
+mod model;
 mod predict;
 mod run;
 mod simulate;
@@ -42,6 +44,8 @@ commands! {
     Run => run,
     Up => up,
     Verify => verify,
+    Evaluate => evaluate,
+    Model => model,
     Learner => learner,
     Token => token,
     Load => load,

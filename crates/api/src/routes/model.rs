@@ -1,0 +1,123 @@
+//! Changing the learner, features or seed of a live federation. Each order is safe to repeat.
+
+use axum::Json;
+use axum::extract::State;
+use tamsin_client::shapes::{Course, Model, NamedCourse, Straggler, Switch};
+use tamsin_protocol::{Answer, Decree, Progress, Query, SiteId};
+
+use crate::extract::{Object, Who};
+use crate::problem::{Refusal, Result};
+use crate::{App, workers};
+
+/// A recipe goes into the ledger, and to every site each time that it connects.
+const RECIPE_BYTES_MAX: usize = 256 << 10;
+
+/// See what the federation trains, and whether a candidate is ready
+#[utoipa::path(
+    get, path = "/v1/model", tag = "model",
+    responses((status = 200, description = "As the leading hub sees it.", body = Model))
+)]
+pub async fn model(State(app): State<App>) -> Result<Json<Model>> {
+    current(&app).await.map(Json)
+}
+
+/// Train a candidate beside the model that serves
+#[utoipa::path(
+    post, path = "/v1/model/candidate", tag = "model", request_body = Course,
+    responses(
+        (status = 200, description = "Every site now trains it, and erases from both.", body = Model),
+        (status = 422, description = "The recipe is wrong or serves already, or there is another candidate."),
+    )
+)]
+pub async fn propose(
+    State(app): State<App>,
+    Who(caller): Who,
+    Object(course, _room): Object<Course>,
+) -> Result<Json<Model>> {
+    if course.features.len() + course.settings.len() > RECIPE_BYTES_MAX {
+        return Err(Refusal::Invalid(format!("a recipe may have at most {} KiB", RECIPE_BYTES_MAX >> 10)));
+    }
+    match current(&app).await?.candidate {
+        Some(candidate) if candidate.course == course => {}
+        Some(_) => {
+            return Err(Refusal::Invalid(
+                "there is another candidate; switch to it or abandon it first".into(),
+            ));
+        }
+        None => {
+            let course = tamsin_protocol::Course::from(course);
+            let recipe = course.recipe.clone();
+            let built = workers::urgent(move || tamsin_worker::learner(&recipe, None).map(drop)).await;
+            built.map_err(|error| Refusal::Invalid(error.to_string()))?;
+            tracing::info!(by = caller.name, recipe = %course.recipe.name(), "proposing a candidate");
+            app.site.govern(Decree::Propose(course)).await?;
+        }
+    }
+    model(State(app)).await
+}
+
+/// Drop the candidate and its checkpoints
+#[utoipa::path(
+    delete, path = "/v1/model/candidate", tag = "model",
+    responses((status = 200, description = "There is no candidate now.", body = Model))
+)]
+pub async fn abandon(State(app): State<App>, Who(caller): Who) -> Result<Json<Model>> {
+    if let Some(candidate) = current(&app).await?.candidate {
+        tracing::info!(by = caller.name, recipe = %candidate.recipe, "abandoning the candidate");
+        app.site.govern(Decree::Abandon).await?;
+    }
+    model(State(app)).await
+}
+
+/// Serve the candidate, and drop the model that served before
+#[utoipa::path(
+    post, path = "/v1/model/switch", tag = "model", request_body = Switch,
+    responses(
+        (status = 200, description = "The next version is of that recipe.", body = Model),
+        (status = 422, description = "That is not the candidate, or some sites are not ready."),
+    )
+)]
+pub async fn switch(
+    State(app): State<App>,
+    Who(caller): Who,
+    Object(order, _room): Object<Switch>,
+) -> Result<Json<Model>> {
+    let now = current(&app).await?;
+    if now.serving.recipe == order.recipe {
+        return Ok(Json(now));
+    }
+    if now.candidate.is_none_or(|candidate| candidate.recipe != order.recipe) {
+        return Err(Refusal::Invalid("that recipe is not the candidate".into()));
+    }
+    if !now.waiting_for.is_empty() && !order.force {
+        let sites: Vec<_> = now.waiting_for.into_iter().map(|straggler| straggler.site).collect();
+        return Err(Refusal::Invalid(format!("the candidate is not ready at {}", sites.join(", "))));
+    }
+    tracing::info!(by = caller.name, recipe = %order.recipe, "switching to the candidate");
+    app.site.govern(Decree::Switch).await?;
+    model(State(app)).await
+}
+
+async fn current(app: &App) -> Result<Model> {
+    let changeover = match app.site.ask(Query::Changeover(None)).await? {
+        Answer::Changeover(changeover) => changeover,
+        other => return Err(other.into()),
+    };
+    let named =
+        |course: tamsin_protocol::Course| NamedCourse { recipe: course.recipe.name(), course: course.into() };
+    Ok(Model {
+        serving: named(changeover.courses.serving),
+        candidate: changeover.courses.candidate.map(named),
+        waiting_for: changeover.sites.into_iter().filter_map(straggler).collect(),
+    })
+}
+
+fn straggler((site, progress): (SiteId, Option<Progress>)) -> Option<Straggler> {
+    let reason = match progress {
+        Some(Progress { trouble: Some(trouble), ready: false, .. }) => trouble,
+        Some(Progress { ready: true, .. }) => return None,
+        Some(_) => "training".into(),
+        None => "not heard from".into(),
+    };
+    Some(Straggler { site: site.to_string(), reason })
+}

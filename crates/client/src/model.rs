@@ -1,0 +1,102 @@
+//! Changing the learner, features or seed: the JSON, and the calls.
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::{Digest, Layout, Recipe};
+use utoipa::ToSchema;
+
+use crate::{Client, Error, Method};
+
+/// What sites train.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Course {
+    /// The learner's name.
+    pub learner: String,
+    /// The root of all randomness in training.
+    pub seed: u64,
+    /// The text of the features file.
+    pub features: String,
+    /// The learner's own settings, as TOML.
+    pub settings: String,
+    /// Shards at each site that has not chosen its own layout.
+    pub shards: u32,
+    /// Slices in each of them.
+    pub slices: u32,
+}
+
+impl From<tamsin_protocol::Course> for Course {
+    fn from(course: tamsin_protocol::Course) -> Self {
+        let (Recipe { learner, seed, features, settings }, Layout { shards, slices }) =
+            (course.recipe, course.layout);
+        Self { learner, seed, features, settings, shards, slices }
+    }
+}
+
+impl From<Course> for tamsin_protocol::Course {
+    fn from(Course { learner, seed, features, settings, shards, slices }: Course) -> Self {
+        Self { recipe: Recipe { learner, seed, features, settings }, layout: Layout { shards, slices } }
+    }
+}
+
+/// A course and the name of its recipe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NamedCourse {
+    /// A hash of the learner, seed, features and settings.
+    #[schema(value_type = String)]
+    pub recipe: Digest,
+    /// What it names.
+    #[serde(flatten)]
+    pub course: Course,
+}
+
+/// What serves, and what may take its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Model {
+    /// What predictions come from.
+    pub serving: NamedCourse,
+    /// What trains beside it, under the same erasures.
+    pub candidate: Option<NamedCourse>,
+    /// The sites that have not trained all of the candidate yet.
+    pub waiting_for: Vec<Straggler>,
+}
+
+/// A site that is not ready for a switch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Straggler {
+    /// Its name.
+    pub site: String,
+    /// "training", "not heard from", or why its training fails.
+    pub reason: String,
+}
+
+/// An order to serve the candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Switch {
+    /// The name of the candidate that you mean.
+    #[schema(value_type = String)]
+    pub recipe: Digest,
+    /// Switch even if some sites are not ready. Each then serves what it has trained so far.
+    #[serde(default)]
+    pub force: bool,
+}
+
+impl Client {
+    /// `GET /v1/model`
+    pub async fn model(&self) -> Result<Model, Error> {
+        self.get("/v1/model").await
+    }
+
+    /// `POST /v1/model/candidate`
+    pub async fn propose(&self, course: &Course) -> Result<Model, Error> {
+        self.post("/v1/model/candidate", course).await
+    }
+
+    /// `DELETE /v1/model/candidate`
+    pub async fn abandon(&self) -> Result<Model, Error> {
+        self.json(self.request(Method::DELETE, "/v1/model/candidate")).await
+    }
+
+    /// `POST /v1/model/switch`
+    pub async fn switch(&self, order: Switch) -> Result<Model, Error> {
+        self.post("/v1/model/switch", &order).await
+    }
+}

@@ -1,0 +1,21 @@
+//! Tells the leading hub how training of a candidate is going.
+
+use std::time::Duration;
+
+use tamsin_protocol::{Progress, Query};
+
+use crate::Site;
+
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) async fn report_progress(site: Site) {
+    loop {
+        tokio::time::sleep(REPORT_EVERY).await;
+        let status = site.workshop.status();
+        if let Some(candidate) = status.candidate {
+            let progress = Progress { candidate, ready: status.candidate_ready, trouble: status.trouble };
+            // A report that is lost is followed by another.
+            _ = site.ask(Query::Changeover(Some(progress))).await;
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! `tamsin model`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tamsin_client::shapes::{Model, NamedCourse, Switch};
+use tamsin_client::{Client, retry};
+use tamsin_protocol::Course;
+use tamsin_worker::Identity;
+
+use crate::course::CourseArgs;
+use crate::exit::Exit;
+use crate::progress;
+use crate::target::{PATIENCE, Target};
+
+const POLL_EVERY: Duration = Duration::from_millis(500);
+
+/// Change the learner, features or seed of a live federation
+///
+/// A candidate trains beside the model that serves, every erasure applies to both, and nothing changes for
+/// patients until you switch.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tamsin model propose net --features new.toml\n  tamsin model switch net --wait"
+)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show what serves, and which sites have yet to train the candidate
+    Status(Target),
+    /// Start to train a candidate. What you do not name stays as it is in the model that serves
+    Propose {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten, next_help_heading = "Model")]
+        course: CourseArgs,
+    },
+    /// Serve the candidate and delete the old model's checkpoints
+    Switch {
+        #[command(flatten)]
+        target: Target,
+        /// First wait until every site is ready
+        #[arg(long)]
+        wait: bool,
+        /// Go on without the sites that are not ready; each serves what it has trained so far
+        #[arg(long, conflicts_with = "wait")]
+        force: bool,
+    },
+    /// Drop the candidate and delete its checkpoints
+    Abandon(Target),
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let (Action::Status(target)
+    | Action::Propose { target, .. }
+    | Action::Switch { target, .. }
+    | Action::Abandon(target)) = &args.action;
+    let site = target.site().await?;
+    let now = retry(PATIENCE, || site.model()).await?;
+    let model = match args.action {
+        Action::Status(_) => now,
+        Action::Propose { course, .. } => {
+            let course = course.course(Some(now.serving.course.into()))?.into();
+            retry(PATIENCE, || site.propose(&course)).await?
+        }
+        Action::Switch { wait, force, .. } => switch(&site, now, wait, force).await?,
+        Action::Abandon(_) => retry(PATIENCE, || site.abandon()).await?,
+    };
+    if args.json {
+        println!("{}", serde_json::to_string(&model)?);
+    } else {
+        print(&model);
+    }
+    Ok(())
+}
+
+async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Result<Model> {
+    let recipe = now.candidate.as_ref().context("there is no candidate; see `tamsin model propose`")?.recipe;
+    let bar = progress::bar("sites ready", Some(now.waiting_for.len() as u64));
+    while let Some(first) = now.waiting_for.first().filter(|_| !force) {
+        let holdup = format!("{}: {}", first.site, first.reason);
+        if !wait {
+            let count = now.waiting_for.len();
+            return Err(Exit::TryAgain(format!(
+                "{count} sites are not ready ({holdup}); use --wait, or --force"
+            ))
+            .into());
+        }
+        bar.set_message(holdup);
+        tokio::time::sleep(POLL_EVERY).await;
+        now = retry(PATIENCE, || site.model()).await?;
+        bar.set_position(bar.length().unwrap_or(0).saturating_sub(now.waiting_for.len() as u64));
+    }
+    bar.finish_and_clear();
+    Ok(retry(PATIENCE, || site.switch(Switch { recipe, force })).await?)
+}
+
+fn print(model: &Model) {
+    println!("serving    {}", describe(&model.serving));
+    let Some(candidate) = &model.candidate else { return };
+    println!("candidate  {}", describe(candidate));
+    for straggler in &model.waiting_for {
+        println!("  {:9}{}", straggler.site, straggler.reason);
+    }
+    if model.waiting_for.is_empty() {
+        println!("Every site is ready. Serve it with `tamsin model switch`.");
+    }
+}
+
+fn describe(named: &NamedCourse) -> String {
+    let Course { recipe, layout } = named.course.clone().into();
+    let learner = Identity::in_recipe(&recipe).map_or(recipe.learner, |identity| identity.label());
+    format!("{:?}  {learner}, seed {}, {} x {}", named.recipe, recipe.seed, layout.shards, layout.slices)
+}
