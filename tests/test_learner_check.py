@@ -5,12 +5,11 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
+from federation import ROOT, TAMSIN
 from tamsin.fingerprint import fingerprint
 
-ROOT = Path(__file__).parent.parent
 EXAMPLE = (ROOT / "python/examples/sepsis_net.py").read_text()
 SEEDING = "torch.manual_seed(seed)  # For the shuffle and the dropout."
 SHUFFLE = "torch.randperm(len(labels)"
@@ -46,7 +45,7 @@ def checks(tmp_path_factory):
             source = source.replace(old, new)
         (folder / "net.py").write_text(source)
         worker = f"{sys.executable} -m tamsin.worker net.py"
-        command = [ROOT / "target/debug/tamsin", "learner", "check", "--json", worker]
+        command = [TAMSIN, "learner", "check", "--json", worker]
         return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE)
 
     # Each check starts four workers, which spend their time importing PyTorch.

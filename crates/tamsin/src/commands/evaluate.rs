@@ -121,8 +121,9 @@ async fn hospitals(
     records: &Path,
     course: tamsin_protocol::Course,
 ) -> Result<Vec<Hospital>> {
-    let federation =
-        Some(target.folder()).filter(|folder| folder.join("cluster.json").exists()).context("--compare needs SITE to be the folder that `tamsin init` made")?;
+    let federation = Some(target.folder())
+        .filter(|folder| folder.join("cluster.json").exists())
+        .context("--compare needs SITE to be the folder that `tamsin init` made")?;
     let entries = std::fs::read_dir(records).with_context(|| format!("cannot read {}", records.display()))?;
     let paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     // One learner for all, so that they share its workers.

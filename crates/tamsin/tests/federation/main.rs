@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod certificates;
+mod changeover;
 mod command_line;
 mod erasure;
 mod exactness;
@@ -9,6 +10,7 @@ mod http;
 mod interface;
 mod support;
 mod traces;
+mod workers;
 
 /// The binary under test.
 const TAMSIN: &str = env!("CARGO_BIN_EXE_tamsin");

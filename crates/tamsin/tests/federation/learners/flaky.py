@@ -1,0 +1,47 @@
+"""A logistic regression that starts quickly, and misbehaves as told by the file that $FAULT names."""
+
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+from onnx import TensorProto, helper, numpy_helper
+
+import tamsin
+
+
+class Flaky(tamsin.Learner):
+    def __init__(self, inputs, seed):
+        # The weights, and their momentum.
+        self.state = np.random.default_rng(seed).normal(0, 0.01, (2, len(inputs))).astype(np.float32)
+
+    def train(self, data, seed):
+        print("chatter about", data.inputs[0])
+        weights, momentum = self.state
+        for batch in np.array_split(np.random.default_rng(seed).permutation(len(data.labels)), 4):
+            errors = 1 / (1 + np.exp(-data.inputs[batch] @ weights)) - data.labels[batch]
+            momentum[:] = 0.9 * momentum + errors @ data.inputs[batch] / len(data.labels)
+            weights -= 0.01 * momentum
+
+        fault = Path(os.environ["FAULT"])
+        match fault.exists() and fault.read_text():
+            case "crash":
+                os._exit(1)
+            case "hang":
+                time.sleep(3600)
+            case "nan":
+                weights[0] = np.nan
+            case "raise":
+                raise ValueError(f"chatter about {data.inputs[0]}")
+
+    def save(self):
+        return self.state.tobytes()
+
+    def restore(self, state):
+        self.state = np.frombuffer(state, np.float32).reshape(2, -1).copy()
+
+    def export(self):
+        nodes = [helper.make_node("MatMul", ["x", "w"], ["z"]), helper.make_node("Sigmoid", ["z"], ["y"])]
+        x, y = ([helper.make_tensor_value_info(name, TensorProto.FLOAT, None)] for name in "xy")
+        weights = numpy_helper.from_array(self.state[0][:, None], "w")
+        return helper.make_model(helper.make_graph(nodes, "flaky", x, y, [weights])).SerializeToString()

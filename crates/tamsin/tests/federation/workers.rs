@@ -1,0 +1,152 @@
+//! A learner in Python worker processes. Needs the environment that scripts/test makes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use tamsin_client::shapes::State;
+use tamsin_testbed::synth::Population;
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
+use tempfile::TempDir;
+
+use crate::changeover::{SMALL, erase_first, model, trained, twin_without};
+
+const SOURCE: &str = include_str!("learners/flaky.py");
+
+/// A copy of the flaky learner that a test can change, and the file that tells it how to fail.
+struct Flaky(TempDir);
+
+impl Flaky {
+    fn new() -> Result<Self> {
+        let flaky = Self(tempfile::tempdir()?);
+        fs::write(flaky.file("flaky.py"), SOURCE)?;
+        Ok(flaky)
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn command(&self) -> String {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        let (root, folder) = (root.display(), self.0.path().display());
+        format!(
+            "env 'FAULT={folder}/fault' 'PYTHONPATH={root}/python/src' \
+             '{root}/target/venv/bin/python' -m tamsin.worker '{folder}/flaky.py'"
+        )
+    }
+
+    fn spec(&self, sites: usize) -> Spec {
+        Spec::new(sites).with(["--worker", &self.command()]).with(SMALL)
+    }
+}
+
+async fn has_trouble(cluster: &Cluster, words: &str) -> Result<()> {
+    let says_so = || async {
+        let trouble = cluster.site(1).status().await?.trouble;
+        ensure!(trouble.as_ref().is_some_and(|trouble| trouble.contains(words)), "{trouble:?}");
+        Ok(())
+    };
+    eventually(format!("the status to say {words:?}"), PATIENCE, says_so).await
+}
+
+/// Erases `patient` while training fails with `words`, and requires that it completes only after `mend`.
+async fn erase_through_trouble(
+    cluster: &Cluster,
+    (population, patient): (&Population, u32),
+    words: &str,
+    mend: impl FnOnce() -> std::io::Result<()>,
+) -> Result<()> {
+    let site = cluster.site(1);
+    let ids = erase(site, &[population.id(patient)]).await?;
+    has_trouble(cluster, words).await?;
+    let fenced = || async {
+        ensure!(site.erasure(ids[0]).await?.state == State::Fenced);
+        Ok(())
+    };
+    eventually("the erasure to be fenced, and no more", PATIENCE, fenced).await?;
+    site.predict(&population.held_out(0).rows).await?;
+    assert_eq!(site.erasure(ids[0]).await?.waiting_for, ["site-1"]);
+    mend()?;
+    complete(site, &ids).await?;
+    cluster.settle().await?;
+    assert_eq!(site.status().await?.trouble, None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let (cluster, population) = trained(flaky.spec(1)).await?;
+    let faults = [
+        ("crash", "crashed"),
+        ("nan", "not finite"),
+        ("raise", "ValueError at flaky.py"),
+        ("hang", "hung while"),
+    ];
+    for (patient, (fault, words)) in (0..).zip(faults) {
+        let timeout =
+            |from: &str, to: &str| cluster.edit("site-1", "workers.toml", |text| text.replace(from, to));
+        if fault == "hang" {
+            // The timeout applies to workers that start from now on.
+            timeout("\"10m\"", "\"2s\"")?;
+            cluster.kill("site-1");
+            cluster.start_all().await?;
+        }
+        fs::write(flaky.file("fault"), fault)?;
+        let mend = || {
+            timeout("\"2s\"", "\"10m\"")
+                .map_err(std::io::Error::other)
+                .and(fs::remove_file(flaky.file("fault")))
+        };
+        erase_through_trouble(&cluster, (&population, patient), words, mend).await?;
+    }
+    assert!(!cluster.log("site-1").contains("chatter"), "what a learner prints may hold records");
+    assert_eq!(twin_without(&cluster, &population, 4).await?.settle().await?, cluster.settle().await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let (cluster, population) = trained(flaky.spec(1)).await?;
+    let before = cluster.settle().await?;
+    cluster.kill("site-1");
+    fs::write(flaky.file("flaky.py"), SOURCE.replace("0.9 *", "0.8 *"))?;
+    cluster.start_all().await?;
+    assert_eq!(cluster.settle().await?, before);
+
+    let mend = || fs::write(flaky.file("flaky.py"), SOURCE);
+    erase_through_trouble(&cluster, (&population, 0), "the learner has changed: flaky.py is", mend).await
+}
+
+#[tokio::test]
+async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let (cluster, population) = trained(Spec::new(2).with(SMALL)).await?;
+    model(&cluster, "propose", &["--worker", &flaky.command(), SMALL[0], SMALL[1]]).await?;
+    let told = || async {
+        let stragglers = cluster.site(1).model().await?.waiting_for;
+        ensure!(stragglers.iter().filter(|site| site.reason.contains("learner install")).count() == 2);
+        Ok(())
+    };
+    eventually("both sites to say what they lack", PATIENCE, told).await?;
+    // A candidate that has seen nobody holds up no erasure.
+    erase_first(&cluster, &population, 5).await?;
+
+    let sites = ["site-1", "site-2"].map(|site| cluster.dir().join(site));
+    assert!(
+        cluster
+            .command()
+            .args(["learner", "install", &flaky.command()])
+            .args(sites)
+            .output()?
+            .status
+            .success()
+    );
+    model(&cluster, "switch", &["--wait"]).await?;
+    erase_first(&cluster, &population, 10).await?;
+    assert_eq!(cluster.site(2).model().await?.serving.course.learner, "python");
+    cluster.site(2).predict(&population.held_out(0).rows).await?;
+    Ok(())
+}

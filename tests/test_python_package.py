@@ -1,0 +1,62 @@
+"""The Python client against a real federation, and the tutorial as it is written."""
+
+import contextlib
+import math
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pandas
+import polars
+import pytest
+import tamsin
+from federation import ROOT, TAMSIN, free_ports
+
+STAY = {"encounter_id": "1", "hour": [1, 2, 3], "HR": [80.0, math.nan, 130.0], "SepsisLabel": [0, 0, 1]}
+
+
+def test_the_tutorial_runs(tmp_path):
+    tutorial = (ROOT / "docs/guides/pytorch-tutorial.md").read_text().replace("7100", str(free_ports(16)))
+    blocks = re.findall(r"```(sh|python)\n(.*?)```", tutorial, re.DOTALL)
+    script = "".join(code if kind == "sh" else f"python - <<'END'\n{code}END\n" for kind, code in blocks)
+    shutil.copy(ROOT / "python/examples/sepsis_net.py", tmp_path)
+    path = os.pathsep.join([str(Path(TAMSIN).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
+    shell = subprocess.Popen(["bash", "-ec", script], cwd=tmp_path, env=os.environ | {"PATH": path}, process_group=0)
+    try:
+        assert shell.wait(timeout=600) == 0
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(shell.pid, signal.SIGTERM)
+    assert "pooled" in (tmp_path / "report.html").read_text()
+
+
+def test_the_client(federation):
+    net = federation(2).start()
+    site = tamsin.Client.from_cluster(net.folder)
+    # A filtered frame, whose index is no longer a range.
+    frame = pandas.concat([pandas.DataFrame({"patient_id": name, **STAY}) for name in "abc"]).query("patient_id != 'b'")
+    assert site.load(frame) == tamsin.Loaded(stored=6, unchanged=0, suppressed=0)
+    assert site.load(polars.DataFrame({"patient_id": "a", **STAY})).unchanged == 3
+    with pytest.raises(tamsin.TamsinError, match="Pulse"):
+        site.load(frame.rename(columns={"HR": "Pulse"}))
+    assert tamsin.Client.from_cluster(net.folder, "site-2").load(frame[3:]).stored == 3
+    net.settle()
+
+    assert site.predict(frame[["hour", "HR"]][:3].to_dict("records")).risk == site.predict_frame(frame).risks[2]
+
+    [erasure] = site.erase(["a"])
+    assert erasure.state == "complete" and site.load(frame).suppressed == 3
+    certificate, trust = site.certificate(erasure.id), net.folder / "trust.json"
+    assert "site-1" in tamsin.verify(certificate, trust, program=TAMSIN)
+    with pytest.raises(tamsin.TamsinError):
+        tamsin.verify(certificate.replace(erasure.id.encode(), b"0" * 32), trust, program=TAMSIN)
+
+    net.kill("site-2")
+    with pytest.raises(TimeoutError, match="site-2"):
+        site.erase(["c"], timeout=1)
+    with pytest.raises(tamsin.Unavailable):
+        tamsin.Client(net.url("site-2"), token="none", patience=0).status()
