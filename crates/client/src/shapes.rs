@@ -245,8 +245,19 @@ pub struct Status {
     pub checkpoint_bytes: u64,
     /// Hubs that are up, caught up and voting, as last heard.
     pub hubs_voting: u32,
+    /// The hub that this site is in session with, if any.
+    pub leader: Option<String>,
     /// Why predictions are refused, if they are.
     pub refusal: Option<String>,
     /// What keeps training or purging from going on, if anything does.
     pub trouble: Option<String>,
+}
+
+/// An operator's consent to going on with a ledger that was rolled back.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Recovery {
+    /// Sites not to wait for. Requests that only they remember are lost until they return.
+    #[serde(default)]
+    #[schema(example = json!(["site-3"]))]
+    pub without: Vec<String>,
 }

@@ -94,6 +94,19 @@ impl fmt::Display for SiteId {
     }
 }
 
+/// Text that is not the name of a site.
+#[derive(Debug, thiserror::Error)]
+#[error("expected a name such as site-3")]
+pub struct MalformedSite;
+
+impl FromStr for SiteId {
+    type Err = MalformedSite;
+
+    fn from_str(text: &str) -> Result<Self, MalformedSite> {
+        text.strip_prefix("site-").and_then(|number| number.parse().ok()).map(Self).ok_or(MalformedSite)
+    }
+}
+
 /// An entry's place in the ledger, counted from 1. Zero comes before everything.
 pub type Position = u64;
 

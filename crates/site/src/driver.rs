@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use tamsin_learn::Learner;
@@ -28,7 +29,7 @@ const BATCH_INPUTS: usize = 1_024;
 type Waiter = oneshot::Sender<Outcome>;
 
 pub(crate) enum Input {
-    Greeted(LinkId, mpsc::Sender<ToHub>),
+    Greeted(LinkId, u8, mpsc::Sender<ToHub>),
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),
     Errand(Errand, Waiter),
@@ -70,6 +71,7 @@ pub(crate) struct Driver {
     installer: Installer,
     saves: std::sync::mpsc::Sender<Save>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
+    last_leader: Arc<AtomicU8>,
     waiters: HashMap<CallId, Waiter>,
     /// The site's own choice, which overrules that of any course.
     layout: Option<Layout>,
@@ -97,6 +99,7 @@ impl Driver {
             installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
             saves,
             leader: None,
+            last_leader: Arc::clone(&site.last_leader),
             waiters: HashMap::new(),
             layout: site.config.layout,
             courses: None,
@@ -132,7 +135,8 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         let leader = self.leader.as_ref().map(|(link, _)| *link);
         match input {
-            Input::Greeted(link, outbox) => {
+            Input::Greeted(link, hub, outbox) => {
+                self.last_leader.store(hub, Ordering::Relaxed);
                 self.leader = Some((link, outbox));
                 self.rules.greeted();
             }

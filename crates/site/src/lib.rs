@@ -15,6 +15,7 @@ mod status;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
 use driver::{Driver, Input};
@@ -49,6 +50,8 @@ pub struct Site {
     config: Arc<SiteConfig>,
     workshop: Arc<Workshop>,
     serving: Arc<Serving>,
+    /// The number of the hub that last said that it leads.
+    last_leader: Arc<AtomicU8>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
 }
@@ -70,7 +73,13 @@ impl Site {
             lease_ms: config.lease.as_millis() as u64,
         };
         let serving = Arc::new(Serving::new(config.min_serving_share));
-        let site = Self { config: Arc::new(config), workshop: Arc::new(workshop), serving, inputs };
+        let site = Self {
+            config: Arc::new(config),
+            workshop: Arc::new(workshop),
+            serving,
+            last_leader: Arc::default(),
+            inputs,
+        };
         Driver::start(&site, rules::Site::new(settings, head), journal, inbox)?;
         links::start(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));

@@ -74,7 +74,7 @@ async fn receive_all(
     let ToSite::Greeting = inbox.receive().await? else {
         return Err(invalid("the hub spoke before it greeted"));
     };
-    _ = inputs.send(Input::Greeted(link, outbox));
+    _ = inputs.send(Input::Greeted(link, hub, outbox));
     let room = Arc::new(Semaphore::new(MESSAGES_MAX));
     loop {
         let message: ToSite = inbox.receive().await?;

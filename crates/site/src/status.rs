@@ -1,5 +1,8 @@
 //! What a site says of itself. It needs no hub.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
 use tamsin_protocol::Digest;
 use tamsin_protocol::site::Trouble;
 
@@ -14,8 +17,8 @@ pub struct Status {
     pub version: Option<Digest>,
     /// Nothing is left to train, purge or publish, and that version has the site's latest contribution.
     pub settled: bool,
-    /// Whether the site is in session with a leading hub.
-    pub connected: bool,
+    /// The number of the hub that the site is in session with, if any.
+    pub leader: Option<u8>,
     /// Whether it lacks records that it once confirmed.
     pub records_missing: bool,
     /// How many hubs are voting, as last heard.
@@ -31,7 +34,7 @@ impl Site {
     pub async fn status(&self) -> Result<Status, Error> {
         // The workshop first: once it is idle, its last report is ahead of this question in the queue.
         let workshop = self.workshop.status();
-        let serving = std::sync::Arc::clone(&self.serving);
+        let (serving, leader) = (Arc::clone(&self.serving), Arc::clone(&self.last_leader));
         self.with_rules(move |rules| {
             let installed = serving.installed();
             let settled_at = installed
@@ -41,7 +44,7 @@ impl Site {
                 refusal: serving.predict(|_| ()).err(),
                 version: installed.map(|installed| installed.name),
                 settled: settled_at.is_some() && settled_at == rules.settled_at(),
-                connected: rules.is_connected(),
+                leader: rules.is_connected().then(|| leader.load(Ordering::Relaxed)),
                 records_missing: rules.records_missing(workshop.patients),
                 hubs_voting: rules.hubs_voting(),
                 trouble: rules.trouble().cloned(),

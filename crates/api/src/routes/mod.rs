@@ -7,6 +7,7 @@ mod model;
 mod predict;
 mod proof;
 mod records;
+mod recovery;
 pub mod status;
 
 use tamsin_node::access::Role::{Admin, Audit, Erase, Load, Predict};
@@ -55,6 +56,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(proof::entry))
                 .routes(routes!(proof::keys)),
         ),
+        (Lane::new(&[tamsin_node::access::Role::Admin], 16), group().routes(routes!(recovery::consent))),
         (
             Lane::new(&[Admin], 4),
             group().routes(routes!(model::propose, model::abandon)).routes(routes!(model::switch)),

@@ -74,6 +74,7 @@ async fn status_of(app: &App) -> Result<Status> {
         checkpoints: workshop.checkpoints,
         checkpoint_bytes: workshop.checkpoint_bytes,
         hubs_voting: status.hubs_voting,
+        leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
         trouble: status.trouble.map(|trouble| trouble.to_string()).or(workshop.trouble),
     })

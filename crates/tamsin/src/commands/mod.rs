@@ -11,6 +11,7 @@ pub mod learner;
 mod load;
 mod model;
 mod predict;
+mod recover;
 mod run;
 mod simulate;
 mod status;
@@ -47,6 +48,7 @@ commands! {
     Evaluate => evaluate,
     Model => model,
     Learner => learner,
+    Recover => recover,
     Token => token,
     Load => load,
     Predict => predict,

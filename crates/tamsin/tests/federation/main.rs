@@ -6,6 +6,7 @@ mod changeover;
 mod command_line;
 mod erasure;
 mod exactness;
+mod failures;
 mod http;
 mod interface;
 mod support;
