@@ -97,6 +97,11 @@ impl SiteConfig {
         }
     }
 
+    /// The layout that the settings file asks for now. Unlike the rest, it may change while the site runs.
+    pub fn read_layout(&self) -> Result<Option<Layout>, Error> {
+        Ok(read_site_settings(&self.folder, &self.trust)?.training.layout)
+    }
+
     /// The PEM file of the authority that this site's clients trust.
     pub fn ca_file(&self) -> PathBuf {
         self.folder.join(files::CA)
@@ -109,9 +114,7 @@ impl SiteConfig {
 
     fn read(folder: &Path) -> Result<Self, Error> {
         let (folder, signing_key, trust) = identity(folder)?;
-        let path = folder.join(files::SITE_SETTINGS);
-        let settings: settings::Site = files::read_toml(&path)?;
-        settings.check(trust.hubs.len()).map_err(|problem| Error::invalid(&path, problem))?;
+        let settings = read_site_settings(&folder, &trust)?;
         let id = SiteId(settings.site.get());
         // A site that joined later is in the ledger, not in the file.
         if let Some(founder) = trust.sites.get(usize::from(id.0) - 1) {
@@ -140,6 +143,13 @@ impl SiteConfig {
             folder,
         })
     }
+}
+
+fn read_site_settings(folder: &Path, trust: &Trust) -> Result<settings::Site, Error> {
+    let path = folder.join(files::SITE_SETTINGS);
+    let settings: settings::Site = files::read_toml(&path)?;
+    settings.check(trust.hubs.len()).map_err(|problem| Error::invalid(&path, problem))?;
+    Ok(settings)
 }
 
 /// A hub's settings and keys.

@@ -8,6 +8,7 @@ mod changeover;
 mod driver;
 mod error;
 mod journal;
+mod layout;
 mod links;
 mod proofs;
 mod serving;
@@ -29,7 +30,7 @@ use tamsin_lineage::{Patient, Placement, Workshop};
 use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_TOKENS_MAX;
 use tamsin_protocol::site::{self as rules, Errand, Outcome};
-use tamsin_protocol::{Answer, Decree, ErasureStatus, Layout, Lessee, Query, Reply, SiteId, Stage, Token};
+use tamsin_protocol::{Answer, Decree, ErasureStatus, Lessee, Query, Reply, SiteId, Stage, Token};
 use tamsin_records::{PatientId, Stay};
 use tokio::sync::{mpsc, oneshot};
 
@@ -82,6 +83,7 @@ impl Site {
         };
         Driver::start(&site, rules::Site::new(settings, head), journal, inbox)?;
         links::start(&site.config, &site.inputs);
+        layout::watch(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));
         Ok(site)
     }
@@ -183,11 +185,6 @@ impl Site {
     /// Consents to going on with a ledger that was rolled back, without the `excused` sites.
     pub async fn recover(&self, excused: Vec<SiteId>) -> Result<(), Error> {
         self.with_rules(|rules| rules.recover(excused)).await
-    }
-
-    /// Trains a new layout beside the old one, which serves until the new one is whole.
-    pub fn set_layout(&self, layout: Option<Layout>) {
-        _ = self.inputs.send(Input::Layout(layout));
     }
 
     /// Where patients are trained; nowhere if this site holds nothing of them.

@@ -33,8 +33,8 @@ lease = "{lease}"
 # mirror = "/mnt/second-disk/tamsin"
 
 [training]
-# How this hospital divides its patients, if not as the federation does. After a change, the old layout
-# serves until the new one is whole.
+# How this hospital divides its patients, if not as the federation does. A change takes effect without a
+# restart, and the old layout serves until the new one is whole.
 # layout = {{ shards = 4, slices = 50 }}
 
 # "every-slice" keeps a checkpoint after each slice. "head" keeps only each shard's last, which is enough

@@ -9,6 +9,7 @@ mod exactness;
 mod failures;
 mod http;
 mod interface;
+mod resharding;
 mod support;
 mod traces;
 mod workers;

@@ -1,0 +1,38 @@
+//! Following the layout in the settings file, so that a hospital can change its shard count without stopping.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tamsin_node::SiteConfig;
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::driver::Input;
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
+/// Tells the driver of each new layout. A reading counts once it has been made twice running, lest a file
+/// that is half saved set off a retrain.
+pub(crate) fn watch(config: &Arc<SiteConfig>, inputs: &UnboundedSender<Input>) {
+    let (config, inputs) = (Arc::clone(config), inputs.clone());
+    tokio::spawn(async move {
+        let (mut last_read, mut last_counted) = (Ok(config.layout), Ok(config.layout));
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            let config = Arc::clone(&config);
+            let reading =
+                tokio::task::spawn_blocking(move || config.read_layout().map_err(|error| error.to_string()));
+            let Ok(read) = reading.await else { return };
+            if read == last_read && read != last_counted {
+                match &read {
+                    Ok(layout) => {
+                        tracing::info!(?layout, "following the layout in the settings file");
+                        _ = inputs.send(Input::Layout(*layout));
+                    }
+                    Err(error) => tracing::error!(%error, "the settings file is broken; keeping the layout"),
+                }
+                last_counted = read.clone();
+            }
+            last_read = read;
+        }
+    });
+}
