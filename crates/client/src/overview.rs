@@ -164,6 +164,8 @@ pub struct ShardOverview {
     pub slices: u32,
     /// The records in those slices.
     pub records: u64,
+    /// How many times erasures have had it replayed since the site started.
+    pub replays: u32,
 }
 
 /// A shard's present checkpoints.

@@ -24,7 +24,7 @@ const ENTRIES: &[Entry] = &[
     Entry {
         name: "curvature",
         settings: curvature::DEFAULT_SETTINGS,
-        layout: Layout { shards: 4, slices: 64 },
+        layout: Layout { shards: 4, slices: 16 },
         build: |recipe| Ok(Arc::new(curvature::Curvature::new(recipe)?)),
     },
     Entry {

@@ -45,6 +45,7 @@ fn measure(case: &str) -> Result<()> {
     site.workshop.load(patients)?;
     let load = began.elapsed();
     let training = site.start(&course);
+    wait_until(|| site.workshop.status().idle);
     let megabytes = site.workshop.status().checkpoint_bytes as f64 / 1e6;
 
     let (singles, rest) = tokens.split_at(SINGLE_ERASURES);

@@ -17,15 +17,9 @@ const ORDINARY: Scenario = Scenario {
     storm_requests: 5000,
     storm_hours: 1.0,
     seed: 0,
-    restarts: 0,
 };
 
 fn main() {
-    for restarts in [0, 1, u32::MAX] {
-        let title = format!("Restarts allowed: {restarts}");
-        table(&title, Scenario { restarts, ..ORDINARY }, &[(1, 50), (4, 50), (20, 50), (100, 10), (250, 4)]);
-        table("The same on 8 threads", Scenario { restarts, threads: 8, ..ORDINARY }, &[(20, 50), (250, 4)]);
-    }
     let layouts =
         [(20, 50), (100, 10), (200, 5), (250, 4), (500, 2), (1000, 1), (250, 1), (250, 16), (1000, 4)];
     table("2,000 requests a day and a storm", ORDINARY, &layouts);

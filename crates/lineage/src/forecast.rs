@@ -40,8 +40,6 @@ pub struct Scenario {
     pub storm_hours: f64,
     /// The same seed gives the same requests.
     pub seed: u64,
-    /// How often a run may start over for a later erasure.
-    pub restarts: u32,
 }
 
 /// How a [`Scenario`] turned out.
@@ -59,8 +57,8 @@ pub struct Forecast {
     pub least_serving_at_a_hospital: f64,
     /// All the training, in full retrains.
     pub replayed: f64,
-    /// The most runs that any one shard made.
-    pub most_runs: u32,
+    /// The most times that any one shard was replayed.
+    pub most_replays: u32,
 }
 
 /// One request, as one of its holders sees it.
@@ -78,7 +76,7 @@ struct Totals {
     served: Vec<u64>,
     least_served_at_a_hospital: u64,
     slices_trained: u64,
-    most_runs: u32,
+    most_replays: u32,
 }
 
 impl Scenario {
@@ -90,10 +88,10 @@ impl Scenario {
             served: vec![0; SAMPLES],
             least_served_at_a_hospital: self.slices(),
             slices_trained: 0,
-            most_runs: 0,
+            most_replays: 0,
         };
         arrivals.into_iter().for_each(|arrivals| self.run_hospital(arrivals, &hours, &mut totals));
-        let Totals { mut waits_hours, served, least_served_at_a_hospital, slices_trained, most_runs } =
+        let Totals { mut waits_hours, served, least_served_at_a_hospital, slices_trained, most_replays } =
             totals;
         waits_hours.sort_by(f64::total_cmp);
         let wait = |share: f64| {
@@ -108,7 +106,7 @@ impl Scenario {
             least_serving: served.into_iter().min().unwrap_or(0) as f64 / all_slices,
             least_serving_at_a_hospital: least_served_at_a_hospital as f64 / self.slices() as f64,
             replayed: slices_trained as f64 / all_slices,
-            most_runs,
+            most_replays,
         }
     }
 
@@ -142,10 +140,8 @@ impl Scenario {
         let slice_hours = self.full_retrain_hours * f64::from(self.threads) / self.slices() as f64;
         let sample_hours = (24.0 * self.days).max(12.0 * self.days + self.storm_hours) / SAMPLES as f64;
         let mut schedule = Schedule::new(self.layout, |_| self.layout.slices);
-        schedule.restarts_allowed = self.restarts;
         // Slices take equally long, so they end in the order in which they began.
         let mut training = VecDeque::<(f64, u32)>::new();
-        let mut runs = vec![0; self.layout.shards as usize];
         let (mut served, mut sample) = (self.slices(), 0);
         let mut least_served = vec![served; SAMPLES];
         loop {
@@ -162,7 +158,6 @@ impl Scenario {
             } else {
                 let trained = schedule.finish(shard);
                 totals.slices_trained += 1;
-                runs[shard as usize] += u32::from(!trained.continues);
                 for ticket in trained.cleared.into_iter().map(|ticket| ticket as usize) {
                     totals.waits_hours[ticket] = totals.waits_hours[ticket].max(now - hours[ticket]);
                 }
@@ -177,7 +172,8 @@ impl Scenario {
             }
         }
         totals.served.iter_mut().zip(least_served).for_each(|(sum, least)| *sum += least);
-        totals.most_runs = runs.into_iter().fold(totals.most_runs, u32::max);
+        totals.most_replays =
+            (0..self.layout.shards).map(|shard| schedule.replays(shard)).fold(totals.most_replays, u32::max);
     }
 }
 
@@ -197,7 +193,6 @@ mod tests {
             storm_requests: 5000,
             storm_hours: 1.0,
             seed: 1,
-            restarts: 0,
         }
     }
 
@@ -207,7 +202,7 @@ mod tests {
             Scenario { hospitals: 1, requests_a_day: 0.0, storm_requests: 1, ..slow_model(2, 4) }.forecast();
         assert!([1.0, 2.0, 3.0, 4.0].contains(&(8.0 * lone.replayed)));
         assert!((lone.longest_wait_hours - 72.0 * lone.replayed).abs() < 1e-9);
-        assert_eq!((lone.least_serving, lone.most_runs), (1.0 - lone.replayed, 1));
+        assert_eq!((lone.least_serving, lone.most_replays), (1.0 - lone.replayed, 1));
     }
 
     #[test]

@@ -179,7 +179,7 @@ impl Lineage {
                 (false, true) => ShardState::Retraining,
                 (false, false) => ShardState::RolledBack,
             };
-            ShardStatus { state, slices, rows }
+            ShardStatus { state, slices, rows, replays: self.trainer.replays(shard) }
         };
         self.shards().map(status).collect()
     }

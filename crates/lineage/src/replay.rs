@@ -184,6 +184,10 @@ impl Trainer for Replay {
         self.schedule.is_running(shard)
     }
 
+    fn replays(&self, shard: u32) -> u32 {
+        self.schedule.replays(shard)
+    }
+
     fn is_current(&self) -> bool {
         self.schedule.is_idle()
     }

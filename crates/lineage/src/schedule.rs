@@ -40,7 +40,6 @@ struct Run {
     tainted: bool,
     /// It has read records that have since changed.
     outdated: bool,
-    restarts: u32,
 }
 
 impl Run {
@@ -60,7 +59,8 @@ struct Shard {
     waiting: Vec<Ticket>,
     /// The shard's place in the queue for loads.
     turn: u64,
-    restarts: u32,
+    /// How many runs it has begun for erasures.
+    replays: u32,
 }
 
 impl Shard {
@@ -93,8 +93,6 @@ pub(crate) struct Schedule {
     shards: Vec<Shard>,
     queue: BTreeSet<(Rank, u32)>,
     turns: u64,
-    /// How often a batch of erasures may start over because its run has read a patient erased since.
-    pub restarts_allowed: u32,
 }
 
 impl Schedule {
@@ -107,7 +105,7 @@ impl Schedule {
             .zip(0..)
             .filter_map(|(shard, number)| Some((shard.rank(slices)?, number)))
             .collect();
-        Self { slices, shards, queue, turns: 0, restarts_allowed: 0 }
+        Self { slices, shards, queue, turns: 0 }
     }
 
     /// A slice's records were added to or corrected.
@@ -146,15 +144,8 @@ impl Schedule {
                 // Erasures start from the last clean checkpoint, even if loads have outdated it.
                 let first = if shard.waiting.is_empty() { shard.current } else { shard.kept.min(last) };
                 let tickets = std::mem::take(&mut shard.waiting);
-                let restarts = std::mem::take(&mut shard.restarts);
-                Run {
-                    slice: first,
-                    busy: false,
-                    tickets,
-                    tainted: false,
-                    outdated: first > shard.current,
-                    restarts,
-                }
+                shard.replays += u32::from(!tickets.is_empty());
+                Run { slice: first, busy: false, tickets, tainted: false, outdated: first > shard.current }
             });
             run.busy = true;
             Placement { shard: number, slice: run.slice }
@@ -202,13 +193,6 @@ impl Schedule {
         shard
             .run
             .take_if(|run| !run.busy && run.tickets.is_empty() && (run.tainted || !shard.waiting.is_empty()));
-        if let Some(run) =
-            shard.run.take_if(|run| !run.busy && run.tainted && run.restarts < self.restarts_allowed)
-        {
-            shard.waiting.extend(run.tickets);
-            shard.waiting.sort_unstable();
-            shard.restarts = run.restarts + 1;
-        }
         if shard.run.is_none() && !was_queued {
             self.turns += 1;
             shard.turn = self.turns;
@@ -220,6 +204,11 @@ impl Schedule {
     /// How many leading slices of a shard have checkpoints that may be served.
     pub fn kept(&self, shard: u32) -> u32 {
         self.shards[shard as usize].kept
+    }
+
+    /// How many runs a shard has begun for erasures.
+    pub fn replays(&self, shard: u32) -> u32 {
+        self.shards[shard as usize].replays
     }
 
     /// Whether a shard is in the middle of a run.

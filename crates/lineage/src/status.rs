@@ -53,6 +53,8 @@ pub struct ShardStatus {
     pub slices: u32,
     /// The records in those slices.
     pub rows: u64,
+    /// How many times erasures have had it replayed since the workshop opened.
+    pub replays: u32,
 }
 
 /// One checkpoint in a shard's chain.

@@ -114,6 +114,11 @@ pub(crate) trait Trainer: Send {
     /// Whether a shard is being trained.
     fn is_training(&self, shard: u32) -> bool;
 
+    /// How many times erasures have had a shard replayed.
+    fn replays(&self, _shard: u32) -> u32 {
+        0
+    }
+
     /// Whether every checkpoint matches the store.
     fn is_current(&self) -> bool;
 

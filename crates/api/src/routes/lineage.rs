@@ -62,6 +62,7 @@ pub async fn shards(State(app): State<App>) -> Json<Shards> {
             },
             slices: status.slices,
             records: status.rows,
+            replays: status.replays,
         });
     Json(Shards { shards: shards.collect() })
 }

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use tamsin_client::shapes::Status;
+use tamsin_client::shapes::{Shards, Status};
 use tamsin_client::{Client, retry};
 
 use self::background::Exam;
@@ -140,6 +140,13 @@ impl Bench<'_> {
         let full_retrain = self.full_retrain().await?;
         let setting = report::Setting::new(self, records, census.shards());
         Ok(Report { setting, load, scenarios, serving, full_retrain, memory, disk })
+    }
+
+    /// How many times each shard of each site has been replayed.
+    async fn replays(&self) -> Result<Vec<u32>> {
+        let asked = self.sites.iter().map(|site| site.get::<Shards>("/v1/shards"));
+        let sites = futures_util::future::try_join_all(asked).await?;
+        Ok(sites.iter().flat_map(|site| &site.shards).map(|shard| shard.replays).collect())
     }
 
     async fn statuses(&self) -> Result<Vec<Status>> {

@@ -94,6 +94,7 @@ pub(super) struct Outcome {
     /// Includes the training that the arrivals caused.
     pub rows_trained: u64,
     pub share_of_full_retrain: f64,
+    pub most_replays_of_a_shard: u32,
     pub predictions: Predictions,
     pub arrivals: Arrivals,
     pub auroc: Accuracy,

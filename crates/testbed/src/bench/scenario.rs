@@ -90,6 +90,7 @@ impl Play<'_> {
     async fn measure(&self) -> Result<Outcome> {
         let Self { bench, up, violations, .. } = self;
         let mut before = bench.settle().await?;
+        let replays_before = bench.replays().await?;
         let auroc_before = bench.exam.score(&bench.sites[0]).await?;
         let traffic =
             Traffic::start(&bench.dir, up, bench.questions.clone(), bench.settings.predictions_a_second)
@@ -120,6 +121,7 @@ impl Play<'_> {
         }
         let rows_trained =
             total(&after, |s| s.rows_trained).saturating_sub(total(&before, |s| s.rows_trained));
+        let replays = bench.replays().await?.into_iter().zip(replays_before);
         let settled_bytes = total(&before, |s| s.checkpoint_bytes).max(total(&after, |s| s.checkpoint_bytes));
         let (held_up, free): (Vec<_>, Vec<_>) =
             lives.iter().partition(|(patient, _)| self.down.is_some_and(|down| patient.is_at(down)));
@@ -136,6 +138,7 @@ impl Play<'_> {
             ),
             rows_trained,
             share_of_full_retrain: rows_trained as f64 / total(&before, |status| status.records) as f64,
+            most_replays_of_a_shard: replays.map(|(now, then)| now.saturating_sub(then)).max().unwrap_or(0),
             predictions: Predictions::of(&samples, began..ended, provenance.versions),
             arrivals: Arrivals::of(&arrivals),
             auroc: Accuracy::of(auroc_before, &aurocs, bench.exam.score(&bench.sites[0]).await?),

@@ -1,0 +1,55 @@
+//! What small shards and many slices cost a learner, on labelled records of your own. A fifth of the patients
+//! are held out, for each of three seeds. `tamsin plan` quotes these figures.
+//!
+//! `cargo run --release -p tamsin-lineage --example accuracy_by_layout -- mlp icu-a.parquet icu-b.parquet`
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use tamsin_lineage::Course;
+use tamsin_protocol::{Digest, Layout, SiteId, Token};
+use tamsin_records::{Labels, Stay, read_file};
+
+const SEEDS: u64 = 3;
+/// The first is all the records pooled.
+const SHARD_RECORDS: [u64; 7] = [u64::MAX, 300_000, 75_000, 15_000, 3000, 1200, 300];
+const SLICES: [u32; 3] = [1, 4, 50];
+
+fn main() -> Result<()> {
+    let mut arguments = std::env::args().skip(1);
+    let learner = arguments.next().context("name a learner, and then files of records")?;
+    let mut stays = Vec::new();
+    for file in arguments {
+        stays.extend(read_file(file.as_ref(), Labels::Required)?.stays);
+    }
+    println!("| records a shard | AUROC in {SLICES:?} slices |");
+    for records in SHARD_RECORDS {
+        let mean = |slices| {
+            let aurocs =
+                (0..SEEDS).into_par_iter().map(|seed| auroc(&learner, &stays, records, slices, seed));
+            Ok(aurocs.sum::<Result<f64>>()? / SEEDS as f64)
+        };
+        println!("| {records} | {:.1?} |", SLICES.into_par_iter().map(mean).collect::<Result<Vec<_>>>()?);
+    }
+    Ok(())
+}
+
+fn auroc(learner: &str, stays: &[Stay], shard_records: u64, slices: u32, seed: u64) -> Result<f64> {
+    let token = |stay: &Stay| {
+        let hash = Digest::of("example token", &[&seed.to_le_bytes(), stay.patient.expose().as_bytes()]);
+        Token(std::array::from_fn(|index| hash.0[index]))
+    };
+    let (held_out, training): (Vec<_>, Vec<_>) =
+        stays.iter().map(|stay| (token(stay), stay)).partition(|(token, _)| token.0[15] < 51);
+    let records: u64 = training.iter().map(|(_, stay)| stay.rows.len() as u64).sum();
+    let recipe = tamsin_learn::default_recipe(learner, seed)?;
+    let layout = Layout { shards: (records / shard_records).max(1) as u32, slices };
+    let course = Course { learner: tamsin_learn::learner(&recipe)?, recipe, layout };
+    let contribution = course.retrain(SiteId(1), [1; 32], training, |_| ())?;
+    let model = course.learner.model(&course.learner.merger().merge(&[Arc::new(contribution)])?)?;
+    let scored = held_out.iter().flat_map(|(_, stay)| {
+        model.risks(&stay.rows).into_iter().zip(stay.rows.iter().map(|row| row.label == Some(true)))
+    });
+    Ok(100.0 * tamsin_learn::metrics::areas(scored).context("the held-out records need both labels")?.auroc)
+}
