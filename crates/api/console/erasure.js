@@ -35,7 +35,7 @@ function showErasure(id) {
   keepFresh(signal, async () => {
     if (proof.hasChildNodes()) return;
     const erasure = await ask(`/v1/erasures/${id}`);
-    const waiting = erasure.waiting_for.length > 0 && h("p", `Waiting for ${erasure.waiting_for.join(", ")}.`);
+    const waiting = erasure.waiting_for.length > 0 && h("p", `Waiting for ${erasure.waiting_for.join(", ")}${erasure.reason ? ` (${erasure.reason})` : ""}.`);
     show(timeline, steps(erasure), waiting, progress(erasure, Date.now()));
     if (erasure.state === "complete") show(proof, await certificate(id));
   });

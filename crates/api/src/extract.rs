@@ -19,7 +19,7 @@ use tamsin_records::{Batch, Format, Labels, MAX_ROWS, PatientId, parse_within};
 
 use crate::lane::{Admitted, Room, SMALL_BODY_BYTES};
 use crate::problem::{Refusal, Result};
-use crate::workers;
+use crate::{taster, workers};
 
 /// A sender that stalls must not keep its room from others for long.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
@@ -197,6 +197,10 @@ pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
     let weight = if format == Format::Parquet { PARQUET_WEIGHT } else { 1 };
     let lane = admitted(request.extensions())?.lane.clone();
     let Upload { bytes, mut room } = Upload::read(request, weight).await?;
+    if format == Format::Parquet {
+        let bytes = bytes.clone();
+        workers::bulk(move || taster::check(&bytes)).await?;
+    }
     loop {
         // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
         let (bytes, max_rows) = (bytes.clone(), room.bytes() / MIN_ROW_BYTES);

@@ -12,6 +12,7 @@ mod openapi;
 mod problem;
 mod routes;
 mod server;
+mod taster;
 mod webhook;
 mod workers;
 
@@ -27,6 +28,7 @@ pub use hub::serve_hub;
 pub use server::listen;
 use tamsin_fhir::{Mapping, MappingError};
 use tamsin_site::Site;
+pub use taster::taste_parquet;
 use tokio::net::TcpListener;
 
 /// Why a node cannot serve HTTP.

@@ -10,7 +10,7 @@ use reqwest::{Certificate, Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_node::{Directory, Listing, NodeRole};
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Digest, SiteId, Token};
 use tamsin_records::{Format, PatientId, Row, Stay, to_csv, to_question};
 
 use crate::Error;
@@ -188,6 +188,11 @@ impl Client {
     /// The site's view of itself.
     pub async fn status(&self) -> Result<Status, Error> {
         self.get("/v1/status").await
+    }
+
+    /// Removes a hospital from the federation, for good.
+    pub async fn remove(&self, site: SiteId) -> Result<(), Error> {
+        self.send(self.request(Method::DELETE, &format!("/v1/sites/{site}"))).await.map(drop)
     }
 }
 

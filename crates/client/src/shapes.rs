@@ -142,6 +142,9 @@ pub struct Erasure {
     pub state: State,
     /// The sites that it waits for, such as `site-3`.
     pub waiting_for: Vec<String>,
+    /// Present while it waits for a hospital that has been removed, and says so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
     /// When it became durable.
     pub accepted_at: Timestamp,
     /// When it was fenced.
@@ -150,6 +153,19 @@ pub struct Erasure {
     pub completed_at: Option<Timestamp>,
     /// 72 hours after `accepted_at`.
     pub due_at: Timestamp,
+}
+
+/// The terms of an invitation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InvitationRequest {
+    /// How long it can be used.
+    #[schema(minimum = 1, maximum = 2_592_000)]
+    pub valid_for_seconds: u64,
+}
+
+impl InvitationRequest {
+    /// Thirty days.
+    pub const SECONDS_MAX: u64 = 2_592_000;
 }
 
 /// Erasures to look up.

@@ -26,7 +26,7 @@ pub use message::{Call, CallId, Hello, Listing, Reply, ToHub, ToSite, Version, W
 pub use model::{
     Contribution, Course, Courses, Layout, Manifest, Part, Purge, Recipe, Retirement, ShardHead,
 };
-pub use names::{Digest, Holding, MalformedName, Millis, Position, Seal, SiteId, Token};
+pub use names::{Digest, Holding, MalformedName, MalformedSite, Millis, Position, Seal, SiteId, Token};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
 pub use state::{Erasure, Erasures, Member, Seat, State, Tenure};
 pub use statement::{Attestation, Commitment, Presence, SignedHead, Signer};

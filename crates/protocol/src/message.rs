@@ -139,6 +139,8 @@ pub enum ToSite {
     Rejected(String),
     /// The outcome of a call.
     Reply(CallId, Reply),
+    /// An operator has removed the site. It gets duties, and nothing else.
+    Removed,
     /// The outcome of an application, after which the link closes.
     Decision(Result<Admitted, Denial>),
 }

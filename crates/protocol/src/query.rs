@@ -26,6 +26,8 @@ pub struct ErasureStatus {
     pub stage: Stage,
     /// The holders that have not attested.
     pub waiting_for: Vec<SiteId>,
+    /// Those of them that have been removed from the federation.
+    pub removed: Vec<SiteId>,
     /// When it was accepted.
     pub accepted_ms: u64,
     /// When it was fenced.

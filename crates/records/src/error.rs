@@ -60,8 +60,12 @@ impl Error {
         }
     }
 
+    /// A lost line break turns cells into column names, so a name that could be an id or a value is not repeated.
     pub(crate) fn unknown_column(row: u64, name: &str) -> Self {
-        Self::UnknownColumn { row, name: name.chars().take(64).collect() }
+        let is_word = name.contains(char::is_alphabetic) && name.matches(char::is_numeric).count() <= 2;
+        let name =
+            if is_word { name.chars().take(64).collect() } else { "(a name that looks like data)".into() };
+        Self::UnknownColumn { row, name }
     }
 }
 

@@ -20,7 +20,7 @@ pub use self::column::{Column, Labels};
 pub use self::delimited::{CsvWriter, to_csv};
 pub use self::error::{Error, Fault};
 pub use self::files::{check_files, list_files, read_file, scan};
-pub use self::parquet::{ParquetWriter, panic_is_contained};
+pub use self::parquet::{ParquetWriter, panic_is_contained, rehearse_parquet};
 pub use self::question::{Question, parse_question, to_question};
 pub use self::record::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay};
 

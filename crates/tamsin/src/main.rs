@@ -33,6 +33,7 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging(cli.log_format);
     abort_on_panic();
+    forbid_core_dumps();
     match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -49,6 +50,12 @@ fn start_logging(format: LogFormat) {
         LogFormat::Text => logs.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
     }
+}
+
+/// A dump would put records and keys in a file that no erasure knows of.
+fn forbid_core_dumps() {
+    use rustix::process::{Resource, Rlimit, setrlimit};
+    _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
 }
 
 /// A node that has broken one of its own rules stops; restarting is always safe. This is a hook, and not

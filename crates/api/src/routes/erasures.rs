@@ -175,10 +175,13 @@ fn state_of(stage: Stage) -> shapes::State {
 }
 
 pub fn shown(status: &ErasureStatus) -> Erasure {
+    let removed: Vec<String> = status.removed.iter().map(ToString::to_string).collect();
     Erasure {
         id: status.token,
         state: state_of(status.stage),
         waiting_for: status.waiting_for.iter().map(ToString::to_string).collect(),
+        reason: (!removed.is_empty())
+            .then(|| format!("removed from the federation, and yet to attest: {}", removed.join(", "))),
         accepted_at: Timestamp(status.accepted_ms),
         fenced_at: status.fenced_ms.map(Timestamp),
         completed_at: status.completed_ms.map(Timestamp),

@@ -3,6 +3,7 @@
 mod cds;
 pub mod erasures;
 mod lineage;
+mod members;
 mod model;
 mod predict;
 mod proof;
@@ -47,6 +48,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(lineage::chain))
                 .routes(routes!(status::network)),
         ),
+        (Lane::new(&[Admin], 16), group().routes(routes!(members::invite)).routes(routes!(members::remove))),
         (
             Lane::new(&[Erase, Audit], 256),
             group()

@@ -308,6 +308,7 @@ impl Term {
             Event::Attest { site, attestation } => {
                 self.tell(state, outputs, *site, ToSite::Attested(attestation.tokens().collect()));
             }
+            Event::Govern { decree: Decree::Remove(site), .. } => self.tell_version(state, outputs, *site),
             Event::Govern { decree: Decree::Propose(_) | Decree::Abandon | Decree::Switch, .. } => {
                 self.seats.call_for_offers(now);
                 for site in everyone(&self.sessions) {
@@ -373,8 +374,10 @@ impl Term {
     }
 
     fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
-        let member = state.member(site).filter(|member| !member.removed && !state.is_halted());
-        if let (Some(version), Some(member)) = (self.seats.current().cloned(), member) {
+        let Some(member) = state.member(site).filter(|_| !state.is_halted()) else { return };
+        if member.removed {
+            self.tell(state, outputs, site, ToSite::Removed);
+        } else if let Some(version) = self.seats.current().cloned() {
             self.tell(state, outputs, site, ToSite::Version { version, yours: member.seat.contribution });
         }
     }

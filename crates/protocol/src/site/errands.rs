@@ -62,7 +62,10 @@ impl Core {
     }
 
     pub(super) fn expire_errands(&mut self, now: Millis) {
-        let blocker = self.trouble.clone().filter(|trouble| !matches!(trouble, Trouble::Rejected(_)));
+        let blocker = self
+            .trouble
+            .clone()
+            .filter(|trouble| !matches!(trouble, Trouble::Rejected(_) | Trouble::Removed));
         let expired = self.errands.iter().filter(|(_, pending)| blocker.is_some() || now >= pending.deadline);
         for id in expired.map(|(&id, _)| id).collect::<Vec<_>>() {
             let reason =

@@ -91,6 +91,11 @@ pub enum Trouble {
     /// The hub's check refused the contribution.
     #[error("the hub rejected this site's contribution: {0}")]
     Rejected(String),
+    /// An operator has removed the site.
+    #[error(
+        "this hospital was removed from the federation; keep its site running so that it attests erasures"
+    )]
+    Removed,
 }
 
 enum Link {

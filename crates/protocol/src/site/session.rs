@@ -127,6 +127,10 @@ impl Session {
                 core.outputs.push(Output::Follow(courses));
                 self.order(core, self.last_duty(), Vec::new());
             }
+            ToSite::Removed => {
+                core.serving.withdraw(&mut core.outputs);
+                core.trouble = Some(Trouble::Removed);
+            }
             ToSite::Rejected(reason) => core.trouble = Some(Trouble::Rejected(reason)),
             ToSite::Reply(id, Reply::Done) if self.vouch == Some(id) => {
                 // All that the site remembered is in the new history, so it can let go of the old.

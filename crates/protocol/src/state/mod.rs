@@ -340,10 +340,13 @@ impl State {
         let erasure = self.erasures.get(token)?;
         // Wall clocks jump, but an erasure's times should still read in order.
         let fenced_ms = self.time_ms(erasure.fenced).map(|time_ms| time_ms.max(erasure.accepted_ms));
+        let waiting_for: Vec<SiteId> = self.erasures.waiting_for(token).collect();
+        let is_removed = |site: &SiteId| self.member(*site).is_some_and(|member| member.removed);
         Some(ErasureStatus {
             token,
             stage: erasure.stage(),
-            waiting_for: self.erasures.waiting_for(token).collect(),
+            removed: waiting_for.iter().copied().filter(is_removed).collect(),
+            waiting_for,
             accepted_ms: erasure.accepted_ms,
             fenced_ms,
             completed_ms: self.time_ms(erasure.completed).and_then(|time_ms| fenced_ms.max(Some(time_ms))),

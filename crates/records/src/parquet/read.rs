@@ -48,6 +48,13 @@ pub(crate) fn scan_request(
     scan(&file, labels, sink)
 }
 
+/// Makes the library do all that [`parse`](crate::parse) would make it do, and keeps nothing. Some bodies end the
+/// process instead, by exhausting its memory or stack, so this is for a process that can be spared.
+pub fn rehearse_parquet(body: Bytes) {
+    let mut rows = 0..MAX_ROWS;
+    _ = scan_request(body, Labels::Optional, &mut |_| rows.next().map(drop).ok_or(Error::TooLarge));
+}
+
 pub(crate) fn scan_file<E: From<Error>>(
     file: File,
     labels: Labels,

@@ -72,9 +72,10 @@ pub async fn run(args: Args) -> Result<()> {
     if args.json {
         println!("{}", serde_json::json!({ "erasures": erasures }));
     } else {
-        for Erasure { id, state, waiting_for, .. } in &erasures {
+        for Erasure { id, state, waiting_for, reason, .. } in &erasures {
             let label = if waiting_for.is_empty() { "" } else { ", waiting for " };
-            println!("{id}  {state}{label}{}", waiting_for.join(", "));
+            let reason = reason.as_ref().map_or(String::new(), |reason| format!(" ({reason})"));
+            println!("{id}  {state}{label}{}{reason}", waiting_for.join(", "));
         }
     }
     if let Some(folder) = &args.certificates {

@@ -7,15 +7,19 @@ mod demo;
 mod erase;
 mod evaluate;
 mod init;
+mod invite;
+mod join;
 pub mod learner;
 mod load;
 mod model;
 mod predict;
 mod recover;
+mod remove;
 mod run;
 mod simulate;
 mod status;
 mod synth;
+mod taste_parquet;
 mod token;
 mod up;
 mod verify;
@@ -50,6 +54,10 @@ commands! {
     Learner => learner,
     Recover => recover,
     Token => token,
+    Invite => invite,
+    Join => join,
+    Remove => remove,
+    TasteParquet => taste_parquet,
     Load => load,
     Predict => predict,
     Erase => erase,
