@@ -1,0 +1,228 @@
+//! What nodes say to each other. Signatures are not checked here, since a rogue node can sign anything.
+
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tamsin_node::Trust;
+use tamsin_proof::{Certificate, Content, Evidence, Notary, Order, Signed};
+use tamsin_protocol::hub::{self, Hub, Write};
+use tamsin_protocol::site::{self, Disk, Errand, Site};
+use tamsin_protocol::{
+    Charter, Contribution, Course, Decree, Digest, Entry, Holding, Layout, Lessee, Manifest, Millis, Purge,
+    Query, Recipe, Request, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
+};
+
+use crate::Target;
+
+const ORIGIN: &str = "fuzz";
+const LEASE_MS: Millis = 1_000;
+const STEP_MS: Millis = 100;
+const PATIENT: Token = Token([7; 16]);
+
+fn key(seed: u8) -> SigningKey {
+    SigningKey::from_bytes(&[seed; 32])
+}
+
+fn course(seed: u64) -> Course {
+    let recipe = Recipe { learner: "any".into(), seed, features: String::new(), settings: String::new() };
+    Course { recipe, layout: Layout { shards: 1, slices: 1 } }
+}
+
+struct EmptyDisk;
+
+impl Disk for EmptyDisk {
+    fn holdings(&self) -> Vec<(Token, Holding)> {
+        Vec::new()
+    }
+
+    fn holds(&self, _: Token) -> bool {
+        false
+    }
+
+    fn requests(&self) -> Vec<Request> {
+        Vec::new()
+    }
+}
+
+/// A leading hub with one link, and a follower that reads what it writes.
+struct Hubs {
+    leader: Hub,
+    follower: State,
+    entries: Vec<Vec<u8>>,
+    now: Millis,
+}
+
+impl Hubs {
+    fn new() -> Self {
+        let sites = vec![key(1).verifying_key()];
+        let charter = Charter { origin: ORIGIN.into(), sites, course: course(0), lease_ms: LEASE_MS };
+        let follower = State::new(&charter);
+        let settings = hub::Settings { index: 1, hubs: 1, run: 0, charter, signer: Box::new(key(0)) };
+        let mut leader = Hub::new(settings, follower.clone(), 0);
+        leader.observe(0, &[], 0);
+        leader.connect(0, key(1).verifying_key());
+        let mut hubs = Self { leader, follower, entries: Vec::new(), now: 0 };
+        hubs.step(Vec::new());
+        hubs
+    }
+
+    fn step(&mut self, messages: Vec<ToHub>) -> Vec<ToSite> {
+        self.now += STEP_MS;
+        messages.into_iter().for_each(|message| self.leader.receive(self.now, 0, message));
+        if let Some(write) = self.leader.draft(self.now, self.now) {
+            if let Write::Append(_, entry) = write {
+                self.follower.apply(&Entry::from_bytes(&entry.to_bytes()).unwrap());
+                self.entries.push(entry.to_bytes());
+            }
+            self.leader.written(self.now);
+            assert_eq!(self.leader.state().head(), self.follower.head());
+        }
+        let mut replies = Vec::new();
+        for output in self.leader.take_outputs() {
+            match output {
+                hub::Output::Send(_, reply) => replies.push(reply),
+                hub::Output::Merge(merge) => self.leader.merged(merge.id, Vec::new()),
+                _ => {}
+            }
+        }
+        replies
+    }
+
+    /// Nothing until the erasure is complete and the site has answered a roll call.
+    fn evidence(&mut self) -> Option<Evidence> {
+        let (order, position) =
+            Order::new(self.leader.state(), SiteId(1), Wanted::Certificate(PATIENT)).ok()?;
+        let (roll, entries) = (self.leader.roll(self.now, position, SiteId(1))?, self.entries.clone());
+        let source = move |position| Ok(Entry::from_bytes(&entries[position as usize - 1]).unwrap());
+        tamsin_proof::decode(&Notary::new(Box::new(source), key(0)).fulfil(order, &roll).unwrap()).ok()
+    }
+}
+
+/// A site that has an errand of every kind to run, and trains in no time.
+struct Hospital {
+    rules: Site,
+    errands: Vec<Errand>,
+    now: Millis,
+}
+
+impl Hospital {
+    fn new() -> Self {
+        let lessee = Lessee { site: SiteId(1), run: 0 };
+        let (origin, signer) = (ORIGIN.into(), Box::new(key(1)));
+        let mut rules =
+            Site::new(site::Settings { lessee, origin, signer, secret: [0; 32], lease_ms: LEASE_MS }, None);
+        rules.greeted();
+        let errands = vec![
+            Errand::Govern(Decree::Remove(SiteId(1))),
+            Errand::Govern(Decree::Switch),
+            Errand::Govern(Decree::Propose(course(1))),
+            Errand::Govern(Decree::Invite(Ticket(key(2)).invitation(ORIGIN, &key(1), [0; 32], 0))),
+            Errand::Query(Query::Version(Digest::default())),
+            Errand::Erase(vec![PATIENT]),
+            Errand::Confirm(vec![(PATIENT, Holding { revision: 1, rows: 1, digest: 1 })]),
+            Errand::Admit(vec![PATIENT]),
+        ];
+        Self { rules, errands, now: 0 }
+    }
+
+    fn step(&mut self, messages: Vec<ToSite>) -> Vec<ToHub> {
+        self.now += STEP_MS;
+        messages.into_iter().for_each(|message| self.rules.receive(self.now, message, &EmptyDisk));
+        if let Some(errand) = self.errands.pop_if(|_| self.now.is_multiple_of(4 * STEP_MS)) {
+            self.rules.submit(self.now, errand);
+        }
+        self.rules.advance(self.now, &EmptyDisk);
+        let mut sent = Vec::new();
+        for output in self.rules.take_outputs() {
+            match output {
+                site::Output::Send(message) => sent.push(message),
+                site::Output::Install { version, .. } => self.rules.released(version.position),
+                site::Output::Erase { order, tokens } => {
+                    let shards = vec![ShardHead { slices: 1, checkpoint: Digest([order as u8; 32]) }];
+                    let manifest =
+                        Manifest { recipe: course(0).recipe.name(), shards, rows_serving: 1, rows_held: 1 };
+                    self.rules.contributed(order, Arc::new(Contribution { manifest, parts: Vec::new() }));
+                    self.rules.purged(vec![Purge { tokens, retirements: Vec::new() }]);
+                }
+                _ => {}
+            }
+        }
+        sent
+    }
+}
+
+/// All that an honest pair says, step by step, and writes.
+#[derive(Default)]
+struct Conversation {
+    to_hub: Vec<Vec<ToHub>>,
+    to_site: Vec<Vec<ToSite>>,
+    entries: Vec<Vec<u8>>,
+    evidence: Option<Evidence>,
+}
+
+fn conversation() -> Conversation {
+    let (mut hubs, mut hospital, mut talk) = (Hubs::new(), Hospital::new(), Conversation::default());
+    let mut replies = Vec::new();
+    for _ in 0..36 {
+        talk.to_site.push(replies.clone());
+        let sent = hospital.step(replies);
+        talk.to_hub.push(sent.clone());
+        replies = hubs.step(sent);
+        talk.evidence = talk.evidence.or_else(|| hubs.evidence());
+        replies.retain(|reply| *reply != ToSite::Greeting);
+    }
+    let state = hubs.leader.state();
+    assert!(
+        state.status(PATIENT).unwrap().completed_ms.is_some() && state.member(SiteId(1)).unwrap().removed
+    );
+    Conversation { entries: hubs.entries, ..talk }
+}
+
+/// Plays as many steps as the input has before its first malformed one.
+fn replay<M: Serialize + DeserializeOwned + 'static, Peer: 'static, R: 'static>(
+    honest: Vec<Vec<M>>,
+    start: fn() -> Peer,
+    step: fn(&mut Peer, Vec<M>) -> R,
+) -> Target {
+    let seed: Vec<u8> = honest.iter().flat_map(|step| postcard::to_stdvec(step).unwrap()).collect();
+    Target::new([seed], move |mut input| {
+        let mut peer = start();
+        while let Ok((messages, rest)) = postcard::take_from_bytes(input) {
+            step(&mut peer, messages);
+            input = rest;
+        }
+        input.is_empty()
+    })
+}
+
+pub fn to_hub() -> Target {
+    replay(conversation().to_hub, Hubs::new, Hubs::step)
+}
+
+pub fn to_site() -> Target {
+    replay(conversation().to_site, Hospital::new, Hospital::step)
+}
+
+pub fn entry() -> Target {
+    Target::new(conversation().entries, |input| {
+        Entry::from_bytes(input).map(|entry| entry.fact_tree()).is_ok()
+    })
+}
+
+/// The issuing site can sign whatever it likes, so the checks behind its signature get every input too.
+pub fn certificate() -> Target {
+    let (hubs, sites) = (vec![key(0).verifying_key()], vec![key(1).verifying_key()]);
+    let trust = Trust { origin: ORIGIN.into(), hubs, sites };
+    let genuine =
+        Signed::new(Certificate::from(conversation().evidence.unwrap()), ORIGIN, SiteId(1), &key(1));
+    Target::new([serde_json::to_vec(&genuine).unwrap()], move |input| {
+        let valid = tamsin_proof::verify(input, &trust).is_ok();
+        if let Ok(parsed) = Signed::<Certificate>::parse(input) {
+            assert_eq!(valid, parsed == genuine);
+            assert_eq!(parsed.content.check(SiteId(1), &trust).is_ok(), parsed.content == genuine.content);
+        }
+        valid
+    })
+}

@@ -1,0 +1,208 @@
+//! Sites that lie, strangers at a hub's door, and bodies built to hurt.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use ed25519_dalek::SigningKey;
+use tamsin_client::Error;
+use tamsin_node::link;
+use tamsin_node::wire::{self, Inbox};
+use tamsin_node::{Node, SiteConfig};
+use tamsin_protocol::{
+    Call, Contribution, Digest, Hello, Lessee, Manifest, Part, ShardHead, SiteId, ToHub, ToSite,
+};
+use tamsin_records::{Format, Labels};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually, load};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::TAMSIN;
+use crate::membership::stays;
+
+/// A link to the hub, on which a test says what it likes.
+struct Rogue {
+    inbox: Inbox,
+    outbox: mpsc::Sender<ToHub>,
+}
+
+impl Rogue {
+    async fn dial(cluster: &Cluster, key: &SigningKey, claiming: u16) -> Result<Self> {
+        let site = config(cluster, 1)?;
+        let (reader, writer) = link::connect(key, &site.hubs[0], site.trust.hubs[0]).await?;
+        let (outbox, queue) = mpsc::channel(8);
+        tokio::spawn(wire::send_all(writer, queue));
+        let mut rogue = Self { inbox: Inbox::new(reader), outbox };
+        rogue.hear(|message| (message == ToSite::Greeting).then_some(())).await?;
+        let lessee = Lessee { site: SiteId(claiming), run: 1 };
+        rogue.outbox.send(ToHub::Hello(Hello { lessee, head: None, recovering: false })).await?;
+        Ok(rogue)
+    }
+
+    /// Fails if the hub hangs up first.
+    async fn hear<T>(&mut self, wanted: impl Fn(ToSite) -> Option<T>) -> Result<T> {
+        let listening = async {
+            loop {
+                if let Some(found) = wanted(self.inbox.receive().await?) {
+                    return Ok(found);
+                }
+            }
+        };
+        timeout(PATIENCE, listening).await.expect("the hub neither said it nor hung up")
+    }
+
+    async fn welcomed(mut self) -> Result<Self> {
+        self.hear(|message| matches!(message, ToSite::Welcome(_)).then_some(())).await?;
+        Ok(self)
+    }
+}
+
+fn config(cluster: &Cluster, number: u16) -> Result<SiteConfig> {
+    Ok(SiteConfig::open(&cluster.dir().join(format!("site-{number}")))?)
+}
+
+/// Site 1 serves. Site 2 is left to the test.
+async fn one_honest_site(learner: &str) -> Result<Cluster> {
+    let cluster =
+        Cluster::launch(TAMSIN, Spec::new(2).with(["--learner", learner, "--shards=2", "--slices=2"]))
+            .await?;
+    cluster.kill("site-2");
+    load(cluster.site(1), &stays(20)).await?;
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()> {
+    let cluster = one_honest_site("curvature").await?;
+    let (member, stranger) = (config(&cluster, 2)?.signing_key, SigningKey::from_bytes(&[1; 32]));
+    Rogue::dial(&cluster, &member, 2).await?.welcomed().await?;
+    for (key, claiming) in [(&member, 1), (&member, 0), (&member, 3), (&stranger, 2), (&stranger, 3)] {
+        assert!(Rogue::dial(&cluster, key, claiming).await?.welcomed().await.is_err(), "site-{claiming}");
+    }
+
+    // An entry too large for the ledger would stop the hub for everyone.
+    let mut rogue = Rogue::dial(&cluster, &member, 2).await?.welcomed().await?;
+    let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else { bail!("not a hub") };
+    let recipe = tamsin_protocol::Recipe { features: " ".repeat(40 << 20), ..hub.recipe };
+    let decree = tamsin_protocol::Decree::Propose(tamsin_protocol::Course { recipe, layout: hub.layout });
+    rogue.outbox.send(ToHub::Call(1, Call::Govern(decree))).await?;
+    assert!(rogue.hear(|message| matches!(message, ToSite::Reply(..)).then_some(())).await.is_err());
+    load(cluster.site(1), &stays(21)).await?;
+    Ok(())
+}
+
+async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
+    let cluster = one_honest_site(name).await?;
+    let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else { bail!("not a hub") };
+    let (learner, stay) = (tamsin_learn::learner(&hub.recipe)?, stays(1).remove(0).rows);
+    let mut tally = learner.tally();
+    tally.insert(0, &learner.train(learner.start([0; 32])?, &[&stay], [0; 32])?)?;
+    let (shards, rows) = (vec![ShardHead { slices: 2, checkpoint: Digest::default() }], stay.len() as u64);
+    let manifest = Manifest { recipe: hub.recipe.name(), shards, rows_serving: rows, rows_held: rows };
+    let honest = Contribution { manifest, parts: tally.parts([0; 32]) };
+
+    let spoilt = |spoil: &dyn Fn(&mut Vec<u8>)| {
+        let mut bytes = honest.parts[0].bytes().to_vec();
+        spoil(&mut bytes);
+        Contribution { parts: vec![Part::new(bytes)], ..honest.clone() }
+    };
+    let full_of = |value: f32| spoilt(&move |bytes| bytes[16..].as_chunks_mut().0.fill(value.to_le_bytes()));
+    let claiming = |manifest| Contribution { manifest, ..honest.clone() };
+    let lies = [
+        ("cut short", spoilt(&|bytes| bytes.truncate(bytes.len() / 2))),
+        ("not a number", full_of(f32::NAN)),
+        ("infinite", full_of(f32::INFINITY)),
+        ("absurd", full_of(1e30)),
+        ("all the world's records", claiming(Manifest { rows_held: u64::MAX, ..honest.manifest.clone() })),
+        ("another recipe", claiming(Manifest { recipe: Digest::default(), ..honest.manifest.clone() })),
+    ];
+
+    let key = config(&cluster, 2)?.signing_key;
+    let offer = async |contribution| {
+        let rogue = Rogue::dial(&cluster, &key, 2).await?.welcomed().await?;
+        rogue.outbox.send(ToHub::Offer { applied: 0, contribution: Arc::new(contribution) }).await?;
+        anyhow::Ok(rogue)
+    };
+    let names: Vec<_> = lies.iter().map(|(_, lie)| lie.name(SiteId(2))).collect();
+    for (fault, lie) in lies {
+        let verdict = |message| match message {
+            ToSite::Rejected(_) => Some(true),
+            ToSite::Version { yours: Some(yours), .. } if names.contains(&yours) => Some(false),
+            _ => None,
+        };
+        assert!(
+            offer(lie).await?.hear(verdict).await.context(fault)?,
+            "a contribution was seated that is {fault}"
+        );
+    }
+    assert_eq!(
+        cluster
+            .log("hub-1")
+            .lines()
+            .filter(|line| line.contains("rejected a contribution") && line.contains("site-2"))
+            .count(),
+        names.len()
+    );
+    eventually("site 1 to serve without site 2", PATIENCE, || async {
+        let prediction = cluster.site(1).predict(&stay).await?;
+        assert!((0.0..=1.0).contains(&prediction.risk));
+        ensure!(cluster.site(1).version(prediction.model_version).await?.sites.len() == 1);
+        Ok(())
+    })
+    .await?;
+
+    // Nothing but their faults kept the others out.
+    let seated = Some(honest.name(SiteId(2)));
+    offer(honest.clone())
+        .await?
+        .hear(|message| matches!(message, ToSite::Version { yours, .. } if yours == seated).then_some(()))
+        .await
+}
+
+#[tokio::test]
+async fn a_bad_curvature_contribution_never_reaches_a_bedside() -> Result<()> {
+    bad_contributions_are_rejected_and_reported("curvature").await
+}
+
+#[tokio::test]
+async fn a_bad_mlp_contribution_never_reaches_a_bedside() -> Result<()> {
+    bad_contributions_are_rejected_and_reported("mlp").await
+}
+
+/// A Parquet file whose schema is groups within groups, in Thrift's compact encoding.
+fn bottomless_schema() -> Vec<u8> {
+    const GROUP_WITH_ONE_CHILD: &[u8] = b"\x35\x00\x18\x01a\x15\x02\x00";
+    let footer =
+        [b"\x15\x02\x19\xfc\x80\x80\x08", &*GROUP_WITH_ONE_CHILD.repeat(1 << 17), b"\x16\x00\x19\x0c\x00"]
+            .concat();
+    [b"PAR1", &*footer, &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat()
+}
+
+#[tokio::test]
+async fn no_parquet_body_stops_a_site_or_is_half_applied() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let (site, seeds) = (cluster.site(1), tamsin_fuzz::stored_seeds("parquet"));
+    let bombs = tamsin_fuzz::stored_seeds("parquet-bombs").into_iter().chain([bottomless_schema()]);
+    let mutants = (0..400).map(|round| tamsin_fuzz::mutant(&seeds, round));
+    let (mut accepted, mut refused) = (std::collections::BTreeSet::new(), 0);
+    for body in bombs.chain(mutants) {
+        match site.load(Format::Parquet, body.clone()).await {
+            Ok(_) => {
+                let batch = tamsin_records::parse(Format::Parquet, body.into(), Labels::Required)?;
+                let records = batch.stays.iter().flat_map(|stay| stay.records());
+                accepted.extend(
+                    records.map(|record| {
+                        (record.patient.to_owned(), record.encounter.to_owned(), record.row.hour)
+                    }),
+                );
+            }
+            Err(Error::Refused { problem, .. }) if [413, 422].contains(&problem.status) => refused += 1,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    assert!(refused > 0 && !accepted.is_empty());
+    cluster.settle().await?;
+    assert_eq!(site.status().await?.records, accepted.len() as u64);
+    let peak_bytes = cluster.usage("site-1").map_or(0, |usage| usage.peak_bytes);
+    assert!(peak_bytes < 1 << 30, "the site took {peak_bytes} bytes");
+    Ok(())
+}

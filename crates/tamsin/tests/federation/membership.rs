@@ -1,0 +1,139 @@
+//! Hospitals join and are removed while the federation runs.
+
+use std::fs;
+use std::path::Path;
+use std::process::Output;
+
+use anyhow::{Result, ensure};
+use tamsin_client::shapes::State;
+use tamsin_client::{Client, retry};
+use tamsin_node::SiteConfig;
+use tamsin_records::Stay;
+use tamsin_testbed::synth::{Population, Settings};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, settle};
+
+use crate::TAMSIN;
+
+/// Stays of different patients.
+pub fn stays(count: u32) -> Vec<Stay> {
+    let population = Population::new(Settings::new(1, 1_000));
+    (0..count).map(|number| population.held_out(number)).collect()
+}
+
+/// Runs `tamsin` in the federation's folder.
+pub fn tamsin(cluster: &Cluster, arguments: &str) -> Output {
+    cluster.command().current_dir(cluster.dir()).args(arguments.split(' ')).output().unwrap()
+}
+
+#[track_caller]
+pub fn succeed(cluster: &Cluster, arguments: &str) -> String {
+    let Output { status, stdout, stderr } = tamsin(cluster, arguments);
+    assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap().trim().into()
+}
+
+/// Invites, joins and starts `site-{number}`, on a port that site 1 has and does not use.
+fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
+    let port = SiteConfig::open(&cluster.dir().join("site-1"))?.listen.port() + number - 1;
+    succeed(cluster, &format!("invite {inviter} --output ../invitation-{number}"));
+    succeed(cluster, &format!("join ../new-{number} --invitation ../invitation-{number} --port {port}"));
+    let (dir, name) = (cluster.scratch().join(format!("new-{number}")), format!("site-{number}"));
+    let client = Client::named(&dir, &name)?;
+    fs::rename(dir.join(&name), cluster.dir().join(&name))?;
+    cluster.start(&name)?;
+    Ok(client)
+}
+
+async fn seats(site: &Client) -> Result<Vec<String>> {
+    let version = site.predict(&stays(1)[0].rows).await?.model_version;
+    Ok(site.version(version).await?.sites.into_iter().map(|seat| seat.site).collect())
+}
+
+#[tokio::test]
+async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    let (founder, stays) = (cluster.site(1).clone(), stays(20));
+    load(&founder, &stays[..10]).await?;
+    let earlier = erase(&founder, &[stays[0].patient.clone()]).await?;
+    complete(&founder, &earlier).await?;
+
+    let second = admit(&cluster, "site-1", 2)?;
+    assert_eq!(load(&second, &stays).await?.suppressed, stays[0].rows.len() as u64);
+    let third = admit(&cluster, "site-2", 3)?;
+    load(&third, &stays[5..]).await?;
+    let sites = [founder.clone(), second, third.clone()];
+    settle(&sites, PATIENCE).await?;
+    assert_eq!(seats(&founder).await?, ["site-1", "site-2", "site-3"]);
+
+    // A restarted hub knows the newcomers from the ledger alone.
+    cluster.kill("hub-1");
+    cluster.start("hub-1")?;
+    let later = erase(&founder, &[stays[5].patient.clone()]).await?;
+    complete(&third, &later).await?;
+    for (issuer, id, holders) in
+        [(&third, later[0], "site-1, site-2, site-3"), (&founder, earlier[0], "site-1")]
+    {
+        fs::write(cluster.scratch().join("proof.json"), retry(PATIENCE, || issuer.certificate(id)).await?)?;
+        let explanation = succeed(&cluster, "verify ../proof.json --trust trust.json");
+        assert!(explanation.contains(&format!("held by {holders} and no other")), "{explanation}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    admit(&cluster, "site-1", 2)?;
+    let again = tamsin(&cluster, "join ../thief --invitation ../invitation-2");
+    assert!(String::from_utf8(again.stderr)?.contains("has been used"));
+    assert_eq!(fs::read_dir(cluster.scratch().join("thief"))?.count(), 0);
+
+    let read = |path: &Path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+    let token_key = read(&cluster.dir().join("site-1/token.key"));
+    assert_eq!(read(&cluster.dir().join("site-2/token.key")), token_key);
+    assert!(!read(&cluster.scratch().join("invitation-2")).contains(token_key.trim()));
+    let raw_key = hex::decode(token_key.trim())?;
+    let hub_files: Vec<_> =
+        cluster.files().into_iter().filter(|file| file.starts_with(cluster.data("hub-1"))).collect();
+    assert!(!hub_files.is_empty());
+    for file in hub_files {
+        assert!(!fs::read(&file)?.windows(32).any(|bytes| bytes == raw_key), "{file:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
+    let (staying, leaving, stays) = (cluster.site(1), cluster.site(2), stays(20));
+    load(staying, &stays[..10]).await?;
+    load(leaving, &stays[10..]).await?;
+    cluster.settle().await?;
+
+    assert!(!tamsin(&cluster, "remove site-1 site-2").status.success(), "it needs --yes");
+    assert!(!tamsin(&cluster, "remove site-1 site-9 --yes").status.success());
+    succeed(&cluster, "remove site-1 site-2 --yes");
+    eventually("the removal to take effect", PATIENCE, || async {
+        ensure!(seats(staying).await? == ["site-1"] && !leaving.status().await?.serving);
+        Ok(())
+    })
+    .await?;
+    let retaliation = tamsin(&cluster, "remove site-2 site-1 --yes");
+    assert!(String::from_utf8(retaliation.stderr)?.contains("was removed"));
+
+    cluster.kill("site-2");
+    let patients = [stays[10].patient.clone(), stays[0].patient.clone()];
+    let ids = erase(staying, &patients).await?;
+    complete(staying, &ids[1..]).await?;
+    retry(PATIENCE, || staying.erase(&patients[..1], State::Fenced)).await?;
+    let waiting = staying.erasure(ids[0]).await?;
+    assert_eq!((waiting.state, waiting.waiting_for), (State::Fenced, vec!["site-2".into()]));
+    assert!(waiting.reason.unwrap().contains("removed"));
+
+    cluster.start("site-2")?;
+    assert_eq!(complete(staying, &ids[..1]).await?[0].reason, None);
+    assert_eq!(leaving.placements(&patients[..1]).await?, [[]]);
+    assert_eq!(seats(staying).await?, ["site-1"]);
+    assert!(leaving.predict(&stays[0].rows).await.is_err());
+    Ok(())
+}
