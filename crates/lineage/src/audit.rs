@@ -1,83 +1,105 @@
-//! Checking a site's claims against its disk, trusting no checkpoint and no index.
+//! An auditor's view of a site's files, which trusts no index, no checkpoint and no running process.
+//!
+//! It only reads, so it can be taken from another process while the site runs. What the site writes meanwhile
+//! may show in part, as a missing patient or as stray bytes; telling that from a fault is up to the caller.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::thread;
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tamsin_protocol::{Digest, Layout, ShardHead, Token};
+use tamsin_protocol::{Digest, Part, ShardHead, SiteId, Token};
 
-use crate::foreman::give_way;
-use crate::trainer::Tools;
-use crate::{Course, Error, Placement};
+use crate::disk::{Disk, SystemDisk};
+use crate::keys::Secret;
+use crate::store::{Folders, Frame};
+use crate::{Course, Error, Placement, Settings};
 
-/// What retraining and a scan of the files gave. Loads or erasures during an audit may or may not show in it.
-#[derive(Debug)]
-pub struct Audit {
-    /// The name of the recipe that was retrained.
-    pub recipe: Digest,
-    /// The layout that it was retrained under.
-    pub layout: Layout,
-    /// By shard, the checkpoint after each slice when trained from nothing, whatever the site keeps.
-    pub shards: BTreeMap<u32, Vec<ShardHead>>,
-    /// How many records that fed the learner.
-    pub rows: u64,
+/// What a scan of every byte found.
+pub struct Inspection {
     /// Every patient of whom any record file, the mirror's included, has a frame.
     pub tokens: BTreeSet<Token>,
     /// Bytes of the record files that are neither zeros nor part of an intact frame.
     pub stray_bytes: u64,
-    /// The digest of every checkpoint file.
+    /// The digest of every checkpoint file, from its bytes.
     pub checkpoints: BTreeSet<Digest>,
+    /// The newest frame of each patient in the wanted shards.
+    frames: BTreeMap<Token, Frame>,
+    site: SiteId,
+    secret: Secret,
+    course: Course,
 }
 
-pub(crate) fn audit(
-    tools: &Tools,
-    course: &Course,
-    shards: &[u32],
-    progress: &(dyn Fn(u64) + Sync),
-) -> Result<Audit, Error> {
-    if let Some(&shard) = shards.iter().find(|&&shard| shard >= course.layout.shards) {
-        return Err(Error::NoSuchShard(shard));
+/// One shard, trained from nothing.
+pub struct Retrained {
+    /// Which one.
+    pub shard: u32,
+    /// The checkpoint after each slice, whichever of them the site keeps.
+    pub heads: Vec<ShardHead>,
+    /// How many records it has.
+    pub rows: u64,
+    state: Vec<u8>,
+}
+
+impl Inspection {
+    /// Scans the site's files, and keeps the records of `shards` in memory.
+    pub fn read(settings: &Settings, course: Course, shards: &[u32]) -> Result<Self, Error> {
+        Self::read_on(Arc::new(SystemDisk), settings, course, shards)
     }
-    let (queue, results) = (Mutex::new(shards.iter().copied()), Mutex::new(Vec::new()));
-    let next = || queue.lock().next();
-    thread::scope(|scope| {
-        for _ in 0..tools.threads.min(shards.len()) {
-            scope.spawn(|| {
-                give_way();
-                while let Some(shard) = next() {
-                    let result = retrain(tools, course, shard, progress);
-                    results.lock().push((shard, result));
-                }
-            });
+
+    pub(crate) fn read_on(
+        disk: Arc<dyn Disk>,
+        settings: &Settings,
+        course: Course,
+        shards: &[u32],
+    ) -> Result<Self, Error> {
+        let secret = Secret(settings.secret);
+        let vault = settings.checkpoint_folder();
+        let digest = |name: &String| Ok(secret.checkpoint_digest(&disk.read_all(&vault.join(name))?));
+        let checkpoints = disk.list(&vault)?.iter().map(digest).collect::<Result<_, Error>>()?;
+
+        let (mut tokens, mut stray_bytes, mut frames) = (BTreeSet::new(), 0, BTreeMap::<Token, Frame>::new());
+        let folders = Folders::new(disk, secret.clone(), settings.record_folders());
+        for folder in &folders.paths {
+            // Compaction may move frames to a new segment meanwhile, so the folder is listed again each time.
+            let mut scanned = BTreeSet::new();
+            while let Some(segment) = folders.segments(folder)?.into_iter().find(|&id| scanned.insert(id)) {
+                folders.scan(folder, segment, |place, frame| {
+                    let Some(frame) = frame else { return stray_bytes += u64::from(place.length) };
+                    tokens.insert(frame.token);
+                    if shards.contains(&Placement::of(frame.token, course.layout).shard)
+                        && frames.get(&frame.token).is_none_or(|other| other.sequence < frame.sequence)
+                    {
+                        frames.insert(frame.token, frame);
+                    }
+                })?;
+            }
         }
-    });
-    let (mut shards, mut rows) = (BTreeMap::new(), 0);
-    for (shard, result) in results.into_inner() {
-        let (heads, shard_rows) = result?;
-        shards.insert(shard, heads);
-        rows += shard_rows;
+        Ok(Self { tokens, stray_bytes, checkpoints, frames, site: settings.site, secret, course })
     }
-    let (tokens, stray_bytes) = tools.store.survey()?;
-    let (recipe, layout, checkpoints) = (course.recipe.name(), course.layout, tools.vault.survey()?);
-    Ok(Audit { recipe, layout, shards, rows, tokens, stray_bytes, checkpoints })
-}
 
-fn retrain(
-    tools: &Tools,
-    course: &Course,
-    shard: u32,
-    progress: &dyn Fn(u64),
-) -> Result<(Vec<ShardHead>, u64), Error> {
-    let mut state = course.start(tools.site, shard)?;
-    let (mut heads, mut shard_rows) = (Vec::new(), 0);
-    for at in (0..course.layout.slices).map(|slice| Placement { shard, slice }) {
-        let patients = tools.store.read_range(at.tokens(course.layout))?;
-        let rows = patients.iter().map(|patient| u64::from(patient.summary.rows)).sum();
-        state = course.train(tools.site, at, state, &patients)?;
-        heads.push(ShardHead { slices: at.slice + 1, checkpoint: tools.secret.checkpoint_digest(&state) });
-        shard_rows += rows;
-        tools.count_trained(rows);
-        progress(rows);
+    /// Trains one of the wanted shards slice by slice, and tells `progress` of each slice's rows.
+    pub fn retrain(&self, shard: u32, progress: impl Fn(u64)) -> Result<Retrained, Error> {
+        let Self { site, course, .. } = self;
+        let (mut state, mut heads, mut rows) = (course.start(*site, shard)?, Vec::new(), 0);
+        for at in (0..course.layout.slices).map(|slice| Placement { shard, slice }) {
+            let patients: Vec<Frame> =
+                self.frames.range(at.tokens(course.layout)).map(|(_, frame)| frame.clone()).collect();
+            state = course.train(*site, at, state, &patients)?;
+            heads.push(ShardHead { slices: at.slice + 1, checkpoint: self.secret.checkpoint_digest(&state) });
+            let slice_rows = patients.iter().map(|patient| u64::from(patient.summary.rows)).sum();
+            progress(slice_rows);
+            rows += slice_rows;
+        }
+        Ok(Retrained { shard, heads, rows, state })
     }
-    Ok((heads, shard_rows))
+
+    /// What the site would contribute with `all` its shards, given in order, trained to the end.
+    pub fn parts(&self, all: &[Retrained]) -> Result<Vec<Part>, Error> {
+        let mut tally = self.course.learner.tally();
+        for Retrained { shard, state, .. } in all.iter().filter(|retrained| retrained.rows > 0) {
+            tally.insert(*shard, state)?;
+        }
+        let heads: Vec<ShardHead> =
+            all.iter().filter_map(|retrained| retrained.heads.last().copied()).collect();
+        Ok(tally.parts(self.secret.noise(&heads)))
+    }
 }

@@ -4,7 +4,7 @@
 //! file becomes trash when the last of them lets go; so nothing that is needed can be collected.
 //! Files are never synced, since a lost one is recomputed. Their deletion is, before any purge.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -168,13 +168,6 @@ impl Vault {
     pub fn usage(&self) -> (u64, u64) {
         let inventory = self.inventory.lock();
         (inventory.files, inventory.bytes)
-    }
-
-    /// The digest of every file in the folder, from its bytes.
-    pub fn survey(&self) -> Result<BTreeSet<Digest>, Error> {
-        let digest =
-            |name: &String| Ok(self.secret.checkpoint_digest(&self.disk.read_all(&self.folder.join(name))?));
-        self.disk.list(&self.folder)?.iter().map(digest).collect()
     }
 
     pub fn has_trash(&self) -> bool {

@@ -34,12 +34,6 @@ pub enum Error {
     /// Corrections arrive faster than they are trained.
     #[error("too many corrections are waiting to be trained; try again shortly")]
     Busy,
-    /// The workshop has no course to follow yet, or is stopping.
-    #[error("the workshop is not running a course")]
-    NotRunning,
-    /// The layout has no such shard.
-    #[error("this site has no shard {0}")]
-    NoSuchShard(u32),
 }
 
 impl Error {

@@ -267,7 +267,7 @@ impl Shift {
 }
 
 /// Lowers the priority of the calling thread.
-pub(crate) fn give_way() {
+fn give_way() {
     // It fails only if the thread is nicer already.
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BULK_NICENESS);
 }

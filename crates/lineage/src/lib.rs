@@ -40,7 +40,7 @@ mod workshop;
 #[cfg(test)]
 mod tests;
 
-pub use audit::Audit;
+pub use audit::{Inspection, Retrained};
 pub use course::{Course, Keep};
 pub use error::Error;
 pub use forecast::{Forecast, Scenario};

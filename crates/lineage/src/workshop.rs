@@ -20,7 +20,7 @@ use crate::load::Loader;
 use crate::store::Store;
 use crate::sweep::Sweeper;
 use crate::trainer::Tools;
-use crate::{Audit, Course, Error, Keep, Link, Loaded, Patient, Placement, Status};
+use crate::{Course, Error, Keep, Link, Loaded, Patient, Placement, Status};
 
 /// Where and how a workshop works.
 #[derive(Clone)]
@@ -40,7 +40,11 @@ pub struct Settings {
 }
 
 impl Settings {
-    fn record_folders(&self) -> Vec<PathBuf> {
+    pub(crate) fn checkpoint_folder(&self) -> PathBuf {
+        self.dir.join("checkpoints")
+    }
+
+    pub(crate) fn record_folders(&self) -> Vec<PathBuf> {
         [&self.dir].into_iter().chain(&self.mirror).map(|dir| dir.join("records")).collect()
     }
 }
@@ -92,7 +96,7 @@ impl Workshop {
     ) -> Result<Self, Error> {
         let secret = Secret(settings.secret);
         let store = Store::open(disk.clone(), secret.clone(), settings.record_folders())?;
-        let (vault, leftovers) = Vault::open(disk.clone(), secret.clone(), settings.dir.join("checkpoints"))?;
+        let (vault, leftovers) = Vault::open(disk.clone(), secret.clone(), settings.checkpoint_folder())?;
         let (journal, notes) = Journal::open(disk, &settings.dir.join("retired"))?;
         let (site, threads, rows_trained) = (settings.site, settings.threads.max(1), AtomicU64::new(0));
         let tools = Arc::new(Tools { site, secret, store, vault, threads, rows_trained });
@@ -179,15 +183,12 @@ impl Workshop {
         answered.recv().unwrap_or_default()
     }
 
-    /// Retrains `shards` (by default all) from nothing, slice by slice, and scans the files. This takes as
-    /// long as training does; `progress` is told the rows of each slice that is done.
-    pub fn audit(&self, shards: Option<&[u32]>, progress: impl Fn(u64) + Sync) -> Result<Audit, Error> {
-        let course = self.inbox.course().ok_or(Error::NotRunning)?;
-        let all: Vec<u32> = (0..course.layout.shards).collect();
-        let audit = crate::audit::audit(&self.tools, &course, shards.unwrap_or(&all), &progress);
-        // It may have come upon damage.
+    /// Reads every record, so that any damage is noticed.
+    #[cfg(test)]
+    pub(crate) fn read_all(&self) -> u64 {
+        let patients = self.tools.store.read_range(Token([0; 16])..=Token([255; 16])).unwrap();
         self.inbox.post(|_| ());
-        audit
+        patients.iter().map(|patient| u64::from(patient.summary.rows)).sum()
     }
 }
 

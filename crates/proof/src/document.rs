@@ -7,6 +7,7 @@ use serde_json::Value;
 use tamsin_node::Trust;
 use tamsin_protocol::{Admission, SiteId};
 
+use crate::audit::Report;
 use crate::invalid::require;
 use crate::{Certificate, Explanation, Invalid};
 
@@ -78,7 +79,11 @@ impl<T: Content> Signed<T> {
 
 /// Checks a file of any kind that a site signs.
 pub fn verify(json: &[u8], trust: &Trust) -> Result<Explanation, Invalid> {
-    Signed::<Certificate>::parse(json)?.verify(trust)
+    if format_of(json)? == Report::FORMAT {
+        Signed::<Report>::parse(json)?.verify(trust)
+    } else {
+        Signed::<Certificate>::parse(json)?.verify(trust)
+    }
 }
 
 /// Extends `founders` by each site that an earlier one vouched for.

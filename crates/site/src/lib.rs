@@ -4,6 +4,7 @@
 //! requests, the [`Workshop`] keeps records and trains, and `serving` holds the model. A prediction
 //! touches only the last of these, and takes no lock.
 
+mod audit;
 mod changeover;
 mod driver;
 mod error;
@@ -53,6 +54,7 @@ pub struct Site {
     serving: Arc<Serving>,
     /// The number of the hub that last said that it leads.
     last_leader: Arc<AtomicU8>,
+    loads: Arc<audit::LoadGate>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
 }
@@ -79,6 +81,7 @@ impl Site {
             workshop: Arc::new(workshop),
             serving,
             last_leader: Arc::default(),
+            loads: Arc::default(),
             inputs,
         };
         Driver::start(&site, rules::Site::new(settings, head), journal, inbox)?;
@@ -124,10 +127,13 @@ impl Site {
             let erased = tokens.iter().filter_map(|token| patients.remove(token)).flatten();
             total.suppressed += erased.map(|stay| stay.rows.len() as u64).sum::<u64>();
 
-            let workshop = Arc::clone(&self.workshop);
-            let loaded = tokio::task::spawn_blocking(move || workshop.load(admitted))
-                .await
-                .map_err(|_| Error::stopping())??;
+            let (workshop, entered) = (Arc::clone(&self.workshop), self.loads.enter().await);
+            let loaded = tokio::task::spawn_blocking(move || {
+                let _entered = entered;
+                workshop.load(admitted)
+            })
+            .await
+            .map_err(|_| Error::stopping())??;
             self.done(Errand::Confirm(loaded.holdings)).await?;
             total.stored += loaded.stored;
             total.unchanged += loaded.unchanged;
@@ -239,7 +245,8 @@ impl Site {
     }
 }
 
-fn workshop_settings(config: &SiteConfig) -> tamsin_lineage::Settings {
+/// Where and how the workshop of this site works.
+pub fn workshop_settings(config: &SiteConfig) -> tamsin_lineage::Settings {
     use tamsin_lineage::Keep;
     tamsin_lineage::Settings {
         dir: config.data_dir.clone(),

@@ -63,6 +63,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             Lane::new(&[Admin], 4),
             group().routes(routes!(model::propose, model::abandon)).routes(routes!(model::switch)),
         ),
+        (Lane::new(&[Audit], 4), group().routes(routes!(proof::audit))),
         (
             Lane::new(ANYONE, 256),
             group()

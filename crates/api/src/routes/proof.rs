@@ -1,15 +1,17 @@
 //! What an outsider can check: certificates, and the ledger in the text formats of C2SP.
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{Html, IntoResponse};
+use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
+use tamsin_proof::audit::Challenge;
 use tamsin_protocol::{Position, Token, Wanted};
 use utoipa::IntoParams;
 
-use crate::App;
-use crate::extract::{Named, Params};
+use crate::extract::{self, Named, Params, Who};
 use crate::problem::Result;
+use crate::{App, workers};
 
 /// Get the certificate of a complete erasure
 ///
@@ -24,7 +26,7 @@ use crate::problem::Result;
 )]
 pub async fn certificate(State(app): State<App>, Named(id): Named<Token>) -> Result<impl IntoResponse> {
     let (certificate, _) = app.site.certificate(id).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], crate::workers::urgent(move || certificate.to_json()).await))
+    Ok(([(CONTENT_TYPE, "application/json")], workers::urgent(move || certificate.to_json()).await))
 }
 
 /// Get that certificate as a page to print
@@ -84,4 +86,22 @@ pub async fn entry(State(app): State<App>, Named(position): Named<Position>) -> 
 pub async fn keys(State(app): State<App>) -> Result<String> {
     let sites: String = app.site.proof(Wanted::Keys).await?;
     Ok(tamsin_proof::hub_keys(&app.site.config().trust) + &sites)
+}
+
+/// Get what the ledger has of this site, signed by a hub, for `tamsin audit`
+///
+/// With `pause_loads`, loads then wait until the next call, for ten seconds at most.
+#[utoipa::path(
+    post, path = "/v1/audit", tag = "proof",
+    request_body(content = Object, description = "`nonce`, 64 random hexadecimal digits, and `pause_loads`."),
+    responses((status = 200, description = "The signed extract, and the site's roster.", body = Object))
+)]
+pub async fn audit(
+    State(app): State<App>,
+    Who(caller): Who,
+    body: extract::Object<Challenge>,
+) -> Result<Response> {
+    tracing::info!(who = caller.name, pause_loads = body.0.pause_loads, "audit requested");
+    let statement = app.site.statement(body.0).await?;
+    Ok(workers::urgent(move || Json(statement).into_response()).await)
 }

@@ -21,7 +21,7 @@ pub(super) type SegmentId = u64;
 pub(crate) struct Place {
     pub(super) segment: SegmentId,
     pub(super) offset: u32,
-    pub(super) length: u32,
+    pub length: u32,
 }
 
 impl Place {
@@ -30,7 +30,7 @@ impl Place {
     }
 }
 
-pub(super) struct Folders {
+pub(crate) struct Folders {
     pub disk: Arc<dyn Disk>,
     pub secret: Secret,
     pub paths: Vec<PathBuf>,
@@ -39,10 +39,9 @@ pub(super) struct Folders {
 }
 
 impl Folders {
-    pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
-        paths.iter().try_for_each(|path| disk.create_folder(path))?;
+    pub fn new(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Self {
         let prefix = format!("{FORMAT}-{:08x}-", secret.short_hash("folder", &[]) as u32);
-        Ok(Self { disk, secret, paths, prefix })
+        Self { disk, secret, paths, prefix }
     }
 
     pub fn file(&self, folder: &Path, segment: SegmentId) -> PathBuf {

@@ -12,7 +12,7 @@ mod frame;
 mod index;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,8 +22,7 @@ use parking_lot::{Mutex, RwLock};
 use tamsin_protocol::Token;
 
 pub(crate) use self::chart::Chart;
-use self::folders::Folders;
-pub(crate) use self::folders::Place;
+pub(crate) use self::folders::{Folders, Place};
 pub(crate) use self::frame::{Frame, Summary};
 pub(crate) use self::index::{Entry, Index};
 use self::writer::Writer;
@@ -56,7 +55,8 @@ impl Store {
     /// Indexes the newest intact frame of each patient in any folder, and lists all else for wiping:
     /// whose a torn or damaged frame was cannot be known, so none may outlive the next purge.
     pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
-        let folders = Folders::open(disk, secret, paths)?;
+        paths.iter().try_for_each(|path| disk.create_folder(path))?;
+        let folders = Folders::new(disk, secret, paths);
         let mut writer = Writer::default();
         let mut sightings = BTreeMap::<Token, Vec<(Place, Sighting)>>::new();
         // What the last process wrote but did not sync is about to be believed, so it must be durable.
@@ -218,27 +218,5 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    /// Reads every byte of every segment, whatever the index says. Returns the patients of whom a frame
-    /// was found, and how many bytes are neither zeros nor part of an intact frame.
-    pub fn survey(&self) -> Result<(BTreeSet<Token>, u64), Error> {
-        let (mut tokens, mut stray_bytes) = (BTreeSet::new(), 0);
-        for folder in &self.folders.paths {
-            let mut surveyed = BTreeSet::new();
-            loop {
-                // Between segments, purges get their turn. Compaction may then move frames to a new one.
-                let _writer = self.writer.lock();
-                let Some(id) = self.folders.segments(folder)?.into_iter().find(|&id| surveyed.insert(id))
-                else {
-                    break;
-                };
-                self.folders.scan(folder, id, |place, frame| match frame {
-                    Some(frame) => tokens.extend([frame.token]),
-                    None => stray_bytes += u64::from(place.length),
-                })?;
-            }
-        }
-        Ok((tokens, stray_bytes))
     }
 }

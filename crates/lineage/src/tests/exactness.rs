@@ -54,10 +54,15 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
             assert_eq!(retirement.retired, from_slice(&before.chains[1]));
             assert_eq!(retirement.replacements, from_slice(&after.chains[1]));
 
-            let audit = rig.workshop.audit(None, |_| ()).unwrap();
+            let shards = Vec::from_iter(0..setup.course.layout.shards);
+            let audit =
+                crate::Inspection::read_on(rig.disk.clone(), &setup.settings, setup.course.clone(), &shards)
+                    .unwrap();
             assert_eq!(audit.tokens, people.iter().copied().map(token).collect());
-            assert_eq!((audit.stray_bytes, audit.checkpoints), (0, digests(&rig)));
-            let heads: Vec<_> = audit.shards.values().map(|heads| *heads.last().unwrap()).collect();
+            assert_eq!((audit.stray_bytes, &audit.checkpoints), (0, &digests(&rig)));
+            let all: Vec<_> = shards.iter().map(|&shard| audit.retrain(shard, |_| ()).unwrap()).collect();
+            assert_eq!(audit.parts(&all).unwrap(), after.contribution.parts);
+            let heads: Vec<_> = all.iter().map(|retrained| *retrained.heads.last().unwrap()).collect();
             assert_eq!(heads, after.contribution.manifest.shards);
         }
     });

@@ -189,7 +189,7 @@ fn either_folder_restores_the_other() {
     let rig = Rig::on(&setup, disk, &[]);
     for folder in ["/data/records", "/mirror/records"] {
         damage(&rig.disk, folder, 1);
-        assert_eq!(rig.workshop.audit(None, |_| ()).unwrap().rows, outcome.contribution.manifest.rows_held);
+        assert_eq!(rig.workshop.read_all(), outcome.contribution.manifest.rows_held);
         assert_eq!(rig.settle(), outcome);
     }
 }

@@ -3,7 +3,9 @@
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use tamsin_node::Trust;
-use tamsin_protocol::{Admission, Digest, Listing, Manifest, Position, Recipe, SiteId, State, Token};
+use tamsin_protocol::{
+    Admission, Digest, Listing, Manifest, Position, Recipe, ShardHead, SiteId, State, Token,
+};
 use tamsin_transparency::Head;
 
 use crate::archive::{Archive, Unprovable};
@@ -26,6 +28,14 @@ pub struct Extract {
     pub annex: Digest,
 }
 
+impl Extract {
+    /// The checkpoint that a shard contributes, if it is in service.
+    pub fn committed(&self, shard: u32) -> Option<ShardHead> {
+        let (_, manifest) = self.seat.as_ref()?;
+        manifest.shards.get(shard as usize).copied().filter(|head| head.slices > 0)
+    }
+}
+
 /// What an auditor needs besides, and a report leaves out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Annex {
@@ -42,6 +52,16 @@ pub struct Annex {
 }
 
 impl Annex {
+    /// Whether the site has attested that this patient is gone.
+    pub fn is_erased(&self, token: &Token) -> bool {
+        self.erased.binary_search(token).is_ok()
+    }
+
+    /// Whether the site has ever enrolled this patient.
+    pub fn is_listed(&self, token: &Token) -> bool {
+        self.held.binary_search(token).is_ok() || self.is_erased(token)
+    }
+
     /// Its hash.
     pub fn digest(&self) -> Digest {
         Digest::of("tamsin annex 1", &[&encode(self)])

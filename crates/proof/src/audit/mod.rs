@@ -1,6 +1,224 @@
-//! What an audit starts from, and what it ends in.
+//! What an audit starts from, and the report that it ends in.
 
 mod extract;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
 
 pub(crate) use extract::Draft;
 pub use extract::{Annex, Extract, SignedExtract};
+use serde::{Deserialize, Serialize};
+use tamsin_node::Trust;
+use tamsin_protocol::{Admission, Digest, Layout, ShardHead, SiteId, Token};
+
+use crate::explanation::{counted, timestamp};
+use crate::invalid::require;
+use crate::{Content, Explanation, Invalid};
+
+/// What an auditor asks of a running site.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Challenge {
+    /// For the hub to sign.
+    pub nonce: Digest,
+    /// Whether loads are to wait until the next challenge, so that the files can be read at rest.
+    pub pause_loads: bool,
+}
+
+/// The site's reply. Only the extract, and through it the annex, are more than the site's own word.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    /// What the ledger has of the site.
+    pub extract: SignedExtract,
+    /// What goes with it.
+    pub annex: Annex,
+    /// The layout that the site contributes under. With any other, retraining would not agree.
+    pub layout: Layout,
+    /// Whether the site had nothing left to train, purge or publish.
+    pub settled: bool,
+}
+
+/// The report of one site's audit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// How the shards were chosen.
+    pub scope: Scope,
+    /// How the sites that are not founders joined.
+    pub admissions: Vec<Admission>,
+    /// A large or busy site takes more than one.
+    pub readings: Vec<Reading>,
+}
+
+/// Which shards an audit retrains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Every one.
+    All,
+    /// Some, drawn at random.
+    Sample,
+    /// The one where this erasure's patient belongs.
+    Erasure(Token),
+}
+
+/// One scan of the site's files, set against the ledger.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// What the ledger had just before.
+    pub extract: SignedExtract,
+    /// What the files had.
+    pub files: Files,
+    /// The shards retrained from them.
+    pub replays: Vec<Replay>,
+    /// The name of the contribution that those make, if they are all the shards of a site at rest.
+    pub contribution: Option<Digest>,
+}
+
+/// What a site's files hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Files {
+    /// Patients with records.
+    pub patients: usize,
+    /// Those of them whom the site has attested are gone.
+    pub erased_patients: usize,
+    /// Those of them who are not on its roster, so that no erasure would wait for it.
+    pub unlisted_patients: usize,
+    /// Bytes among the records that belong to no patient.
+    pub stray_bytes: usize,
+    /// Checkpoint files that retraining does not give; nothing where that cannot be judged.
+    pub stray_checkpoints: Option<usize>,
+}
+
+/// One shard, retrained from nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replay {
+    /// Which one.
+    pub shard: u32,
+    /// How many records it has.
+    pub rows: u64,
+    /// What that gave after as many slices as the site has committed to.
+    pub head: ShardHead,
+}
+
+impl Files {
+    /// What should not be there.
+    pub fn faults(&self) -> Vec<String> {
+        let findings = [
+            (self.erased_patients, "patient", "whom it attested it had erased"),
+            (self.unlisted_patients, "patient", "not on its roster"),
+            (self.stray_bytes, "byte", "that are no patient's intact records"),
+            (self.stray_checkpoints.unwrap_or(0), "checkpoint", "that its records do not give"),
+        ];
+        let found = findings.into_iter().filter(|&(count, ..)| count > 0);
+        found
+            .map(|(count, noun, fault)| format!("Its files hold {} {fault}.", counted(count, noun)))
+            .collect()
+    }
+}
+
+impl Reading {
+    /// Whether the ledger has the very checkpoint that retraining gave.
+    pub fn agrees(&self, replay: &Replay) -> bool {
+        self.extract.extract.committed(replay.shard) == Some(replay.head)
+    }
+
+    fn faults(&self) -> Vec<String> {
+        let differing = self.replays.iter().filter(|replay| !self.agrees(replay));
+        let differs = |replay: &Replay| {
+            format!(
+                "Shard {}: the checkpoint in the ledger is not the one that its records give.",
+                replay.shard
+            )
+        };
+        let mut faults: Vec<String> = differing.map(differs).collect();
+        let seated = self.extract.extract.seat.as_ref().map(|(name, _)| *name);
+        if faults.is_empty() && self.contribution.is_some_and(|rebuilt| Some(rebuilt) != seated) {
+            faults.push("Its contribution to the model is not the one that its checkpoints give.".into());
+        }
+        faults.extend(self.files.faults());
+        faults
+    }
+}
+
+impl Report {
+    fn explain(&self, site: SiteId, last: &Reading) -> Explanation {
+        let mut checked: Vec<String> = self.readings.iter().flat_map(Reading::faults).collect();
+        let favourable = checked.is_empty();
+        let replays = || self.readings.iter().flat_map(|reading| &reading.replays);
+        let agreeing =
+            self.readings.iter().flat_map(|reading| reading.replays.iter().filter(|it| reading.agrees(it)));
+        let chosen = match self.scope {
+            Scope::All => "all of them".into(),
+            Scope::Sample => "drawn at random".into(),
+            Scope::Erasure(id) => format!("where the patient of erasure {id} belongs"),
+        };
+        checked.push(format!(
+            "Retrained {} ({chosen}) from nothing, on {}: {} gave the very checkpoint that the ledger has.",
+            counted(replays().count(), "shard"),
+            counted(replays().map(|replay| replay.rows as usize).fold(0, usize::saturating_add), "record"),
+            agreeing.count(),
+        ));
+        let mut trusted = vec![
+            format!(
+                "The auditor ran an unchanged tamsin. It signs with {site}'s key, so take this file from the auditor."
+            ),
+            format!("{site} has no records or checkpoints outside its own folders."),
+        ];
+        if favourable {
+            let patients = counted(last.files.patients, "patient");
+            checked
+                .push(format!("Its files hold {patients}: all on its roster, and none that it has erased."));
+            let extras = [
+                (last.contribution.is_some(), "Its contribution to the model is made of those checkpoints."),
+                (last.files.stray_checkpoints.is_some(), "It has kept no retired checkpoint."),
+            ];
+            for (is_checked, claim) in extras {
+                if is_checked { &mut checked } else { &mut trusted }.push(claim.into());
+            }
+        }
+        let Extract { head, time_ms, .. } = last.extract.extract;
+        checked.push(format!(
+            "A hub signed what the ledger had of {site} at entry {}, {}.",
+            head.size,
+            timestamp(time_ms)
+        ));
+        let verdict = if favourable {
+            format!("Passed: every bit agrees at {site}.")
+        } else {
+            format!("FAILED: {site} did not pass its audit.")
+        };
+        Explanation { verdict, checked, trusted, silent: Vec::new(), favourable }
+    }
+}
+
+impl Content for Report {
+    const FORMAT: &str = "tamsin audit 1";
+
+    fn admissions(&self) -> &[Admission] {
+        &self.admissions
+    }
+
+    fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {
+        let last = self.readings.last().ok_or(Invalid::Unproven("anything was audited"))?;
+        for Reading { extract, .. } in &self.readings {
+            require(
+                extract.is_genuine(trust),
+                Invalid::Unproven("a hub signed the digests it compares with"),
+            )?;
+            require(
+                extract.extract.site == issuer,
+                Invalid::Unproven("those digests are the audited site's"),
+            )?;
+        }
+        let explanation = self.explain(issuer, last);
+        let retrained: BTreeSet<u32> =
+            self.readings.iter().flat_map(|reading| &reading.replays).map(|it| it.shard).collect();
+        let shards = last.extract.extract.seat.as_ref().map_or(0, |(_, manifest)| manifest.shards.len());
+        let covered = !retrained.is_empty() && (self.scope != Scope::All || retrained.len() == shards);
+        require(
+            covered || !explanation.favourable,
+            Invalid::Unproven("every shard in its scope was retrained"),
+        )?;
+        Ok(explanation)
+    }
+}

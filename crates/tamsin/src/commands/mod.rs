@@ -1,6 +1,7 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is the command's help, and a
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their work.
 
+mod audit;
 mod bench;
 mod completions;
 mod demo;
@@ -51,6 +52,7 @@ commands! {
     Verify => verify,
     Evaluate => evaluate,
     Model => model,
+    Audit => audit,
     Learner => learner,
     Recover => recover,
     Token => token,

@@ -1,6 +1,7 @@
 //! Tests of whole federations: real processes, sockets and disks, seen from outside. One module for each topic.
 #![allow(clippy::unwrap_used)]
 
+mod audits;
 mod certificates;
 mod changeover;
 mod command_line;

@@ -1,0 +1,62 @@
+//! A site's small part in its own audit: it passes on the hub's extract, and keeps its files still for a moment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tamsin_proof::audit::{Challenge, Statement};
+use tamsin_protocol::{Digest, Wanted};
+use tokio::sync::{Mutex, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
+use tokio::time::{Instant, sleep};
+
+use crate::{Error, Site};
+
+/// How long the site is given to train and publish the loads that came before the pause.
+const SETTLING: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(10);
+/// Loads go on after this long, whatever has become of the auditor.
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+
+/// Lets an auditor make loads wait. Nothing here can hold up an erasure.
+#[derive(Default)]
+pub(crate) struct LoadGate {
+    lock: Arc<RwLock<()>>,
+    /// Kept between two challenges, under the nonce of the first.
+    pause: Mutex<Option<(Digest, OwnedRwLockWriteGuard<()>)>>,
+}
+
+impl LoadGate {
+    /// To be held while records are written.
+    pub(crate) async fn enter(&self) -> OwnedRwLockReadGuard<()> {
+        Arc::clone(&self.lock).read_owned().await
+    }
+}
+
+impl Site {
+    /// Answers an auditor, with no load under way. This ends any pause that an earlier challenge began.
+    pub async fn statement(&self, Challenge { nonce, pause_loads }: Challenge) -> Result<Statement, Error> {
+        let mut pause = self.loads.pause.lock().await;
+        let closed = match pause.take() {
+            Some((_, closed)) => closed,
+            None => Arc::clone(&self.loads.lock).write_owned().await,
+        };
+        let deadline = Instant::now() + SETTLING;
+        let mut before = self.status().await?;
+        while pause_loads && !before.settled && Instant::now() < deadline {
+            sleep(POLL).await;
+            before = self.status().await?;
+        }
+        let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
+        let after = self.status().await?;
+        let layout =
+            after.workshop.layout.ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
+        if pause_loads {
+            *pause = Some((nonce, closed));
+            let gate = Arc::clone(&self.loads);
+            tokio::spawn(async move {
+                sleep(PAUSE_MAX).await;
+                gate.pause.lock().await.take_if(|(begun_by, _)| *begun_by == nonce);
+            });
+        }
+        Ok(Statement { extract, annex, layout, settled: before.settled && after.settled })
+    }
+}

@@ -1,0 +1,177 @@
+//! Audits a site that keeps working.
+//!
+//! Agreement needs no care: if retraining gives the ledger's digest, the ledger's checkpoint is right. A difference
+//! may only mean that records changed during the reading, so it counts only if the site was *at rest*: settled
+//! on the same commitments before and after. Otherwise that shard is read again.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use tamsin_client::{Client, retry};
+use tamsin_lineage::{Course, Inspection, Placement, Retrained};
+use tamsin_node::SiteConfig;
+use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
+use tamsin_protocol::{Contribution, Digest, Layout, Token};
+
+use crate::exit::Exit;
+use crate::target::PATIENCE;
+
+/// One reading keeps about this many records in memory, or else one shard.
+const READING_ROWS: u64 = 5_000_000;
+
+/// Which shards to retrain.
+pub enum Choice {
+    All,
+    Sample(usize),
+    Erasure { id: Token, retired: BTreeSet<Digest> },
+}
+
+impl Choice {
+    fn shards(&self, layout: Layout) -> Result<(Scope, Vec<u32>)> {
+        let mut all: Vec<u32> = (0..layout.shards).collect();
+        Ok(match *self {
+            Self::All => (Scope::All, all),
+            Self::Erasure { id, .. } => (Scope::Erasure(id), vec![Placement::of(id, layout).shard]),
+            Self::Sample(count) => {
+                let lot = random()?;
+                all.sort_by_cached_key(|shard| {
+                    Digest::of("tamsin sample 1", &[&lot.0, &shard.to_le_bytes()])
+                });
+                all.truncate(count);
+                (Scope::Sample, all)
+            }
+        })
+    }
+}
+
+fn random() -> Result<Digest> {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).ok().context("the system gives no random numbers")?;
+    Ok(Digest(bytes))
+}
+
+pub struct Auditor<'a> {
+    pub config: &'a SiteConfig,
+    pub site: Client,
+    pub choice: Choice,
+    /// Counted from the last reading that settled anything.
+    pub patience: Duration,
+}
+
+impl Auditor<'_> {
+    pub async fn audit(&self) -> Result<Report> {
+        let Statement { extract, annex, layout, .. } = self.challenge(false).await?;
+        let learner = tamsin_worker::learner(&annex.recipe, Some(&self.config.folder))?;
+        let course = Course { recipe: annex.recipe, learner, layout };
+        let (scope, mut pending) = self.choice.shards(layout)?;
+        let rows_held = extract.extract.seat.map_or(0, |(_, manifest)| manifest.rows_held);
+        let shard_rows = rows_held.div_ceil(layout.shards.into());
+        let at_once = (READING_ROWS / shard_rows.max(1)).max(1) as usize;
+        let progress = crate::progress::bar("records retrained", Some(0));
+
+        let mut report = Report { scope, admissions: annex.admissions, readings: Vec::new() };
+        let mut deadline = Instant::now() + self.patience;
+        while !pending.is_empty() {
+            let shards: Vec<u32> = pending.drain(..at_once.min(pending.len())).collect();
+            let is_last_try = Instant::now() >= deadline;
+            progress.inc_length(shard_rows * shards.len() as u64);
+            let (mut reading, at_rest) = self.read(&course, &shards, &progress).await?;
+            if !at_rest {
+                let mut replays = std::mem::take(&mut reading.replays);
+                replays.retain(|replay| reading.agrees(replay) && reading.files.faults().is_empty());
+                reading.replays = replays;
+                // Only a site that is purging an old backup may have erased patients, and not for long.
+                if is_last_try && reading.files.erased_patients > 0 {
+                    report.readings.push(reading);
+                    break;
+                }
+            }
+            pending
+                .extend(shards.iter().filter(|&&shard| reading.replays.iter().all(|it| it.shard != shard)));
+            if reading.replays.is_empty() {
+                let (site, left) = (self.config.id, pending.len());
+                ensure!(
+                    !is_last_try,
+                    Exit::TryAgain(format!(
+                        "{site} never came to rest, so {left} of its shards could not be compared; see `tamsin status`"
+                    ))
+                );
+            } else {
+                report.readings.push(reading);
+                deadline = Instant::now() + self.patience;
+            }
+        }
+        Ok(report)
+    }
+
+    async fn challenge(&self, pause_loads: bool) -> Result<Statement> {
+        let challenge = Challenge { nonce: random()?, pause_loads };
+        let statement: Statement = retry(PATIENCE, || self.site.post("/v1/audit", &challenge)).await?;
+        let (signed, extract) = (&statement.extract, &statement.extract.extract);
+        let expected = (self.config.id, challenge.nonce, statement.annex.digest());
+        ensure!(
+            signed.is_genuine(&self.config.trust) && (extract.site, extract.nonce, extract.annex) == expected,
+            "{} answered with an extract of the ledger that no hub signed for this audit",
+            self.config.id
+        );
+        Ok(statement)
+    }
+
+    /// Also says whether the site was at rest.
+    async fn read(&self, course: &Course, shards: &[u32], progress: &ProgressBar) -> Result<(Reading, bool)> {
+        let before = self.challenge(true).await?;
+        let inspection =
+            Inspection::read(&tamsin_site::workshop_settings(self.config), course.clone(), shards);
+        let (after, inspection) = (self.challenge(false).await?, inspection?);
+        ensure!(
+            (&before.annex.recipe, before.layout) == (&course.recipe, course.layout),
+            Exit::TryAgain("the site changed its learner or layout during the audit".into())
+        );
+        let (extract, unchanged) = (&before.extract.extract, before.annex == after.annex);
+        let at_rest =
+            before.settled && after.settled && unchanged && extract.seat == after.extract.extract.seat;
+
+        let retrain = |&shard: &u32| inspection.retrain(shard, |rows| progress.inc(rows));
+        let mut retrained: Vec<Retrained> = shards.par_iter().map(retrain).collect::<Result<_, _>>()?;
+        retrained.sort_by_key(|retrained| retrained.shard);
+        let replay = |&Retrained { shard, rows, ref heads, .. }: &Retrained| {
+            let slices = extract.committed(shard).map(|committed| committed.slices);
+            let head = heads.iter().find(|head| Some(head.slices) == slices).or(heads.last());
+            Some(Replay { shard, rows, head: *head? })
+        };
+        let replays = retrained.iter().filter_map(replay).collect();
+
+        let sees_all = at_rest && shards.len() == course.layout.shards as usize;
+        let contribution = match &extract.seat {
+            Some((_, manifest)) if sees_all => Some(
+                Contribution { manifest: manifest.clone(), parts: inspection.parts(&retrained)? }
+                    .name(extract.site),
+            ),
+            _ => None,
+        };
+        let genuine: BTreeSet<Digest> =
+            retrained.iter().flat_map(|it| &it.heads).map(|head| head.checkpoint).collect();
+        let unexplained = inspection.checkpoints.difference(&genuine);
+        let stray_checkpoints = match &self.choice {
+            _ if sees_all && !before.annex.has_candidate => Some(unexplained.count()),
+            Choice::Erasure { retired, .. } => {
+                Some(unexplained.filter(|digest| retired.contains(digest)).count())
+            }
+            _ => None,
+        };
+        let count =
+            |test: &dyn Fn(&Token) -> bool| inspection.tokens.iter().filter(|token| test(token)).count();
+        let files = Files {
+            patients: inspection.tokens.len(),
+            // Attesting follows the purge and enrolling precedes the write, so each is asked on its safe side.
+            erased_patients: count(&|token| before.annex.is_erased(token)),
+            unlisted_patients: count(&|token| !after.annex.is_listed(token)),
+            stray_bytes: inspection.stray_bytes as usize,
+            stray_checkpoints,
+        };
+        Ok((Reading { extract: before.extract, files, replays, contribution }, at_rest))
+    }
+}

@@ -1,0 +1,144 @@
+//! `tamsin audit`, at honest sites and at dishonest ones. The binary has no way to cheat, so the tests do
+//! to a site's files what a cheating one would.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::Value;
+use tamsin_records::{PatientId, Stay};
+use tamsin_testbed::synth::{Population, Settings};
+use tamsin_testbed::{Cluster, Spec, load};
+
+use crate::certificates::{certificate, erased, federation, verify};
+
+fn replaying() -> Spec {
+    Spec::new(3).with(["--learner=mlp", "--shards=3", "--slices=2"])
+}
+
+/// Audits site 1. Returns the exit code and what was said, having checked that `verify` says the same.
+async fn audit(cluster: &Cluster, flags: &[&str]) -> (i32, String) {
+    let file = cluster.scratch().join("report.json");
+    let mut command = cluster.command();
+    command.arg("audit").arg(cluster.dir().join("site-1")).arg("--report").arg(&file).args(flags);
+    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(said.contains("The signed report is"), "{output:?}");
+    let report: Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+    let verdict = verify(cluster, &report, &[]);
+    assert!(
+        verdict.status == output.status
+            && said.starts_with(String::from_utf8_lossy(&verdict.stdout).trim_end())
+    );
+    (output.status.code().unwrap(), said)
+}
+
+async fn expect(cluster: &Cluster, flags: &[&str], code: i32, phrase: &str) {
+    let (given, said) = audit(cluster, flags).await;
+    assert!(given == code && said.contains(phrase), "exit {given}, and no {phrase:?} in:\n{said}");
+}
+
+/// The files in one of site 1's folders.
+fn files(cluster: &Cluster, folder: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths =
+        fs::read_dir(cluster.dir().join("site-1/data").join(folder)).unwrap().map(|it| it.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[tokio::test]
+async fn an_honest_site_passes_in_every_scope_until_it_keeps_a_retired_checkpoint() -> Result<()> {
+    let (cluster, stays) = federation(replaying()).await?;
+    let before = files(&cluster, "checkpoints");
+    let id = erased(&cluster, &stays[0].patient).await?;
+    let file = cluster.scratch().join("certificate.json");
+    fs::write(&file, certificate(cluster.site(2), id).await?.to_string())?;
+    let of_certificate = ["--certificate", file.to_str().unwrap()];
+    cluster.settle().await?;
+    expect(&cluster, &[], 0, "3 gave the very checkpoint").await;
+    expect(&cluster, &["--sample=2"], 0, "2 gave the very checkpoint").await;
+    expect(&cluster, &of_certificate, 0, "hold 39 patients").await;
+
+    let (path, retired) = before.iter().rfind(|(path, _)| !path.exists()).unwrap();
+    fs::write(path, retired)?;
+    for flags in [&of_certificate[..], &[]] {
+        expect(&cluster, flags, 1, "1 checkpoint that its records do not give").await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_site_that_attests_without_retraining_is_caught() -> Result<()> {
+    let (cluster, stays) =
+        federation(Spec::new(3).with(["--learner=mlp", "--shards=1", "--slices=2"])).await?;
+    let head = async || -> Result<String> {
+        let seats = cluster.site(1).version(cluster.settle().await?).await?.sites;
+        Ok(cluster.site(1).contribution(seats[0].contribution).await?.shards[0].checkpoint.to_string())
+    };
+    let named = |digest: &str| {
+        files(&cluster, "checkpoints").into_iter().find(|(path, _)| path.to_string_lossy().contains(digest))
+    };
+    let tainted = head().await?;
+    let (_, old_state) = named(&tainted).unwrap();
+    erased(&cluster, &stays[0].patient).await?;
+    // The hub notices a checkpoint with more records than the site claims, so a careful cheat evens the count.
+    load(cluster.site(1), &[Stay { patient: PatientId::new("stand-in").unwrap(), ..stays[0].clone() }])
+        .await?;
+    let clean = head().await?;
+
+    // The old checkpoint goes under the clean one's name, which can be had without training.
+    cluster.kill("site-1");
+    let (path, _) = named(&clean).unwrap();
+    fs::remove_file(&path)?;
+    fs::write(path.to_string_lossy().replace(&clean, &tainted), old_state)?;
+    cluster.start_all().await?;
+    assert_eq!(head().await?, tainted);
+
+    expect(&cluster, &[], 1, "Shard 0: the checkpoint in the ledger is not").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_site_that_keeps_the_records_is_caught_whichever_shards_are_drawn() -> Result<()> {
+    let (cluster, stays) = federation(Spec::new(3)).await?;
+    let before = files(&cluster, "records");
+    erased(&cluster, &stays[0].patient).await?;
+    cluster.settle().await?;
+    expect(&cluster, &[], 0, "Passed").await;
+
+    before.iter().try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    expect(&cluster, &["--sample=1"], 1, "1 patient whom it attested it had erased").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn loads_and_erasures_raise_no_false_alarm() -> Result<()> {
+    for spec in [Spec::new(3), replaying()] {
+        let (cluster, _) = federation(spec).await?;
+        let population = Population::new(Settings::new(1, 10_000));
+        let rounds = std::cell::Cell::new(0);
+        let churn = async |first: u32| -> Result<()> {
+            for number in (first..).step_by(2) {
+                let mut stays = [2 * number, 2 * number + 1].map(|number| population.held_out(number));
+                load(cluster.site(1), &stays).await?;
+                stays[0].rows[0].label = stays[0].rows[0].label.map(|label| !label);
+                load(cluster.site(1), &stays[..1]).await?;
+                erased(&cluster, &stays[1].patient).await?;
+                rounds.set(rounds.get() + 1);
+            }
+            Ok(())
+        };
+        let audits = async {
+            let mut audits = 0;
+            while audits < 5 || rounds.get() < 10 {
+                expect(&cluster, &[], 0, "Passed").await;
+                audits += 1;
+            }
+        };
+        tokio::select! {
+            ended = async { tokio::try_join!(churn(100), churn(101)) } => drop(ended?),
+            () = audits => {}
+        }
+    }
+    Ok(())
+}
