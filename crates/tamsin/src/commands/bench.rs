@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use indicatif::ProgressBar;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tamsin_testbed::bench::{self, Observer, Scenario, Settings, Subject};
 use tamsin_testbed::{Cluster, Spec};
 
@@ -115,6 +116,10 @@ impl Observer for Narrator {
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run(args: Args) -> Result<()> {
+    // Hundreds of sites take thousands of connections.
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
     let population = args.population.settings();
     let cluster;
     let subject = match &args.cluster {

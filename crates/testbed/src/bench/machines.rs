@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use tamsin_client::shapes::Status;
 use tokio::task::JoinSet;
 
-use super::report::{Disk, FullRetrain, Memory, Serving};
+use super::report::{Cpu, Disk, FullRetrain, Memory, Serving};
 use super::{Bench, total};
+use crate::Usage;
 use crate::cluster::disk::files_below;
 
 const SERVING_TIME: Duration = Duration::from_secs(3);
@@ -62,21 +63,32 @@ impl Bench<'_> {
         Ok(Some(FullRetrain { seconds, rows, same_version: retrained == erased }))
     }
 
-    /// The peaks since each node last started. A hub's etcd member is not counted.
-    pub(super) fn memory(&self) -> Option<Memory> {
+    /// The processor time used so far.
+    pub(super) fn cpu(&self) -> Cpu {
+        let sum = |kind| Some(self.usages(kind)?.iter().map(|usage| usage.cpu_seconds).sum());
+        let generator = Usage::of_process(std::process::id()).map(|usage| usage.cpu_seconds);
+        Cpu { sites: sum("site"), hubs: sum("hub"), generator }
+    }
+
+    /// Of each node whose name begins with `kind`.
+    fn usages(&self, kind: &str) -> Option<Vec<Usage>> {
         let cluster = self.cluster?;
-        let peaks_mb = |kind: &str| {
-            let nodes = cluster.nodes().into_iter().filter(|node| node.starts_with(kind));
+        cluster.nodes().iter().filter(|node| node.starts_with(kind)).map(|node| cluster.usage(node)).collect()
+    }
+
+    /// The peaks so far.
+    pub(super) fn memory(&self) -> Option<Memory> {
+        let peaks_mb = |kind| {
             let mut peaks: Vec<_> =
-                nodes.filter_map(|node| Some(cluster.usage(&node)?.peak_bytes / 1_000_000)).collect();
+                self.usages(kind)?.iter().map(|usage| usage.peak_bytes / 1_000_000).collect();
             peaks.sort_unstable();
-            peaks
+            Some(peaks)
         };
-        let sites = peaks_mb("site");
+        let sites = peaks_mb("site")?;
         Some(Memory {
             median_site_peak_mb: *sites.get(sites.len() / 2)?,
             largest_site_peak_mb: *sites.last()?,
-            hub_peak_mb: *peaks_mb("hub").last()?,
+            hub_peak_mb: *peaks_mb("hub")?.last()?,
         })
     }
 

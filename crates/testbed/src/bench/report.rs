@@ -101,6 +101,7 @@ pub(super) struct Outcome {
     pub peak_checkpoint_bytes: u64,
     /// That peak, over what the checkpoints take when all is settled.
     pub peak_lineages: f64,
+    pub cpu_s: Cpu,
     pub violations: BTreeMap<Promise, u64>,
 }
 
@@ -207,6 +208,25 @@ pub(super) struct FullRetrain {
     pub rows: u64,
     /// Whether it arrived at the very version that the erasures had left.
     pub same_version: bool,
+}
+
+/// Seconds of processor time.
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Cpu {
+    pub sites: Option<f64>,
+    pub hubs: Option<f64>,
+    pub generator: Option<f64>,
+}
+
+impl Cpu {
+    pub(super) fn since(self, earlier: Self) -> Self {
+        let less = |now: Option<f64>, then: Option<f64>| Some((100.0 * (now? - then?)).round() / 100.0);
+        Self {
+            sites: less(self.sites, earlier.sites),
+            hubs: less(self.hubs, earlier.hubs),
+            generator: less(self.generator, earlier.generator),
+        }
+    }
 }
 
 #[derive(Serialize)]

@@ -97,6 +97,7 @@ impl Play<'_> {
                 .await?;
         sleep(MARGIN).await;
 
+        let cpu_before = bench.cpu();
         let (began, over) = (Instant::now(), &Cell::new(false));
         let erase = async {
             self.erase(&traffic).await?;
@@ -105,6 +106,7 @@ impl Play<'_> {
         };
         let (ended, arrivals, aurocs, peak_bytes) =
             try_join!(erase, bench.admit(up, over), bench.examine(up, over), bench.gauge(up, over))?;
+        let cpu_s = bench.cpu().since(cpu_before);
         sleep_until((ended + MARGIN).into()).await;
         let samples = traffic.stop().await?;
         let after = bench.settle().await?;
@@ -144,6 +146,7 @@ impl Play<'_> {
             auroc: Accuracy::of(auroc_before, &aurocs, bench.exam.score(&bench.sites[0]).await?),
             peak_checkpoint_bytes: peak_bytes.max(settled_bytes),
             peak_lineages: peak_bytes.max(settled_bytes) as f64 / settled_bytes as f64,
+            cpu_s,
             violations: violations.counts(),
         })
     }

@@ -3,6 +3,7 @@
 pub(crate) mod disk;
 mod ports;
 mod process;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,7 +20,7 @@ use tempfile::TempDir;
 
 use self::ports::Ports;
 use self::process::Process;
-pub use self::process::Usage;
+pub use self::usage::Usage;
 use crate::{PATIENCE, eventually};
 
 const FEDERATION: &str = "federation";
@@ -67,12 +68,19 @@ impl Spec {
 pub struct Cluster {
     // First, so that the nodes end before their folder and ports are given up.
     running: Mutex<BTreeMap<String, Process>>,
+    /// By each node's runs that were killed.
+    used: Mutex<BTreeMap<String, Usage>>,
     program: PathBuf,
     spec: Spec,
     dir: PathBuf,
     sites: Vec<Client>,
     scratch: TempDir,
     ports: Ports,
+}
+
+/// A test that has panicked must still be able to kill its nodes.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn scratch_folder() -> Result<TempDir> {
@@ -112,6 +120,7 @@ impl Cluster {
         let dir = scratch.path().join(FEDERATION);
         Ok(Self {
             running: Mutex::default(),
+            used: Mutex::default(),
             program,
             spec,
             sites: Client::sites(&dir)?,
@@ -169,7 +178,7 @@ impl Cluster {
     }
 
     fn running(&self) -> MutexGuard<'_, BTreeMap<String, Process>> {
-        self.running.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.running)
     }
 
     /// The process id of a node that was started and not killed.
@@ -177,9 +186,10 @@ impl Cluster {
         self.running().get(node).map(Process::id)
     }
 
-    /// What a running node has used, where the system tells.
+    /// What a running node has used over all its runs, where the system tells.
     pub fn usage(&self, node: &str) -> Option<Usage> {
-        self.running().get(node)?.usage()
+        let now = Usage::of_family(self.pid(node)?)?;
+        Some(lock(&self.used).get(node).map_or(now, |earlier| earlier.then(now)))
     }
 
     /// Starts a node, without waiting for it to be ready.
@@ -217,6 +227,9 @@ impl Cluster {
 
     /// `kill -9` of a node's process group.
     pub fn kill(&self, node: &str) {
+        if let Some(usage) = self.usage(node) {
+            lock(&self.used).insert(node.into(), usage);
+        }
         let process = self.running().remove(node);
         drop(process);
     }

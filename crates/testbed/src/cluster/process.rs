@@ -1,22 +1,10 @@
 //! One node's process group.
 
-use std::fs;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process_group};
-
-/// What a node's own process has used since it began.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
-    /// Its peak resident memory.
-    pub peak_bytes: u64,
-    /// Its resident memory now.
-    pub resident_bytes: u64,
-    /// In user and kernel mode, over all threads.
-    pub cpu_seconds: f64,
-}
 
 /// A running node and whatever it started. Dropping it is `kill -9`.
 pub(super) struct Process {
@@ -48,22 +36,6 @@ impl Process {
 
     pub(super) fn ended(&mut self) -> Option<ExitStatus> {
         self.node.try_wait().ok().flatten()
-    }
-
-    /// Needs Linux's `/proc`.
-    pub(super) fn usage(&self) -> Option<Usage> {
-        const TICKS_A_SECOND: f64 = 100.0;
-        let read = |file| fs::read_to_string(format!("/proc/{}/{file}", self.id())).ok();
-        let (status, stat) = (read("status")?, read("stat")?);
-        let bytes =
-            |key| Some(1024 * status.split_once(key)?.1.split_whitespace().next()?.parse::<u64>().ok()?);
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: f64 = times.filter_map(|field| field.parse::<f64>().ok()).sum();
-        Some(Usage {
-            peak_bytes: bytes("VmHWM:")?,
-            resident_bytes: bytes("VmRSS:")?,
-            cpu_seconds: ticks / TICKS_A_SECOND,
-        })
     }
 }
 
