@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_ledger::Ledger;
@@ -18,6 +18,7 @@ use crate::changeover::Reports;
 use crate::learners::Learners;
 use crate::merging::{self, Job};
 use crate::notary::{Caller, Desk};
+use crate::snapshots::{self, Keeper};
 use crate::{Error, Health, INPUTS_MAX, scribe};
 
 /// The rules hear of the passing of time at least this often.
@@ -30,6 +31,7 @@ pub(crate) enum Input {
     Disconnected(LinkId),
     Message(LinkId, Box<ToHub>),
     Rejected(LinkId, String),
+    Restored(Option<Box<State>>),
     Read { entries: Vec<Entry>, length: Position, pulse: u64 },
     Written,
     Overtaken,
@@ -52,6 +54,7 @@ pub(crate) struct Driver {
     questions: Vec<Question>,
     reports: Reports,
     desk: Desk,
+    keeper: Keeper,
     reading: bool,
     caught_up: bool,
     leading: bool,
@@ -78,7 +81,10 @@ impl Driver {
             signer: Box::new(config.signing_key.clone()),
         };
         let ledger = tamsin_ledger::open(config.ledger.clone()).await?;
-        Ok(Self {
+        let snapshot = snapshots::path(&config.data_dir);
+        let restoring = scribe::restore(Arc::clone(&ledger), snapshot.clone());
+        let driver = Self {
+            keeper: Keeper::new(snapshot, Arc::clone(&ledger)),
             rules: Hub::new(settings, state, clock::now()),
             desk: Desk::open(Arc::clone(&ledger), config.signing_key.clone(), inputs.clone())?,
             ledger,
@@ -89,10 +95,12 @@ impl Driver {
             outboxes: HashMap::new(),
             questions: Vec::new(),
             reports: Reports::default(),
-            reading: false,
+            reading: true,
             caught_up: false,
             leading: false,
-        })
+        };
+        driver.spawn(async { Ok(Input::Restored(restoring.await?.map(Box::new))) });
+        Ok(driver)
     }
 
     pub(crate) async fn run(mut self, inbox: &mut mpsc::Receiver<Input>) -> Error {
@@ -109,7 +117,7 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) -> Result<(), Error> {
-        let now = clock::now();
+        let (now, start, position) = (clock::now(), Instant::now(), self.rules.state().position());
         match input {
             Input::Connected(link, key, outbox) => {
                 self.outboxes.insert(link, outbox);
@@ -118,6 +126,11 @@ impl Driver {
             Input::Disconnected(link) => self.close(link),
             Input::Message(link, message) => self.rules.receive(now, link, *message),
             Input::Rejected(link, reason) => self.rules.reject(link, reason),
+            Input::Restored(state) => {
+                state.into_iter().for_each(|state| self.rules.restore(*state));
+                self.reading = false;
+                return Ok(());
+            }
             Input::Read { entries, length, pulse } => {
                 self.rules.observe(now, &entries, pulse);
                 (self.reading, self.caught_up) = (false, self.rules.state().position() >= length);
@@ -137,6 +150,9 @@ impl Driver {
             Input::Inspect(look) => look(&self.rules),
             Input::Health(reply) => _ = reply.send(self.health()),
             Input::Failed(error) => return Err(error),
+        }
+        if self.rules.state().position() > position {
+            self.keeper.applied_since(start);
         }
         Ok(())
     }
@@ -166,6 +182,9 @@ impl Driver {
                 self.rules.state().position() + 1,
                 self.caught_up,
             ));
+        }
+        if self.caught_up {
+            self.keeper.advance(self.rules.state());
         }
         if self.leading != self.rules.is_leading() {
             self.leading = !self.leading;

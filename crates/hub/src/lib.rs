@@ -1,7 +1,8 @@
 //! The hub daemon: thin I/O around [`tamsin_protocol::hub`].
 //!
 //! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `scribe` reads
-//! and writes the ledger, `merging` makes models and `notary` makes proofs, so that none holds up another.
+//! and writes the ledger, `merging` makes models, `notary` makes proofs and `snapshots` saves the state,
+//! so that none holds up another.
 
 mod answers;
 mod changeover;
@@ -11,6 +12,7 @@ mod links;
 mod merging;
 mod notary;
 mod scribe;
+mod snapshots;
 
 use std::io;
 use std::net::SocketAddr;

@@ -1,21 +1,39 @@
 //! Reads and writes the ledger, trying again until there is an outcome.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tamsin_ledger::{Error, Ledger, Outcome};
 use tamsin_protocol::hub::Write;
-use tamsin_protocol::{Entry, Position};
+use tamsin_protocol::{Entry, Position, State};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::driver::Input;
+use crate::snapshots::Snapshot;
 
 /// How often a follower reads.
 const POLL: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
 /// A ledger that keeps failing is logged once in this many tries.
 const TRIES_PER_WARNING: u32 = 100;
+
+/// The state in the hub's snapshot, if the ledger has the very entries that it was made from.
+pub(crate) async fn restore(ledger: Arc<dyn Ledger>, path: PathBuf) -> Result<Option<State>, crate::Error> {
+    let loaded = spawn_blocking(move || Snapshot::load(&path)).await.expect("a panic ends the process");
+    let Some(Snapshot { state, fingerprint }) = loaded else { return Ok(None) };
+    let position = state.position();
+    let agrees = persist(|| ledger.read(position + 1)).await?.length >= position
+        && ledger.fingerprint(position).is_ok_and(|found| found == fingerprint);
+    if agrees {
+        tracing::info!(position, "starting from this hub's snapshot");
+    } else {
+        tracing::warn!(position, "passing over this hub's snapshot, which the ledger does not agree with");
+    }
+    Ok(agrees.then_some(state))
+}
 
 pub(crate) async fn read(
     ledger: Arc<dyn Ledger>,

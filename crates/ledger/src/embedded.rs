@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::archive::{Archive, Role};
-use crate::{Error, Ledger, Outcome, Page, blocking, check_size};
+use crate::{Error, Fingerprint, Ledger, Outcome, Page, blocking, check_size};
 
 pub(crate) struct Embedded {
     archive: Arc<Archive>,
@@ -53,6 +53,10 @@ impl Ledger for Embedded {
 
     fn archived(&self, position: u64) -> Result<Bytes, Error> {
         self.archive.entry(position)
+    }
+
+    fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error> {
+        Ok(self.archive.tip_at(length)?.link)
     }
 
     fn voting(&self) -> u32 {

@@ -24,6 +24,9 @@ pub use settings::{Address, Backend, External, Member, Settings, Tls};
 /// The longest entry that a ledger accepts.
 pub const MAX_ENTRY_BYTES: usize = 32 << 20;
 
+/// A hash of a whole log. Two logs with the same one have the same entries.
+pub type Fingerprint = [u8; 32];
+
 /// How a compare-and-swap ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -63,6 +66,9 @@ pub trait Ledger: Send + Sync {
 
     /// Reads from the local disk an entry no later than the last that this hub appended or read. Blocks.
     fn archived(&self, position: u64) -> Result<Bytes, Error>;
+
+    /// Names the log's first `length` entries, which [`Ledger::archived`] must be able to read. Blocks.
+    fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error>;
 
     /// How many hubs are up, caught up and voting, as last heard.
     fn voting(&self) -> u32;

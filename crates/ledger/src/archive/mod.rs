@@ -12,6 +12,8 @@ use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,6 +29,7 @@ const SEGMENT_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 const PAGE_BYTES: u64 = 4 << 20;
 /// How many segments' indexes stay in memory.
 const INDEXES_KEPT: usize = 64;
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LINK_BYTES: usize = 32;
 
 /// A hash of an entry and of all before it.
@@ -84,12 +87,7 @@ impl Archive {
         for parent in fs::canonicalize(&dir).at(&dir)?.ancestors().skip(1).take(missing) {
             sync(parent)?;
         }
-        let lock = File::open(ledger_dir).at(ledger_dir)?;
-        match lock.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(Error::Locked(ledger_dir.to_owned())),
-            Err(TryLockError::Error(cause)) => return Err(cause).at(ledger_dir),
-        }
+        let lock = lock(ledger_dir)?;
         let (catalog, writer) = recover(&dir, role)?;
         Ok(Self { dir, role, writer: Mutex::new(writer), catalog: Mutex::new(catalog), _lock: lock })
     }
@@ -218,6 +216,21 @@ impl Catalog {
         let fitting = offsets.partition_point(|offset| offset - offsets[0] < PAGE_BYTES);
         let count = fitting.min((to - from + 1) as usize);
         Ok((segment.clone(), offsets.iter().take(count + 1).copied().collect()))
+    }
+}
+
+/// Locks the folder, allowing a moment for a ledger that was just dropped to let go of it.
+fn lock(dir: &Path) -> Result<File, Error> {
+    let (folder, start) = (File::open(dir).at(dir)?, Instant::now());
+    loop {
+        match folder.try_lock() {
+            Ok(()) => return Ok(folder),
+            Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_PATIENCE => {
+                thread::sleep(LOCK_PATIENCE / 50)
+            }
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked(dir.to_owned())),
+            Err(TryLockError::Error(cause)) => return Err(cause).at(dir),
+        }
     }
 }
 

@@ -20,7 +20,9 @@ use tokio::task::JoinSet;
 
 use crate::archive::{Archive, Role, Tip, locked};
 use crate::member::{Signals, Supervisor};
-use crate::{Address, Error, External, Ledger, Member, Outcome, Page, Tls, blocking, check_size};
+use crate::{
+    Address, Error, External, Fingerprint, Ledger, Member, Outcome, Page, Tls, blocking, check_size,
+};
 use client::Client;
 use store::{Head, Store, Swap};
 
@@ -123,10 +125,11 @@ impl Ledger for Etcd {
     }
 
     fn archived(&self, position: u64) -> Result<Bytes, Error> {
-        if position > self.replica.verified()? {
-            return Err(Error::NotArchived { position });
-        }
-        self.replica.note_damage(self.replica.archive.entry(position))
+        self.replica.if_verified(position, Archive::entry)
+    }
+
+    fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error> {
+        Ok(self.replica.if_verified(length, Archive::tip_at)?.link)
     }
 
     fn voting(&self) -> u32 {
@@ -240,6 +243,13 @@ impl Replica {
                 Ok(view.verified)
             }
         }
+    }
+
+    fn if_verified<T>(&self, position: u64, read: fn(&Archive, u64) -> Result<T, Error>) -> Result<T, Error> {
+        if position > self.verified()? {
+            return Err(Error::NotArchived { position });
+        }
+        self.note_damage(read(&self.archive, position))
     }
 
     async fn verified_tip(&self, length: u64) -> Result<Option<Tip>, Error> {

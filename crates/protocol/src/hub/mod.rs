@@ -154,6 +154,12 @@ impl Hub {
         self.hubs_voting = hubs_voting;
     }
 
+    /// Skips to a state that the ledger is known to add up to, before anything is observed.
+    pub fn restore(&mut self, state: State) {
+        assert!(self.is_following() && self.state.position() == 0, "only a new hub skips entries");
+        self.state = state;
+    }
+
     /// A follower has read the entries after [`State::position`], and the ledger's pulse.
     pub fn observe(&mut self, now: Millis, entries: &[Entry], latest_pulse: u64) {
         let Role::Following { quiet_since, pulse } = &mut self.role else { return };

@@ -1,0 +1,120 @@
+//! Writes years of erasures into the ledger of a federation that has never run, to measure what they
+//! cost a hub: `long_history DIR REQUESTS BATCH`. Every patient is enrolled, confirmed, erased, cleared,
+//! fenced and attested, `BATCH` at a time, and three in ten are held by two sites.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ed25519_dalek::Signature;
+use tamsin_ledger::{Error, Ledger, Outcome};
+use tamsin_node::{Node, clock};
+use tamsin_protocol::{
+    Attestation, Charter, Commitment, Course, Digest, Entry, Event, Holding, Manifest, Position, Publication,
+    Purge, Request, SeatChange, ShardHead, SiteId, Token,
+};
+use tamsin_transparency::{Hash, Head};
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [dir, requests, batch] = &arguments[..] else {
+        anyhow::bail!("usage: long_history DIR REQUESTS BATCH")
+    };
+    let (requests, batch): (u64, u64) = (requests.parse()?, batch.parse()?);
+    let hub = |index: usize| match Node::open(&Path::new(dir).join(format!("hub-{index}")))? {
+        Node::Hub(config) => Ok(config),
+        Node::Site(_) => anyhow::bail!("hub-{index} is a site"),
+    };
+    let first = hub(1)?;
+    let mut ledgers = Vec::new();
+    for index in 1..=first.trust.hubs.len() {
+        ledgers.push(tamsin_ledger::open(hub(index)?.ledger).await?);
+    }
+    let charter = Charter {
+        origin: first.trust.origin,
+        sites: first.trust.sites,
+        course: Course { recipe: first.recipe, layout: first.layout },
+        lease_ms: first.lease.as_millis() as u64,
+    };
+    let mut writer = Writer { ledger: &*ledgers[0], position: 0, appends: Vec::new() };
+    writer.write(vec![Event::Found(charter.clone())]).await?;
+    for start in (0..requests).step_by(batch as usize) {
+        for events in life(&charter, start..requests.min(start + batch), writer.position) {
+            writer.write(events).await?;
+        }
+    }
+    for ledger in &ledgers {
+        while !ledger.read(writer.position).await.is_ok_and(|page| page.length == writer.position) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    writer.appends.sort_unstable();
+    let quantile =
+        |percent: usize| writer.appends.get(writer.appends.len() * percent / 100).context("no appends");
+    println!(
+        "{} entries; an append took {:?} (p50), {:?} (p99)",
+        writer.position,
+        quantile(50)?,
+        quantile(99)?
+    );
+    Ok(())
+}
+
+struct Writer<'a> {
+    ledger: &'a dyn Ledger,
+    position: Position,
+    appends: Vec<Duration>,
+}
+
+impl Writer<'_> {
+    async fn write(&mut self, events: Vec<Event>) -> Result<()> {
+        let entry = bytes::Bytes::from(Entry { time_ms: clock::wall_ms(), events }.to_bytes());
+        let start = Instant::now();
+        self.position += 1;
+        let outcome = loop {
+            match self.ledger.append(self.position, entry.clone()).await {
+                Err(Error::Unavailable(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
+                outcome => break outcome?,
+            }
+        };
+        ensure!(outcome == Outcome::Written, "this federation has run before");
+        self.appends.push(start.elapsed());
+        Ok(())
+    }
+}
+
+/// The four entries that take these patients from enrolment to completion, after `position`.
+fn life(charter: &Charter, patients: std::ops::Range<u64>, position: Position) -> [Vec<Event>; 4] {
+    let name = |number: u64| Digest::of("long history", &[&number.to_le_bytes()]);
+    let (mut held, mut requests) = (BTreeMap::<SiteId, Vec<Token>>::new(), Vec::new());
+    for patient in patients {
+        let token = Token(std::array::from_fn(|at| name(patient).0[at]));
+        for holder in patient..=patient + u64::from(patient % 10 < 3) {
+            held.entry(SiteId((holder % charter.sites.len() as u64) as u16 + 1)).or_default().push(token);
+        }
+        requests.push(Request { token, accepted_ms: clock::wall_ms() });
+    }
+    let (erased_at, published_at) = (position + 2, position + 3);
+    let (root, signature, version) = (Hash::EMPTY, Signature::from_bytes(&[0; 64]), name(published_at));
+    let shards = vec![ShardHead { slices: 1, checkpoint: version }; charter.course.layout.shards as usize];
+    let manifest = Manifest { recipe: charter.course.recipe.name(), shards, rows_serving: 0, rows_held: 0 };
+    let (mut loads, mut changes) = (Vec::new(), Vec::new());
+    let mut endings = vec![Event::Fence { floor: published_at, departures: Vec::new() }];
+    for (site, tokens) in held {
+        let seals = tokens.iter().map(|&token| (token, Holding::default().seal(&[0; 32]))).collect();
+        loads.push(Event::Enrol { site, tokens: tokens.clone(), commitment: Commitment { root, signature } });
+        loads.push(Event::Confirm { site, seals });
+        changes.push(SeatChange {
+            site,
+            clean_through: erased_at,
+            contribution: Some((version, manifest.clone())),
+        });
+        let (head, purges) =
+            (Head { size: 0, root, floor: 0 }, vec![Purge { tokens, retirements: Vec::new() }]);
+        endings.push(Event::Attest { site, attestation: Attestation { head, purges, root, signature } });
+    }
+    let publication = Event::Publish(Publication { name: version, changes });
+    [loads, vec![Event::Erase { site: SiteId(1), requests }], vec![publication], endings]
+}
