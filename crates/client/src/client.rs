@@ -167,7 +167,7 @@ impl Client {
 
     /// A complete erasure's certificate, as a file for `tamsin verify`.
     pub async fn certificate(&self, id: Token) -> Result<Bytes, Error> {
-        self.send(self.request(Method::GET, &format!("/v1/erasures/{id}/certificate"))).await
+        self.get_bytes(&format!("/v1/erasures/{id}/certificate")).await
     }
 
     /// Where this site keeps each of up to [`MAX_IDS`] patients.
@@ -205,6 +205,11 @@ impl Client {
     /// Gets JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.json(self.request(Method::GET, path)).await
+    }
+
+    /// Gets anything else.
+    pub async fn get_bytes(&self, path: &str) -> Result<Bytes, Error> {
+        self.send(self.request(Method::GET, path)).await
     }
 
     /// Posts JSON, and reads JSON.

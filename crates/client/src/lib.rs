@@ -2,6 +2,7 @@
 
 mod client;
 mod error;
+mod export;
 mod model;
 mod overview;
 pub mod shapes;

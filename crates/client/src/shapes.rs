@@ -7,6 +7,7 @@ pub use tamsin_protocol::overview::DEADLINE_MS;
 use tamsin_protocol::{Digest, Token};
 use utoipa::ToSchema;
 
+pub use crate::export::*;
 pub use crate::model::*;
 pub use crate::overview::*;
 pub use crate::timestamp::Timestamp;

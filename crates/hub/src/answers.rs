@@ -55,6 +55,9 @@ impl Question {
                 let (page, total) = overview().page(offset, limit);
                 Ok(Some(Answer::Page(page, total)))
             }
+            Query::Received { accepted_ms, start } => {
+                Ok(Some(Answer::Received(overview().received(accepted_ms, *start))))
+            }
             &Query::Feed { feed, after, limit } => {
                 let (erasures, reached) = overview().feed(feed, after, limit);
                 Ok(Some(Answer::Feed(erasures, reached)))

@@ -1,9 +1,11 @@
 //! Questions that the leading hub answers from its state.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::overview::{Backlog, Bookmark, Feed, Network};
+use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
 use crate::{Courses, Digest, Manifest, Millis, Position, SiteId, Token};
 
 /// How far an erasure has come. It only moves forward.
@@ -92,6 +94,13 @@ pub enum Query {
         /// How many to give.
         limit: u32,
     },
+    /// The next page of the erasures that were accepted in a period.
+    Received {
+        /// The period.
+        accepted_ms: Range<u64>,
+        /// Zero, or where the last page said to go on.
+        start: usize,
+    },
     /// Something that can be checked without trusting the hub.
     Proof(Wanted),
 }
@@ -131,6 +140,8 @@ pub enum Answer {
     Page(Vec<ErasureStatus>, u64),
     /// The erasures, and the bookmark of the last.
     Feed(Vec<ErasureStatus>, Option<Bookmark>),
+    /// That page.
+    Received(Received),
     /// In the encoding of the proof crate, which the rules need not read.
     Proof(Bytes),
     /// The erasure is not complete.

@@ -41,13 +41,11 @@ fn referee(cases: &[Value]) -> Vec<String> {
     let scratch = tempfile::tempdir().unwrap();
     let input = scratch.path().join("cases");
     fs::write(&input, cases.iter().map(|case| format!("{case}\n")).collect::<String>()).unwrap();
-    let output = Command::new("go")
-        .args(["run", "tests/referee.go"])
-        .envs([("GO111MODULE", "off"), ("GOPATH", "/usr/share/gocode"), ("CGO_ENABLED", "0")])
+    let output = Command::new("tests/referee")
         .env("GOCACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/go-cache"))
         .stdin(File::open(input).unwrap())
         .output()
-        .expect("scripts/test installs golang-go and golang-golang-x-mod-dev");
+        .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned).collect()
 }

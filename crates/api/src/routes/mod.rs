@@ -2,6 +2,7 @@
 
 mod cds;
 pub mod erasures;
+mod export;
 mod lineage;
 mod members;
 mod model;
@@ -63,6 +64,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             Lane::new(&[Admin], 4),
             group().routes(routes!(model::propose, model::abandon)).routes(routes!(model::switch)),
         ),
+        (Lane::new(&[Erase, Audit], 4), group().routes(routes!(export::export))),
         (Lane::new(&[Audit], 4), group().routes(routes!(proof::audit))),
         (
             Lane::new(ANYONE, 256),

@@ -7,6 +7,7 @@
 mod tests;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,9 @@ pub const DEADLINE_MS: Millis = 72 * 3_600_000;
 
 /// The most erasures in one page or feed.
 pub const PAGE_MAX: u32 = 1000;
+
+/// One page of a period's erasures looks at this many at most, and gives at most a twentieth of that.
+const SEARCHED_MAX: usize = 100_000;
 
 /// Waits are drawn from this many of the latest completions.
 const RECENT_MAX: usize = 20_000;
@@ -129,6 +133,17 @@ pub struct Bookmark {
     token: Token,
 }
 
+/// A page of the erasures that were accepted in a period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Received {
+    /// The hub's wall time.
+    pub as_of_ms: u64,
+    /// In order of acceptance. There may be none, and yet more pages.
+    pub erasures: Vec<ErasureStatus>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<usize>,
+}
+
 /// A state, at one moment.
 pub struct Overview<'a> {
     state: &'a State,
@@ -206,6 +221,15 @@ impl<'a> Overview<'a> {
         };
         let statuses = places.iter().filter_map(|&place| index_at(place)).map(|index| self.status(index));
         (statuses.collect(), places.last().and_then(|&place| bookmark(place)))
+    }
+
+    /// A page of the erasures accepted in a period. Clocks jump, so they need not lie together.
+    pub fn received(&self, accepted_ms: &Range<u64>, start: usize) -> Received {
+        let total = self.state.erasures().all().len();
+        let mut searched = start..total.min(start.saturating_add(SEARCHED_MAX));
+        let inside = searched.by_ref().filter(|&index| accepted_ms.contains(&self.at(index).1.accepted_ms));
+        let erasures = inside.take(SEARCHED_MAX / 20).map(|index| self.status(index)).collect();
+        Received { as_of_ms: self.wall_ms, erasures, next: Some(searched.start).filter(|&next| next < total) }
     }
 
     /// The open erasures, from the index `start` on, that are at least `age_ms` old.

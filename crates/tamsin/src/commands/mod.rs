@@ -7,6 +7,7 @@ mod completions;
 mod demo;
 mod erase;
 mod evaluate;
+mod export;
 mod init;
 mod invite;
 mod join;
@@ -53,6 +54,7 @@ commands! {
     Evaluate => evaluate,
     Model => model,
     Audit => audit,
+    Export => export,
     Learner => learner,
     Recover => recover,
     Token => token,

@@ -42,7 +42,7 @@ pub fn verify(cluster: &Cluster, document: &Value, flags: &[&str]) -> Output {
 }
 
 pub async fn text(site: &Client, path: &str) -> Result<String> {
-    let body = retry(PATIENCE, || site.send(site.request("GET".parse().unwrap(), path))).await?;
+    let body = retry(PATIENCE, || site.get_bytes(path)).await?;
     Ok(String::from_utf8(body.into())?)
 }
 
@@ -120,5 +120,37 @@ async fn a_silent_holder_withholds_the_certificate_and_a_silent_bystander_is_nam
     for id in [id, blocked, unknown] {
         assert!(verify(&cluster, &unanimous(&cluster, id).await?, &["--strict"]).status.success());
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_export_accounts_for_exactly_the_requests_of_its_period() -> Result<()> {
+    let (cluster, stays) = federation(Spec::new(3)).await?;
+    let accepted = async |id| anyhow::Ok(cluster.site(1).erasure(id).await?.accepted_at);
+    erased(&cluster, &stays[1].patient).await?;
+    // More than the hub gives in one page.
+    let many: Vec<PatientId> =
+        (0..12_000).filter_map(|number| PatientId::new(format!("nobody-{number}"))).collect();
+    let from = accepted(erase(cluster.site(1), &many).await?[0]).await?;
+    cluster.kill("site-3");
+    let blocked = erase(cluster.site(1), &[stays[0].patient.clone()]).await?[0];
+    erased(&cluster, &stays[2].patient).await?;
+    let to = accepted(erased(&cluster, &stays[3].patient).await?).await?;
+
+    let file = cluster.scratch().join("export.csv");
+    let mut export = cluster.command();
+    export.arg("export").arg(cluster.dir().join("site-2")).arg("--json").arg("--csv").arg(&file);
+    let account: Value = serde_json::from_slice(
+        &export.args([format!("--from={from}"), format!("--to={to}")]).output()?.stdout,
+    )?;
+    assert_eq!(
+        ["received", "completed", "overdue"].map(|field| account[field].as_u64()),
+        [12_002, 12_001, 0].map(Some)
+    );
+    let lines = fs::read_to_string(file)?;
+    assert_eq!(lines.lines().count(), 1 + 12_002);
+    assert!(
+        lines.lines().any(|line| line.starts_with(&blocked.to_string()) && line.ends_with(",,false,site-3"))
+    );
     Ok(())
 }

@@ -8,6 +8,7 @@ mod command_line;
 mod erasure;
 mod exactness;
 mod failures;
+mod history;
 mod http;
 mod interface;
 mod intruders;

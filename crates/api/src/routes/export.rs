@@ -1,0 +1,185 @@
+//! The account of a period. The hub gives it a page at a time, so that no erasure waits for it.
+
+use std::ops::Range;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use tamsin_client::shapes::{Account, Erasure, Percentiles, Timestamp};
+use tamsin_protocol::{Answer, Query};
+use tamsin_site::Error;
+use utoipa::{IntoParams, ToSchema};
+
+use super::erasures::shown;
+use crate::App;
+use crate::extract::{Params, Who};
+use crate::problem::Result;
+
+const COLUMNS: &str = "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for\n";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Period {
+    /// The first moment, in UTC.
+    #[param(inline)]
+    from: Timestamp,
+    /// The first moment after the period, in UTC.
+    #[param(inline)]
+    to: Timestamp,
+    /// `json` gives the totals, and `csv` a line for each request.
+    #[param(inline, nullable = false)]
+    format: Option<Format>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Format {
+    Json,
+    Csv,
+}
+
+/// The hub's time, and some erasures.
+type Page = (Timestamp, Vec<Erasure>);
+
+/// Account for the requests that were received in a period
+#[utoipa::path(
+    get, path = "/v1/erasures/export", tag = "erasures", params(Period),
+    responses((status = 200, description = "Received, completed, waits and overdue.", content((Account = "application/json"), (String = "text/csv"))))
+)]
+pub async fn export(
+    State(app): State<App>,
+    Who(caller): Who,
+    Params(Period { from, to, format }): Params<Period>,
+) -> Result<Response> {
+    tracing::info!(who = caller.name, %from, %to, "erasures exported");
+    let mut pages = Box::pin(pages(app, from.0..to.0));
+    // Once the reply has begun, a failure can only cut it short. One at the start should be a proper refusal.
+    let first = pages.try_next().await?;
+    let mut pages = stream::iter(first.map(Ok)).chain(pages);
+    if let Some(Format::Csv) = format {
+        let lines = pages
+            .map_ok(|(now, erasures)| erasures.iter().map(|erasure| line(erasure, now)).collect::<String>());
+        let body = Body::from_stream(stream::iter([Ok(COLUMNS.to_owned())]).chain(lines));
+        return Ok(([(CONTENT_TYPE, "text/csv")], body).into_response());
+    }
+    let mut tally = Tally::default();
+    while let Some(page) = pages.try_next().await? {
+        tally.add(page);
+    }
+    Ok(Json(tally.account(from, to)).into_response())
+}
+
+fn pages(app: App, accepted_ms: Range<u64>) -> impl Stream<Item = Result<Page, Error>> {
+    stream::try_unfold(Some(0), move |start| {
+        let (app, accepted_ms) = (app.clone(), accepted_ms.clone());
+        async move {
+            let Some(start) = start else { return Ok(None) };
+            match app.site.ask(Query::Received { accepted_ms, start }).await? {
+                Answer::Received(page) => Ok(Some((
+                    (Timestamp(page.as_of_ms), page.erasures.iter().map(shown).collect()),
+                    page.next,
+                ))),
+                other => Err(other.into()),
+            }
+        }
+    })
+}
+
+/// No value here can hold a comma or a quote.
+fn line(erasure: &Erasure, now: Timestamp) -> String {
+    let Erasure { id, state, accepted_at, due_at, .. } = erasure;
+    let [fenced_at, completed_at] = [erasure.fenced_at, erasure.completed_at].map(or_blank);
+    let (wait_ms, late, sites) =
+        (or_blank(erasure.wait_ms()), erasure.is_late(now), erasure.waiting_for.join(" "));
+    format!("{id},{state},{accepted_at},{fenced_at},{completed_at},{due_at},{wait_ms},{late},{sites}\n")
+}
+
+fn or_blank(value: Option<impl ToString>) -> String {
+    value.map_or_else(String::new, |value| value.to_string())
+}
+
+#[derive(Default)]
+struct Tally {
+    as_of_ms: u64,
+    received: u64,
+    completed_late: u64,
+    overdue: u64,
+    waits_ms: Vec<u64>,
+}
+
+impl Tally {
+    fn add(&mut self, (now, erasures): Page) {
+        self.as_of_ms = now.0;
+        for erasure in erasures {
+            self.received += 1;
+            self.waits_ms.extend(erasure.wait_ms());
+            let late =
+                if erasure.completed_at.is_some() { &mut self.completed_late } else { &mut self.overdue };
+            *late += u64::from(erasure.is_late(now));
+        }
+    }
+
+    fn account(self, from: Timestamp, to: Timestamp) -> Account {
+        let Self { as_of_ms, received, completed_late, overdue, waits_ms } = self;
+        let (as_of, completed) = (Timestamp(as_of_ms), waits_ms.len() as u64);
+        Account {
+            from,
+            to,
+            as_of,
+            received,
+            completed,
+            completed_late,
+            overdue,
+            waits: Percentiles::of(waits_ms),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_client::shapes::{DEADLINE_MS, State};
+
+    use super::*;
+
+    fn erasure(accepted_ms: u64, wait_ms: Option<u64>) -> Erasure {
+        Erasure {
+            id: Default::default(),
+            state: if wait_ms.is_some() { State::Complete } else { State::Fenced },
+            waiting_for: Vec::new(),
+            reason: None,
+            accepted_at: Timestamp(accepted_ms),
+            fenced_at: Some(Timestamp(accepted_ms)),
+            completed_at: wait_ms.map(|wait_ms| Timestamp(accepted_ms + wait_ms)),
+            due_at: Timestamp(accepted_ms + DEADLINE_MS),
+        }
+    }
+
+    #[test]
+    fn late_and_overdue_are_counted_from_each_requests_own_deadline() {
+        let (now, mut tally) = (Timestamp(DEADLINE_MS + 10), Tally::default());
+        tally.add((now, (1..=98).map(|wait_ms| erasure(0, Some(wait_ms))).collect()));
+        tally.add((
+            now,
+            vec![
+                erasure(0, Some(DEADLINE_MS)),
+                erasure(0, Some(DEADLINE_MS + 1)),
+                erasure(10, None),
+                erasure(11, None),
+            ],
+        ));
+        let account = tally.account(Timestamp(0), now);
+        assert_eq!(
+            (account.received, account.completed, account.completed_late, account.overdue),
+            (102, 100, 1, 1)
+        );
+        assert_eq!(
+            account.waits,
+            Some(Percentiles { median_ms: 50, p99_ms: DEADLINE_MS, longest_ms: DEADLINE_MS + 1 })
+        );
+        assert!(line(&erasure(10, None), now).ends_with("Z,,1970-01-04T00:00:00.010Z,,true,\n"));
+    }
+}

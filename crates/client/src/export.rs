@@ -1,0 +1,60 @@
+//! The account of a period, for a regulator or a board.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::shapes::{Erasure, Timestamp};
+
+/// What became of the requests that were received in one period, across the network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    /// The period's first moment.
+    pub from: Timestamp,
+    /// The first moment after it.
+    pub to: Timestamp,
+    /// When this account was drawn up, on the hub's clock.
+    pub as_of: Timestamp,
+    /// Requests accepted in the period.
+    pub received: u64,
+    /// Those of them that are complete, whenever that was.
+    pub completed: u64,
+    /// Those that were complete only after their 72 hours.
+    pub completed_late: u64,
+    /// Those that are still open after their 72 hours.
+    pub overdue: u64,
+    /// From accepted to complete; null if none is.
+    pub waits: Option<Percentiles>,
+}
+
+/// Times from accepted to complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Percentiles {
+    /// Half took no longer.
+    pub median_ms: u64,
+    /// 99 in 100 took no longer.
+    pub p99_ms: u64,
+    /// None took longer.
+    pub longest_ms: u64,
+}
+
+impl Percentiles {
+    /// Nothing if there are none.
+    pub fn of(mut waits_ms: Vec<u64>) -> Option<Self> {
+        waits_ms.sort_unstable();
+        let longest_ms = *waits_ms.last()?;
+        let percentile = |percent: usize| waits_ms[(waits_ms.len() * percent).div_ceil(100) - 1];
+        Some(Self { median_ms: percentile(50), p99_ms: percentile(99), longest_ms })
+    }
+}
+
+impl Erasure {
+    /// From accepted to complete, if it is.
+    pub fn wait_ms(&self) -> Option<u64> {
+        self.completed_at.map(|completed| completed.0.saturating_sub(self.accepted_at.0))
+    }
+
+    /// Whether it was complete only after it was due, or is due by `now` and still open.
+    pub fn is_late(&self, now: Timestamp) -> bool {
+        self.completed_at.map_or(now >= self.due_at, |completed| completed > self.due_at)
+    }
+}

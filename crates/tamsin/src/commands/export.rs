@@ -1,0 +1,70 @@
+//! `tamsin export`.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tamsin_client::retry;
+use tamsin_client::shapes::{Account, Percentiles, Timestamp};
+
+use crate::target::{PATIENCE, Target};
+
+/// Account for the requests of a period: received, completed, waits, overdue
+///
+/// Covers the whole network, and names requests by their ids, never by patient. Times are in UTC.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The first day (2027-01-01) or moment (2027-01-01T08:00:00Z) [default: the beginning]
+    #[arg(long, value_name = "DATE", value_parser = moment)]
+    from: Option<Timestamp>,
+    /// The first day or moment AFTER the period [default: now]
+    #[arg(long, value_name = "DATE", value_parser = moment)]
+    to: Option<Timestamp>,
+    /// Also write a line for each request to this file
+    #[arg(long, value_name = "FILE")]
+    csv: Option<PathBuf>,
+    /// Print the totals as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn moment(text: &str) -> Result<Timestamp> {
+    let parsed = humantime::parse_rfc3339_weak(text)
+        .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
+    parsed
+        .ok()
+        .map(Timestamp::from)
+        .context("expected a day like 2027-01-31, or a moment like 2027-01-31T08:00:00Z")
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { target, from, to, csv, json }: Args) -> Result<()> {
+    let (from, to) = (from.unwrap_or(Timestamp(0)), to.unwrap_or_else(Timestamp::now));
+    ensure!(from < to, "the period is empty; --to is the first moment after it");
+    let site = target.site().await?;
+    let path = format!("/v1/erasures/export?from={from}&to={to}");
+    let account: Account = retry(PATIENCE, || site.get(&path)).await?;
+    if let Some(file) = csv {
+        let path = path + "&format=csv";
+        let lines = retry(PATIENCE, || site.get_bytes(&path)).await?;
+        fs::write(&file, lines).with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    if json {
+        println!("{}", serde_json::to_string(&account)?);
+        return Ok(());
+    }
+    let Account { received, completed, completed_late, overdue, waits, as_of, .. } = account;
+    println!("Requests from {from} to {to}, as of {as_of}");
+    println!("  received   {received}");
+    println!("  completed  {completed} ({completed_late} after their 72 hours)");
+    println!("  open       {} ({overdue} overdue)", received - completed);
+    if let Some(Percentiles { median_ms, p99_ms, longest_ms }) = waits {
+        let [median, p99, longest] =
+            [median_ms, p99_ms, longest_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
+        println!("  waits      median {median}, 99th percentile {p99}, longest {longest}");
+    }
+    Ok(())
+}
