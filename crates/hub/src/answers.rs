@@ -76,8 +76,8 @@ fn manifest(
     site: SiteId,
     name: Digest,
 ) -> Result<Option<Answer>, crate::Error> {
-    let history = state.member(site).map_or(&[][..], |member| &member.contributions);
-    let Some(&(position, _)) = history.iter().rfind(|(_, seated)| *seated == Some(name)) else {
+    let mut history = state.member(site).into_iter().flat_map(|member| member.contributions.iter());
+    let Some((position, _)) = history.rfind(|(_, seated)| *seated == Some(name)) else {
         return Ok(None);
     };
     let seated = Entry::from_bytes(&ledger.archived(position)?)?.seated(site);

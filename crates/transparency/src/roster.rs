@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::hash::{Hash, leaf_hash, node_hash};
 
@@ -16,20 +16,22 @@ type Token = [u8; 16];
 const BUCKET_TOKENS: usize = 16;
 
 /// The tokens that one site has enrolled. Clones share their memory, and cost nothing.
-#[derive(Clone, Debug)]
+///
+/// It is stored with its hashes, which are not checked on reading: read only what this node wrote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Roster {
     site: u16,
     top: Arc<Node>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Node {
     hash: Hash,
     len: usize,
     below: Below,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 enum Below {
     /// In order.
     Bucket(Box<[Token]>),
@@ -197,19 +199,6 @@ fn ordered(mut tokens: Vec<Token>) -> Vec<Token> {
     tokens.sort_unstable();
     tokens.dedup();
     tokens
-}
-
-impl Serialize for Roster {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.site, self.iter().collect::<Vec<_>>()).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Roster {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (site, tokens) = Deserialize::deserialize(deserializer)?;
-        Ok(Self { site, top: Node::new(site, &ordered(tokens), 0) })
-    }
 }
 
 #[cfg(test)]

@@ -193,7 +193,7 @@ impl<'a> Overview<'a> {
         let moving = open.range(in_time..).copied().filter(|index| blocked.next_if_eq(index).is_none());
         let pressing = open.range(..in_time).copied().chain(self.blocked(in_time)).chain(moving);
         let pressing = pressing.take(if offset < open.len() { open.len() } else { 0 }).skip(offset);
-        let finished = completed.iter().rev().skip(offset.saturating_sub(open.len())).copied();
+        let finished = (0..completed.len().saturating_sub(offset.saturating_sub(open.len()))).rev().map(|place| completed[place] as usize);
         let page =
             pressing.chain(finished).take(limit.min(PAGE_MAX) as usize).map(|index| self.status(index));
         (page.collect(), self.state.erasures().all().len() as u64)
@@ -208,7 +208,7 @@ impl<'a> Overview<'a> {
     ) -> (Vec<ErasureStatus>, Option<Bookmark>) {
         let erasures = self.state.erasures();
         let index_at = |place: usize| match feed {
-            Feed::Complete => erasures.completed_indexes().get(place).copied(),
+            Feed::Complete => erasures.completed_indexes().get(place).map(|index| index as usize),
             Feed::OpenFor(_) => (place < erasures.all().len()).then_some(place),
         };
         let bookmark = |place| Some(Bookmark { index: place, token: self.at(index_at(place)?).0 });
@@ -247,8 +247,8 @@ impl<'a> Overview<'a> {
     fn waits(&self) -> Vec<Period> {
         let latest = self.state.erasures().completed_indexes().iter().rev().take(RECENT_MAX);
         let recent: Vec<(u64, Millis)> = latest
-            .map(|&index| {
-                let (_, erasure) = self.at(index);
+            .map(|index| {
+                let (_, erasure) = self.at(index as usize);
                 let completed_ms = self.state.time_ms(erasure.completed).unwrap_or(0);
                 (completed_ms, completed_ms.saturating_sub(erasure.accepted_ms))
             })
@@ -278,10 +278,8 @@ impl<'a> Overview<'a> {
         periods.into_iter().zip(first..).map(summarize).collect()
     }
 
-    fn at(&self, index: usize) -> (Token, &Erasure) {
-        let (&token, erasure) =
-            self.state.erasures().all().get_index(index).expect("erasures are never forgotten");
-        (token, erasure)
+    fn at(&self, index: usize) -> (Token, Erasure) {
+        self.state.erasures().all()[index]
     }
 
     fn status(&self, index: usize) -> ErasureStatus {

@@ -4,9 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
+use super::paged::{List, Map};
 use crate::{Listing, Position, Request, Seal, SiteId, Stage, Token};
 
 /// The positions at which an erasure took each step; zero for a step not yet taken.
@@ -54,38 +54,42 @@ pub enum Tenure {
 struct Duties {
     last: Position,
     /// Those that the site's seat may still owe something to, oldest first.
-    uncleared: VecDeque<(Position, Token)>,
-    /// The indexes in [`Erasures::all`] of those that the site has not attested.
+    uncleared: VecDeque<(Position, usize)>,
+    /// The indexes in `Erasures::all` of those that the site has not attested.
     owed: BTreeSet<usize>,
 }
 
 /// Every erasure ever accepted, and who holds whom.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Erasures {
-    all: IndexMap<Token, Erasure>,
+    /// In order of acceptance.
+    all: List<(Token, Erasure)>,
+    /// Where each is in `all`.
+    indexes: Map<Token, u32>,
     /// How many of `all` have been assigned to their holders.
     assigned: usize,
     /// The indexes in `all` of those not complete.
     open: BTreeSet<usize>,
     /// The indexes of the others, in order of completion.
-    completed: Vec<usize>,
-    tenures: BTreeMap<(Token, SiteId), Tenure>,
+    completed: List<u32>,
+    tenures: Map<(Token, SiteId), Tenure>,
     duties: BTreeMap<SiteId, Duties>,
     /// For each erasure not yet cleared, how many seats stand in its way.
-    tainted_seats: BTreeMap<Token, u16>,
+    tainted_seats: BTreeMap<usize, u16>,
     /// Cleared but not fenced, oldest first.
-    unfenced: VecDeque<Token>,
+    unfenced: VecDeque<usize>,
 }
 
 impl Erasures {
     pub(super) fn enrol(&mut self, site: SiteId, token: Token) {
-        self.tenures.entry((token, site)).or_insert(Tenure::Enrolled);
+        if self.tenures.get((token, site)).is_none() {
+            self.tenures.insert((token, site), Tenure::Enrolled);
+        }
     }
 
     pub(super) fn confirm(&mut self, site: SiteId, token: Token, seal: Seal) {
-        if let Some(tenure @ (Tenure::Enrolled | Tenure::Confirmed(_))) = self.tenures.get_mut(&(token, site))
-        {
-            *tenure = Tenure::Confirmed(seal);
+        if let Some(Tenure::Enrolled | Tenure::Confirmed(_)) = self.tenures.get((token, site)) {
+            self.tenures.insert((token, site), Tenure::Confirmed(seal));
         }
     }
 
@@ -95,32 +99,33 @@ impl Erasures {
         taken_at: SiteId,
         Request { token, accepted_ms }: Request,
     ) {
-        if !self.all.contains_key(&token) {
-            self.open.insert(self.all.len());
-            self.all.insert(
-                token,
-                Erasure { taken_at, accepted_ms, accepted: position, cleared: 0, fenced: 0, completed: 0 },
-            );
+        if self.indexes.get(token).is_none() {
+            let index = self.all.len();
+            self.indexes.insert(token, u32::try_from(index).expect("memory runs out long before indexes"));
+            self.open.insert(index);
+            let erasure =
+                Erasure { taken_at, accepted_ms, accepted: position, cleared: 0, fenced: 0, completed: 0 };
+            self.all.push((token, erasure));
         }
     }
 
     /// Makes each new erasure a duty of every site whose roster has the patient.
     pub(super) fn assign(&mut self, position: Position) {
         for index in self.assigned..self.all.len() {
-            let (&token, _) = self.all.get_index(index).expect("the index is below the length");
+            let (token, _) = self.all[index];
             let holders: Vec<SiteId> = self.waiting_for(token).collect();
             for &site in &holders {
                 let duties = self.duties.entry(site).or_default();
                 duties.last = position;
-                duties.uncleared.push_back((position, token));
+                duties.uncleared.push_back((position, index));
                 duties.owed.insert(index);
             }
             if holders.is_empty() {
-                self.all[index].cleared = position;
-                self.all[index].fenced = position;
-                self.complete_if_done(position, token);
+                self.all[index].1.cleared = position;
+                self.all[index].1.fenced = position;
+                self.complete_if_done(position, index);
             } else {
-                self.tainted_seats.insert(token, holders.len() as u16);
+                self.tainted_seats.insert(index, holders.len() as u16);
             }
         }
         self.assigned = self.all.len();
@@ -129,21 +134,21 @@ impl Erasures {
     /// The version at `position` owes nothing to the duties of `site` up to `through`.
     pub(super) fn clear(&mut self, position: Position, site: SiteId, through: Position) {
         let uncleared = &mut self.duties.entry(site).or_default().uncleared;
-        while let Some((_, token)) = uncleared.pop_front_if(|(duty, _)| *duty <= through) {
-            let seats = self.tainted_seats.get_mut(&token).expect("each uncleared duty is counted");
+        while let Some((_, index)) = uncleared.pop_front_if(|(duty, _)| *duty <= through) {
+            let seats = self.tainted_seats.get_mut(&index).expect("each uncleared duty is counted");
             *seats -= 1;
             if *seats == 0 {
-                self.tainted_seats.remove(&token);
-                self.all[&token].cleared = position;
-                self.unfenced.push_back(token);
+                self.tainted_seats.remove(&index);
+                self.all[index].1.cleared = position;
+                self.unfenced.push_back(index);
             }
         }
     }
 
     pub(super) fn fence(&mut self, position: Position, floor: Position) {
-        while let Some(token) = self.unfenced.pop_front_if(|token| self.all[&*token].cleared <= floor) {
-            self.all[&token].fenced = position;
-            self.complete_if_done(position, token);
+        while let Some(index) = self.unfenced.pop_front_if(|index| self.all[*index].1.cleared <= floor) {
+            self.all[index].1.fenced = position;
+            self.complete_if_done(position, index);
         }
     }
 
@@ -152,20 +157,20 @@ impl Erasures {
             self.tenures.insert((token, site), Tenure::Attested(position));
             let index = self.index_of(token);
             self.duties.entry(site).or_default().owed.remove(&index);
-            self.complete_if_done(position, token);
+            self.complete_if_done(position, index);
         }
     }
 
-    fn complete_if_done(&mut self, position: Position, token: Token) {
-        let index = self.index_of(token);
-        if self.all[index].fenced != 0 && self.waiting_for(token).next().is_none() {
-            self.all[index].completed = position;
-            self.completed.extend(self.open.take(&index));
+    fn complete_if_done(&mut self, position: Position, index: usize) {
+        let (token, erasure) = self.all[index];
+        if erasure.fenced != 0 && self.waiting_for(token).next().is_none() && self.open.remove(&index) {
+            self.all[index].1.completed = position;
+            self.completed.push(index as u32);
         }
     }
 
     fn index_of(&self, token: Token) -> usize {
-        self.all.get_index_of(&token).expect("only accepted erasures take steps")
+        self.indexes.get(token).expect("only accepted erasures take steps") as usize
     }
 
     /// The indexes in [`Self::all`] of those not complete.
@@ -174,7 +179,7 @@ impl Erasures {
     }
 
     /// The indexes of those complete, in order of completion.
-    pub(crate) fn completed_indexes(&self) -> &[usize] {
+    pub(crate) fn completed_indexes(&self) -> &List<u32> {
         &self.completed
     }
 
@@ -185,28 +190,28 @@ impl Erasures {
 
     /// The erasure of `token`, if one was accepted.
     pub fn get(&self, token: Token) -> Option<&Erasure> {
-        self.all.get(&token)
+        self.indexes.get(token).map(|index| &self.all[index as usize].1)
     }
 
     /// All of them, in order of acceptance.
-    pub fn all(&self) -> &IndexMap<Token, Erasure> {
+    pub fn all(&self) -> &List<(Token, Erasure)> {
         &self.all
     }
 
     /// Those not complete, in order of acceptance.
     pub fn open(&self) -> impl ExactSizeIterator<Item = (&Token, &Erasure)> {
-        self.open.iter().map(|&index| self.all.get_index(index).expect("erasures are never forgotten"))
+        self.open.iter().map(|&index| &self.all[index]).map(|(token, erasure)| (token, erasure))
     }
 
     /// Whether the holders of `token` are settled, so that no site may enrol it any more.
     pub fn is_assigned(&self, token: Token) -> bool {
-        self.all.get_index_of(&token).is_some_and(|index| index < self.assigned)
+        self.indexes.get(token).is_some_and(|index| (index as usize) < self.assigned)
     }
 
     /// Every site that ever enrolled `token`.
     pub fn tenures(&self, token: Token) -> impl Iterator<Item = (SiteId, Tenure)> {
-        let range = (token, SiteId(0))..=(token, SiteId(u16::MAX));
-        self.tenures.range(range).map(|(&(_, site), &tenure)| (site, tenure))
+        let tenures = self.tenures.starting_at((token, SiteId(0)));
+        tenures.map_while(move |((held, site), tenure)| (held == token).then_some((site, tenure)))
     }
 
     /// The sites that have enrolled `token` and not attested.
@@ -216,12 +221,12 @@ impl Erasures {
 
     /// Where `token` stands at `site`.
     pub fn listing(&self, site: SiteId, token: Token) -> Listing {
-        match self.tenures.get(&(token, site)) {
+        match self.tenures.get((token, site)) {
             None => Listing::Held(None),
             Some(Tenure::Attested(_)) => Listing::Attested,
             Some(_) if self.is_assigned(token) => Listing::Owed,
             Some(Tenure::Enrolled) => Listing::Held(None),
-            Some(Tenure::Confirmed(seal)) => Listing::Held(Some(*seal)),
+            Some(Tenure::Confirmed(seal)) => Listing::Held(Some(seal)),
         }
     }
 
@@ -237,7 +242,8 @@ impl Erasures {
             (
                 site,
                 newest
-                    .map(|&(_, token)| Request { token, accepted_ms: self.all[&token].accepted_ms })
+                    .map(|&(_, index)| self.all[index])
+.map(|(token, Erasure { accepted_ms, .. })| Request { token, accepted_ms })
                     .collect(),
             )
         })

@@ -1,11 +1,14 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
 mod erasures;
+mod paged;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ed25519_dalek::VerifyingKey;
 pub use erasures::{Erasure, Erasures, Tenure};
+pub use paged::List;
+use paged::Map;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Roster, Tree};
 
@@ -47,18 +50,19 @@ pub struct Member {
     /// Its place in the newest version.
     pub seat: Seat,
     /// Each position at which its seat changed, and the contribution in it from then on.
-    pub contributions: Vec<(Position, Option<Digest>)>,
+    pub contributions: List<(Position, Option<Digest>)>,
 }
 
 impl Member {
     /// The last change to its seat up to `position`.
     pub fn seated_at(&self, position: Position) -> Option<(Position, Option<Digest>)> {
-        let changes = self.contributions.partition_point(|&(changed, _)| changed <= position);
-        self.contributions[..changes].last().copied()
+        self.contributions.last_passing(|&(changed, _)| changed <= position)
     }
 }
 
-/// The fold of the ledger.
+/// The fold of the ledger. A clone shares almost all of its memory.
+///
+/// Hubs keep snapshots of it: a change to any field needs a new format number there.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
     origin: String,
@@ -69,14 +73,14 @@ pub struct State {
     invitations: BTreeMap<[u8; 32], (SiteId, Invitation)>,
     lessees: BTreeSet<Lessee>,
     erasures: Erasures,
-    versions: BTreeMap<Digest, Position>,
+    versions: Map<Digest, Position>,
     floor: Position,
     fenced_floor: Position,
     awaiting_vouch: BTreeSet<SiteId>,
     tree: Tree,
-    times_ms: Vec<u64>,
+    times_ms: List<u64>,
     /// Each position at which [`Header::rosters`] changed, and to what.
-    rosters_roots: Vec<(Position, Hash)>,
+    rosters_roots: List<(Position, Hash)>,
     header: Option<Header>,
 }
 
@@ -91,13 +95,13 @@ impl State {
             invitations: BTreeMap::new(),
             lessees: BTreeSet::new(),
             erasures: Erasures::default(),
-            versions: BTreeMap::new(),
+            versions: Map::default(),
             floor: 0,
             fenced_floor: 0,
             awaiting_vouch: BTreeSet::new(),
             tree: Tree::default(),
-            times_ms: Vec::new(),
-            rosters_roots: Vec::new(),
+            times_ms: List::default(),
+            rosters_roots: List::default(),
             header: None,
         };
         charter.sites.iter().for_each(|&key| state.admit(key, None));
@@ -122,7 +126,7 @@ impl State {
         };
         self.tree.push(header.leaf());
         self.times_ms.push(entry.time_ms);
-        self.rosters_roots.extend(rosters.is_none().then_some((position, header.rosters)));
+        if rosters.is_none() { self.rosters_roots.push((position, header.rosters)); }
         self.header = Some(header);
     }
 
@@ -190,7 +194,7 @@ impl State {
             roster,
             commitment: None,
             seat,
-            contributions: Vec::new(),
+            contributions: List::default(),
         });
     }
 
@@ -316,8 +320,7 @@ impl State {
 
     /// [`Header::rosters`] of the entry at `position`.
     pub fn rosters_root_at(&self, position: Position) -> Hash {
-        let changes = self.rosters_roots.partition_point(|&(changed, _)| changed <= position);
-        self.rosters_roots[..changes].last().map_or(Hash::EMPTY, |&(_, root)| root)
+        self.rosters_roots.last_passing(|&(changed, _)| changed <= position).map_or(Hash::EMPTY, |(_, root)| root)
     }
 
     /// The ledger's head.
@@ -332,7 +335,7 @@ impl State {
 
     /// The wall time of the entry at `position`; nothing for position zero.
     pub fn time_ms(&self, position: Position) -> Option<u64> {
-        self.times_ms.get(position.checked_sub(1)? as usize).copied()
+        self.times_ms.get(position.checked_sub(1)? as usize)
     }
 
     /// What a client is told of the erasure of `token`.
@@ -355,7 +358,7 @@ impl State {
 
     /// The contributions in any version ever published.
     pub fn version(&self, name: Digest) -> Option<Vec<(SiteId, Digest)>> {
-        let position = *self.versions.get(&name)?;
+        let position = self.versions.get(name)?;
         let seats = self.members().filter_map(|(site, member)| Some((site, member.seated_at(position)?.1?)));
         Some(seats.collect())
     }
