@@ -205,8 +205,9 @@ impl Supervisor {
     /// Looks after the running member. Returns only with a reason to give it up.
     async fn watch(&self, resumed: bool) -> &'static str {
         let (mut stamped_at, mut claimed_at) = (None::<Instant>, Instant::now());
-        let mut excused_at = Instant::now();
+        let mut stuck = Duration::ZERO;
         loop {
+            let start = Instant::now();
             sleep(LOOK_EVERY).await;
             let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
             let status = status.ok().filter(|status| status.leader != 0);
@@ -226,15 +227,15 @@ impl Supervisor {
                     return "a majority of the hubs have lost theirs";
                 }
                 // A voter's data is precious while the others have no quorum, however long that lasts.
-                if can_resume && self.quorum(&seen).await.is_none() {
-                    excused_at = Instant::now();
-                }
-                if excused_at.elapsed() > STUCK_AFTER {
+                let excused = can_resume && self.quorum(&seen).await.is_none();
+                // Time for which the whole hub was paused is not the member's fault.
+                stuck = if excused { Duration::ZERO } else { stuck + start.elapsed().min(ASK_LIMIT) };
+                if stuck > STUCK_AFTER {
                     return "it does not find the cluster's leader";
                 }
                 continue;
             };
-            excused_at = Instant::now();
+            stuck = Duration::ZERO;
             let id = status.header.member_id;
             if status.is_learner {
                 // etcd refuses until the learner has caught up.
