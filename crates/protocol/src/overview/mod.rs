@@ -193,7 +193,9 @@ impl<'a> Overview<'a> {
         let moving = open.range(in_time..).copied().filter(|index| blocked.next_if_eq(index).is_none());
         let pressing = open.range(..in_time).copied().chain(self.blocked(in_time)).chain(moving);
         let pressing = pressing.take(if offset < open.len() { open.len() } else { 0 }).skip(offset);
-        let finished = (0..completed.len().saturating_sub(offset.saturating_sub(open.len()))).rev().map(|place| completed[place] as usize);
+        let finished = (0..completed.len().saturating_sub(offset.saturating_sub(open.len())))
+            .rev()
+            .map(|place| completed[place] as usize);
         let page =
             pressing.chain(finished).take(limit.min(PAGE_MAX) as usize).map(|index| self.status(index));
         (page.collect(), self.state.erasures().all().len() as u64)

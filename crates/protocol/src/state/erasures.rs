@@ -243,7 +243,7 @@ impl Erasures {
                 site,
                 newest
                     .map(|&(_, index)| self.all[index])
-.map(|(token, Erasure { accepted_ms, .. })| Request { token, accepted_ms })
+                    .map(|(token, Erasure { accepted_ms, .. })| Request { token, accepted_ms })
                     .collect(),
             )
         })

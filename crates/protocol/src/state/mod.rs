@@ -126,7 +126,9 @@ impl State {
         };
         self.tree.push(header.leaf());
         self.times_ms.push(entry.time_ms);
-        if rosters.is_none() { self.rosters_roots.push((position, header.rosters)); }
+        if rosters.is_none() {
+            self.rosters_roots.push((position, header.rosters));
+        }
         self.header = Some(header);
     }
 
@@ -320,7 +322,9 @@ impl State {
 
     /// [`Header::rosters`] of the entry at `position`.
     pub fn rosters_root_at(&self, position: Position) -> Hash {
-        self.rosters_roots.last_passing(|&(changed, _)| changed <= position).map_or(Hash::EMPTY, |(_, root)| root)
+        self.rosters_roots
+            .last_passing(|&(changed, _)| changed <= position)
+            .map_or(Hash::EMPTY, |(_, root)| root)
     }
 
     /// The ledger's head.

@@ -96,7 +96,8 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) {
-        let (_, page) = self.pages.range_mut(..=Some(key)).next_back().expect("no key is below the first page");
+        let (_, page) =
+            self.pages.range_mut(..=Some(key)).next_back().expect("no key is below the first page");
         let Page { keys, values } = Arc::make_mut(page);
         let at = match keys.binary_search(&key) {
             Ok(at) => return values[at] = value,
@@ -159,9 +160,15 @@ mod tests {
         let mut list = List::default();
         for length in 1..=20 {
             list.push(2 * length);
-            assert_eq!((list.len(), list.get(length - 1), list.get(length)), (length, Some(2 * length), None));
+            assert_eq!(
+                (list.len(), list.get(length - 1), list.get(length)),
+                (length, Some(2 * length), None)
+            );
             for limit in 0..45 {
-                assert_eq!(list.last_passing(|&item| item <= limit), list.iter().rfind(|&item| item <= limit));
+                assert_eq!(
+                    list.last_passing(|&item| item <= limit),
+                    list.iter().rfind(|&item| item <= limit)
+                );
             }
         }
         let clone = list.clone();

@@ -199,3 +199,23 @@ async fn either_of_a_sites_two_folders_restores_the_other() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn an_etcd_member_dies_with_a_hub_that_alone_is_killed() -> Result<()> {
+    let region = with_hubs(3).await?;
+    let folder = region.data("hub-2").join("ledger/etcd");
+    let is_member = |process: std::fs::DirEntry| {
+        let command = std::fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
+        command.split('\0').any(|argument| argument == folder.as_os_str())
+    };
+    let members =
+        || std::fs::read_dir("/proc").map(|all| all.flatten().map(is_member).filter(|&is| is).count());
+    assert_eq!(members()?, 1);
+    let hub = region.pid("hub-2").unwrap().to_string();
+    ensure!(std::process::Command::new("bash").args(["-c", "kill -KILL $0", &hub]).status()?.success());
+    eventually("the member is gone", PATIENCE, || async {
+        ensure!(members()? == 0, "it still runs");
+        Ok(())
+    })
+    .await
+}
