@@ -46,28 +46,53 @@ macro_rules! commands {
 
 // In the order of `--help`.
 commands! {
-    Synth => synth,
+    Demo => demo,
     Init => init,
     Run => run,
     Up => up,
+    Load => load,
+    Predict => predict,
+    Erase => erase,
+    Status => status,
     Verify => verify,
+    Audit => audit,
     Evaluate => evaluate,
     Model => model,
-    Audit => audit,
     Export => export,
     Learner => learner,
-    Recover => recover,
     Token => token,
     Invite => invite,
     Join => join,
     Remove => remove,
-    TasteParquet => taste_parquet,
-    Load => load,
-    Predict => predict,
-    Erase => erase,
+    Recover => recover,
+    Synth => synth,
     Bench => bench,
-    Status => status,
-    Demo => demo,
     Simulate => simulate,
+    TasteParquet => taste_parquet,
     Completions => completions,
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Command, CommandFactory};
+
+    const PREFACE: &str = "# Commands\n\nThis page is each command's `--help`. A test keeps it so; \
+        `UPDATE_EXPECT=1 cargo test --bin tamsin` rewrites it.\n";
+
+    fn describe(command: Command, name: &str, page: &mut String) {
+        let command = command.bin_name(name).term_width(110).disable_help_subcommand(true);
+        let help = command.clone().mut_args(|flag| flag.hide_env_values(true)).render_long_help().to_string();
+        let lines: Vec<_> = help.lines().map(str::trim_end).collect();
+        *page += &format!("\n## {name}\n\n```text\n{}\n```\n", lines.join("\n"));
+        for inner in command.get_subcommands().filter(|inner| !inner.is_hide_set()) {
+            describe(inner.clone(), &format!("{name} {}", inner.get_name()), page);
+        }
+    }
+
+    #[test]
+    fn the_reference_is_the_help() {
+        let mut page = PREFACE.to_owned();
+        describe(crate::Cli::command(), "tamsin", &mut page);
+        expect_test::expect_file!["../../../../docs/reference/commands.md"].assert_eq(&page);
+    }
 }

@@ -128,6 +128,23 @@ fn a_taken_port_or_broken_settings_say_what_to_do_and_change_nothing() -> Result
 }
 
 #[test]
+fn the_getting_started_guide_works_as_written() -> Result<()> {
+    let guide = include_str!("../../../../docs/guides/getting-started.md");
+    let script: String = guide.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();
+    // Borrows a cluster's folder and ports, in place of the usual ones.
+    let unused = Cluster::init(TAMSIN, Spec::new(3))?;
+    let port = unused.site(1).url().rsplit(':').next().unwrap();
+    let script = script.replace("init net", &format!("init net --base-port {port}"));
+    let prelude =
+        format!("tamsin=\"{TAMSIN}\"; PATH=\"${{tamsin%/*}}:$PATH\"; trap 'kill $! 2>/dev/null || :' EXIT");
+    let mut shell = Command::new("bash");
+    let output =
+        shell.args(["-euc", &format!("{prelude}\n{script}")]).current_dir(unused.scratch()).output()?;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+    Ok(())
+}
+
+#[test]
 fn the_demonstration_tells_the_whole_story() {
     assert!(tamsin(Path::new("."), "demo").succeeds().contains("All of that took"));
 }
@@ -145,4 +162,16 @@ fn the_benchmark_runs_every_scenario_and_sees_no_promise_broken() {
     }
     assert_ne!(scenarios["hospital-down"]["held_up"], 0);
     assert_eq!(report["full_retrain"]["same_version"], true);
+}
+
+#[tokio::test]
+async fn the_benchmark_runs_twice_against_a_federation_that_it_did_not_start() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
+    let line = "bench --cluster . --records 20k --storm 100 --scenarios storm --rate 100 --held-out 0";
+    let first = tamsin(cluster.dir(), line).json();
+    let second = tamsin(cluster.dir(), &format!("{line} --loaded")).json();
+    assert_eq!((&first["setting"]["records"], &first["full_retrain"]), (&json!(20_000), &Value::Null));
+    assert_eq!(second["scenarios"]["storm"]["erasures"], 100);
+    assert_eq!(cluster.site(1).get::<Value>("/v1/network").await?["backlog"]["complete"], 200);
+    Ok(())
 }
