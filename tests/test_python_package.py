@@ -25,7 +25,9 @@ def test_the_tutorial_runs(tmp_path):
     script = "".join(code if kind == "sh" else f"python - <<'END'\n{code}END\n" for kind, code in blocks)
     shutil.copy(ROOT / "python/examples/sepsis_net.py", tmp_path)
     path = os.pathsep.join([str(Path(TAMSIN).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
-    shell = subprocess.Popen(["bash", "-ec", script], cwd=tmp_path, env=os.environ | {"PATH": path}, process_group=0)
+    shell = subprocess.Popen(
+        ["bash", "-ec", script], cwd=tmp_path, env=os.environ | {"PATH": path}, process_group=0
+    )
     try:
         assert shell.wait(timeout=600) == 0
     finally:
@@ -38,7 +40,9 @@ def test_the_client(federation):
     net = federation(2).start()
     site = tamsin.Client.from_cluster(net.folder)
     # A filtered frame, whose index is no longer a range.
-    frame = pandas.concat([pandas.DataFrame({"patient_id": name, **STAY}) for name in "abc"]).query("patient_id != 'b'")
+    frame = pandas.concat([pandas.DataFrame({"patient_id": name, **STAY}) for name in "abc"]).query(
+        "patient_id != 'b'"
+    )
     assert site.load(frame) == tamsin.Loaded(stored=6, unchanged=0, suppressed=0)
     assert site.load(polars.DataFrame({"patient_id": "a", **STAY})).unchanged == 3
     with pytest.raises(tamsin.TamsinError, match="Pulse"):
@@ -46,7 +50,9 @@ def test_the_client(federation):
     assert tamsin.Client.from_cluster(net.folder, "site-2").load(frame[3:]).stored == 3
     net.settle()
 
-    assert site.predict(frame[["hour", "HR"]][:3].to_dict("records")).risk == site.predict_frame(frame).risks[2]
+    assert (
+        site.predict(frame[["hour", "HR"]][:3].to_dict("records")).risk == site.predict_frame(frame).risks[2]
+    )
 
     [erasure] = site.erase(["a"])
     assert erasure.state == "complete" and site.load(frame).suppressed == 3

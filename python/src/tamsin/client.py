@@ -155,6 +155,11 @@ class Client:
         """The proof of a complete erasure, to keep and to `verify`."""
         return self._call("GET", f"/v1/erasures/{erasure_id}/certificate").content
 
+    def placements(self, patient_ids: Sequence[str]) -> list[tuple[int, int] | None]:
+        """The shard and slice in which this site trains each patient, or None if it holds nothing of them."""
+        found = self._in_batches("/v1/placements", "patient_ids", patient_ids, reply="placements")
+        return [(places[0]["shard"], places[0]["slice"]) if places else None for places in found]
+
     def status(self) -> dict[str, Any]:
         """The site's state. `trouble` says why a learner is failing."""
         return dict(self._call("GET", "/v1/status").json())
@@ -166,13 +171,11 @@ class Client:
                 return
         raise TimeoutError(f"{status['site']} has not settled: {status['trouble'] or 'it is still training'}")
 
-    def _in_batches(self, route: str, key: str, ids: Sequence[str]) -> list[Any]:
+    def _in_batches(self, route: str, key: str, ids: Sequence[str], reply: str = "erasures") -> list[Any]:
         ids = list(ids)
         batches = (ids[start : start + _MAX_IDS] for start in range(0, len(ids), _MAX_IDS))
         return [
-            item
-            for batch in batches
-            for item in self._call("POST", route, json={key: batch}).json()["erasures"]
+            item for batch in batches for item in self._call("POST", route, json={key: batch}).json()[reply]
         ]
 
     def _send_table(self, route: str, table: Any) -> Any:
