@@ -36,7 +36,7 @@ class Trial:
 
     def evaluate(self, report):
         self.federation.settle()
-        flags = ["--compare", self.records, "--html", report.with_suffix(".html"), "--json"]
+        flags = ["--retrain", "--html", report.with_suffix(".html"), "--json"]
         findings = tamsin("evaluate", self.federation.folder, *self.held_out, *flags)
         report.with_suffix(".json").write_text(findings)
         print(report.name)

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tamsin_protocol::{Digest, Part, ShardHead, SiteId, Token};
+use tamsin_records::Row;
 
 use crate::disk::{Disk, SystemDisk};
 use crate::keys::Secret;
@@ -74,6 +75,13 @@ impl Inspection {
             }
         }
         Ok(Self { tokens, stray_bytes, checkpoints, frames, site: settings.site, secret, course })
+    }
+
+    /// The stays in the wanted shards, in order of token.
+    pub fn stays(&self) -> impl Iterator<Item = (Token, Vec<Row>)> {
+        self.frames
+            .values()
+            .flat_map(|frame| frame.chart().stays.into_values().map(|rows| (frame.token, rows)))
     }
 
     /// Trains one of the wanted shards slice by slice, and tells `progress` of each slice's rows.

@@ -120,17 +120,7 @@ impl Course {
         let charts: Vec<_> = patients.iter().map(Frame::chart).collect();
         let stays: Vec<&[Row]> =
             charts.iter().flat_map(|chart| chart.stays.values()).map(Vec::as_slice).collect();
-        self.train_stays(site, at, state, &stays)
-    }
-
-    pub(crate) fn train_stays(
-        &self,
-        site: SiteId,
-        at: Placement,
-        state: Vec<u8>,
-        stays: &[&[Row]],
-    ) -> Result<Vec<u8>, Error> {
-        Ok(self.learner.train(state, stays, self.seed(site, at.shard, at.slice + 1))?)
+        Ok(self.learner.train(state, &stays, self.seed(site, at.shard, at.slice + 1))?)
     }
 
     /// The seed with which a shard reaches `slices` slices. It owes nothing to any record.

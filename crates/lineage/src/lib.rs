@@ -27,7 +27,6 @@ mod lineages;
 mod load;
 mod pacing;
 mod placement;
-mod reference;
 mod replay;
 mod retry;
 mod schedule;

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use tamsin_client::shapes::MAX_IDS;
 use tamsin_client::{Client, retry};
 use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled};
-use tamsin_learn::Model;
-use tamsin_lineage::Course;
+use tamsin_learn::{Learner, Model};
+use tamsin_lineage::Inspection;
 use tamsin_node::SiteConfig;
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Contribution, Course, Digest, Manifest, Recipe};
 use tamsin_records::{Labels, Row, Stay, read_file};
 
 use crate::exit::Exit;
@@ -26,7 +25,7 @@ const STAYS_A_REQUEST: usize = 200;
 /// threshold, with intervals from resampling patients. The HTML and the JSON also have them by hospital, sex and age.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  tamsin evaluate net records/held-out.parquet --compare records --html report.html"
+    after_help = "Example:\n  tamsin evaluate net records/held-out.parquet --retrain --html report.html"
 )]
 pub struct Args {
     #[command(flatten)]
@@ -42,10 +41,9 @@ pub struct Args {
     resamples: u32,
     /// Compare with the same federation retrained from nothing, and with the same learner on all records pooled
     ///
-    /// FOLDER has what was loaded, as site-1.parquet, site-2.csv, site-3/ and so on; erased patients are left
-    /// out. This is for test federations: SITE must be the folder of all the nodes, since it needs their keys.
-    #[arg(long, value_name = "FOLDER")]
-    compare: Option<PathBuf>,
+    /// This reads every site's records, so it is for test federations: SITE must be the folder of all the nodes.
+    #[arg(long)]
+    retrain: bool,
     /// Write a report with plots
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
@@ -60,15 +58,16 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!((0.0..=1.0).contains(&threshold), "the threshold is a risk, from 0 to 1");
     let mut cohort = Cohort::default();
     for path in &args.held_out {
-        cohort.add(path.file_stem().unwrap_or(path.as_os_str()).to_string_lossy().into(), read(path)?);
+        let stays = read_file(path, Labels::Required).with_context(|| path.display().to_string())?.stays;
+        cohort.add(path.file_stem().unwrap_or(path.as_os_str()).to_string_lossy().into(), stays);
     }
     let site = target.site().await?;
     let (version, risks) = ask(&site, cohort.stays()).await?;
     let mut models = vec![Scored { name: "served".into(), risks }];
-    if let Some(records) = &args.compare {
+    if args.retrain {
         let course = retry(PATIENCE, || site.model()).await?.serving.course.into();
-        let hospitals = hospitals(&target, records, course).await?;
-        for (name, model) in [("retrained", retrained(&hospitals)?), ("pooled", pooled(&hospitals)?)] {
+        let records = Records::read(target.folder(), course)?;
+        for (name, model) in [("retrained", records.retrained()?), ("pooled", records.pooled()?)] {
             let risks = cohort.stays().par_iter().flat_map_iter(|stay| model.risks(&stay.rows)).collect();
             models.push(Scored { name: name.into(), risks });
         }
@@ -85,10 +84,6 @@ pub async fn run(args: Args) -> Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(())
-}
-
-fn read(path: &Path) -> Result<Vec<Stay>> {
-    Ok(read_file(path, Labels::Required).with_context(|| path.display().to_string())?.stays)
 }
 
 /// The site's risk for every row, all by one version.
@@ -109,84 +104,57 @@ async fn ask(site: &Client, stays: &[Stay]) -> Result<(Digest, Vec<f64>)> {
     Ok((version.context("there are no held-out records")?, risks))
 }
 
-/// A site, and the stays that it holds.
-struct Hospital {
-    config: SiteConfig,
-    course: Course,
-    stays: Vec<(Token, Stay)>,
+/// A test federation's records, read from its sites' own files.
+struct Records {
+    recipe: Recipe,
+    learner: Arc<dyn Learner>,
+    /// Each site's files, and its shards.
+    sites: Vec<(Inspection, Vec<u32>)>,
 }
 
-async fn hospitals(
-    target: &Target,
-    records: &Path,
-    course: tamsin_protocol::Course,
-) -> Result<Vec<Hospital>> {
-    let federation = Some(target.folder())
-        .filter(|folder| folder.join("cluster.json").exists())
-        .context("--compare needs SITE to be the folder that `tamsin init` made")?;
-    let entries = std::fs::read_dir(records).with_context(|| format!("cannot read {}", records.display()))?;
-    let paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    // One learner for all, so that they share its workers.
-    let (sites, mut hospitals) = (target.sites()?, Vec::new());
-    let learner = tamsin_worker::learner(&course.recipe, Some(&federation.join(sites[0].name())))?;
-    for site in &sites {
-        let config = SiteConfig::open(&federation.join(site.name()))?;
-        let mut stays = Vec::new();
-        for path in paths.iter().filter(|path| path.file_stem().is_some_and(|stem| stem == site.name())) {
-            stays.extend(still_held(site, read(path)?).await?);
-        }
-        let stays: Vec<_> =
-            stays.into_iter().map(|stay| (config.token_key.token(&stay.patient), stay)).collect();
-        let (found, held) = (rows(&stays), site.status().await?.records);
-        ensure!(
-            found == held,
-            "{} holds {held} records, but {} has {found} of them",
-            site.name(),
-            records.display()
-        );
-        let layout = config.layout.unwrap_or(course.layout);
-        hospitals.push(Hospital {
-            config,
-            stays,
-            course: Course { recipe: course.recipe.clone(), learner: learner.clone(), layout },
-        });
+impl Records {
+    fn read(folder: &Path, Course { recipe, layout }: Course) -> Result<Self> {
+        let sites =
+            Client::sites(folder).context("--retrain needs SITE to be the folder that `tamsin init` made")?;
+        let configs = sites.iter().map(|site| SiteConfig::open(&folder.join(site.name())));
+        let configs = configs.collect::<Result<Vec<_>, _>>()?;
+        // One learner for all, so that they share its workers.
+        let learner = tamsin_worker::learner(&recipe, configs.first().map(|config| config.folder.as_path()))?;
+        let inspect = |config: &SiteConfig| {
+            let layout = config.layout.unwrap_or(layout);
+            let course =
+                tamsin_lineage::Course { recipe: recipe.clone(), learner: Arc::clone(&learner), layout };
+            let shards: Vec<u32> = (0..layout.shards).collect();
+            Ok((Inspection::read(&tamsin_site::workshop_settings(config), course, &shards)?, shards))
+        };
+        let sites = configs.par_iter().map(inspect).collect::<Result<_>>()?;
+        Ok(Self { recipe, learner, sites })
     }
-    Ok(hospitals)
-}
 
-async fn still_held(site: &Client, stays: Vec<Stay>) -> Result<impl Iterator<Item = Stay>> {
-    let mut placements = Vec::new();
-    for stays in stays.chunks(MAX_IDS) {
-        let patients: Vec<_> = stays.iter().map(|stay| stay.patient.clone()).collect();
-        placements.extend(retry(PATIENCE, || site.placements(&patients)).await?);
+    fn retrained(&self) -> Result<Arc<dyn Model>> {
+        let bar = progress::bar("records retrained", None);
+        let contribute = |(site, shards): &(Inspection, Vec<u32>)| {
+            let retrained = shards.par_iter().map(|&shard| site.retrain(shard, |rows| bar.inc(rows)));
+            let retrained = retrained.collect::<Result<Vec<_>, _>>()?;
+            let shards = retrained.iter().filter_map(|shard| shard.heads.last().copied()).collect();
+            let rows = retrained.iter().map(|shard| shard.rows).sum();
+            let manifest =
+                Manifest { recipe: self.recipe.name(), shards, rows_serving: rows, rows_held: rows };
+            Ok(Arc::new(Contribution { manifest, parts: site.parts(&retrained)? }))
+        };
+        let contributions = self.sites.par_iter().map(contribute).collect::<Result<Vec<_>>>()?;
+        Ok(self.learner.model(&self.learner.merger().merge(&contributions)?)?)
     }
-    Ok(stays.into_iter().zip(placements).filter(|(_, places)| !places.is_empty()).map(|(stay, _)| stay))
-}
 
-fn rows(stays: &[(Token, Stay)]) -> u64 {
-    stays.iter().map(|(_, stay)| stay.rows.len() as u64).sum()
-}
-
-fn retrained(hospitals: &[Hospital]) -> Result<Arc<dyn Model>> {
-    let bar = progress::bar("records retrained", Some(hospitals.iter().map(|it| rows(&it.stays)).sum()));
-    let contribute = |Hospital { config, course, stays }: &Hospital| {
-        let stays = stays.iter().map(|(token, stay)| (*token, stay));
-        Ok(Arc::new(course.retrain(config.id, config.secret, stays, |rows| bar.inc(rows))?))
-    };
-    let contributions = hospitals.par_iter().map(contribute).collect::<Result<Vec<_>>>()?;
-    let learner = &hospitals[0].course.learner;
-    Ok(learner.model(&learner.merger().merge(&contributions)?)?)
-}
-
-fn pooled(hospitals: &[Hospital]) -> Result<Arc<dyn Model>> {
-    // In order of token, which is as good as shuffled.
-    let mut stays: Vec<_> = hospitals.iter().flat_map(|hospital| &hospital.stays).collect();
-    stays.sort_by_key(|(token, _)| *token);
-    let stays: Vec<&[Row]> = stays.into_iter().map(|(_, stay)| stay.rows.as_slice()).collect();
-    let Course { recipe, learner, .. } = &hospitals[0].course;
-    let bar = progress::bar("records trained pooled", None);
-    Ok(match recipe.learner.as_str() {
-        "curvature" => tamsin_learn::curvature::pooled(recipe, &stays)?,
-        _ => train_pooled(&**learner, &stays, |rows| bar.inc(rows))?,
-    })
+    fn pooled(&self) -> Result<Arc<dyn Model>> {
+        // In order of token, which is as good as shuffled.
+        let mut stays: Vec<_> = self.sites.iter().flat_map(|(site, _)| site.stays()).collect();
+        stays.sort_by_key(|(token, _)| *token);
+        let stays: Vec<&[Row]> = stays.iter().map(|(_, rows)| rows.as_slice()).collect();
+        let bar = progress::bar("records trained pooled", None);
+        Ok(match self.recipe.learner.as_str() {
+            "curvature" => tamsin_learn::curvature::pooled(&self.recipe, &stays)?,
+            _ => train_pooled(&*self.learner, &stays, |rows| bar.inc(rows))?,
+        })
+    }
 }
