@@ -123,8 +123,8 @@ impl Shift {
             report(Report::Purged(purges));
         }
         debts.attested(requests.attested);
-        for lineage in &mut self.lineages.active {
-            for (ticket, replacements) in lineage.collect() {
+        for (rank, lineage) in self.lineages.active.iter_mut().enumerate() {
+            for (ticket, replacements) in lineage.collect(rank == 0) {
                 debts.clear(lineage.id, ticket, &replacements);
             }
         }

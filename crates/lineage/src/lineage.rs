@@ -36,6 +36,8 @@ pub(crate) struct Lineage {
     setbacks: BTreeMap<u32, Setback>,
     /// Shards that have never been trained to the end.
     unfinished: Vec<u32>,
+    /// Whether it has ever had a checkpoint with a record in it.
+    has_learned: bool,
     /// Only while the lineage contributes.
     tallied: Option<Tallied>,
     /// The heads of the last contribution.
@@ -54,10 +56,21 @@ impl Lineage {
             (Keep::Head, Some(_)) => Box::new(Amend::new(tools.clone(), course.clone(), leftovers)),
             _ => Box::new(Replay::new(tools.clone(), course.clone(), leftovers)),
         };
-        let (setbacks, unfinished, contributed) = Default::default();
-        let mut lineage =
-            Self { id, course, trainer, jobs: 0, tools, setbacks, unfinished, tallied: None, contributed };
+        let (setbacks, unfinished, has_learned, contributed) = Default::default();
+        let mut lineage = Self {
+            id,
+            course,
+            trainer,
+            jobs: 0,
+            tools,
+            setbacks,
+            unfinished,
+            has_learned,
+            tallied: None,
+            contributed,
+        };
         lineage.unfinished = lineage.shards().filter(|&shard| !lineage.serves_all_of(shard)).collect();
+        lineage.has_learned = lineage.rows_serving() > 0;
         lineage
     }
 
@@ -93,11 +106,18 @@ impl Lineage {
     }
 
     /// Takes in the jobs that have ended. Returns the erasures that they retrained, with their replacements.
-    pub fn collect(&mut self) -> Vec<(Ticket, Vec<ShardHead>)> {
+    ///
+    /// A candidate whose learner does not run at this site has nothing to forget, so it holds up no erasure.
+    pub fn collect(&mut self, is_contributing: bool) -> Vec<(Ticket, Vec<ShardHead>)> {
         let mut cleared = Vec::new();
         while let Some(ended) = self.trainer.collect() {
             self.jobs -= 1;
             cleared.extend(ended.cleared);
+            self.has_learned |= self.trainer.serving(ended.shard).is_some_and(|head| head.ancestry.rows > 0);
+            if ended.result.is_err() && !self.has_learned && !is_contributing {
+                cleared
+                    .extend(self.trainer.release(ended.shard).into_iter().map(|ticket| (ticket, Vec::new())));
+            }
             match ended.result {
                 Ok(()) => drop(self.setbacks.remove(&ended.shard)),
                 Err(error) => self.set_back(ended.shard, &error),

@@ -71,7 +71,7 @@ impl Lineages {
     /// Drops the dismissed lineages whose jobs have all ended, and names them.
     pub fn drop_dismissed(&mut self) -> Vec<LineageId> {
         let has_ended = |lineage: &mut Lineage| {
-            lineage.collect();
+            lineage.collect(false);
             lineage.jobs == 0
         };
         self.leaving.extract_if(.., has_ended).map(|lineage| lineage.id).collect()

@@ -130,6 +130,12 @@ impl Trainer for Replay {
         held.map_or(Vec::new(), |first| history.skip(first.slice as usize).collect())
     }
 
+    fn release(&mut self, shard: u32) -> Vec<Ticket> {
+        let tickets = self.schedule.release(shard);
+        self.first_slices.retain(|ticket, _| !tickets.contains(ticket));
+        tickets
+    }
+
     fn lose(&mut self, shard: u32) {
         self.roll_back(Placement { shard, slice: self.schedule.kept(shard).saturating_sub(1) });
     }

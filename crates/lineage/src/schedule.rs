@@ -181,6 +181,11 @@ impl Schedule {
         });
     }
 
+    /// Takes the erasures that wait for a shard's next run off the schedule.
+    pub fn release(&mut self, shard: u32) -> Vec<Ticket> {
+        self.update(shard, |shard| std::mem::take(&mut shard.waiting))
+    }
+
     /// Changes a shard, and then its place in the queue.
     fn update<T>(&mut self, number: u32, change: impl FnOnce(&mut Shard) -> T) -> T {
         let shard = &mut self.shards[number as usize];

@@ -99,6 +99,11 @@ pub(crate) trait Trainer: Send {
     /// What [`Self::serving`] gave cannot be read.
     fn lose(&mut self, shard: u32);
 
+    /// After a failed job, stops waiting to retrain the shard's erasures, and names them.
+    fn release(&mut self, _shard: u32) -> Vec<Ticket> {
+        Vec::new()
+    }
+
     /// The next job among the shards that are `ready`.
     fn next_job(&mut self, urgency: Urgency, ready: &dyn Fn(u32) -> bool) -> Option<Job>;
 
