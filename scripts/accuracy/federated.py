@@ -28,8 +28,8 @@ ERASED_SHARE = 0.05
 class Trial:
     """A loaded federation, and the patients that judge it."""
 
-    def __init__(self, federation, records, held_out):
-        self.federation, self.records, self.held_out = federation, records, held_out
+    def __init__(self, federation, held_out):
+        self.federation, self.held_out = federation, held_out
 
     def erase(self, patients):
         tamsin("erase", self.federation.folder, "--timeout", "10min", *patients)
@@ -55,7 +55,7 @@ def trial(training, test, flags=()):
         with contextlib.closing(Federation(scratch / "net", HOSPITALS, *flags)) as federation:
             federation.start()
             tamsin("load", federation.folder, scratch / "records")
-            yield Trial(federation, scratch / "records", held_out)
+            yield Trial(federation, held_out)
 
 
 def main(data, out):

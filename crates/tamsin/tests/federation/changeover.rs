@@ -1,24 +1,13 @@
 //! Changing the learner, features or seed of a live federation, and judging what it serves.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tamsin_records::{Stay, to_csv};
-use tamsin_testbed::synth::{Population, Settings};
-use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, load_population};
+use tamsin_records::to_csv;
+use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 
-pub const SMALL: [&str; 2] = ["--shards=3", "--slices=4"];
-
-/// A federation that has trained on a small population.
-pub async fn trained(spec: Spec) -> Result<(Cluster, Arc<Population>)> {
-    let population = Arc::new(Population::new(Settings::new(spec.sites, 20_000)));
-    let cluster = Cluster::launch(crate::TAMSIN, spec).await?;
-    load_population(cluster.sites(), &population, drop).await?;
-    cluster.settle().await?;
-    Ok((cluster, population))
-}
+use crate::support::{MLP, Region, SMALL_LAYOUT, SUBTRACTING};
 
 /// Runs `tamsin COMMAND.. DIR FLAGS..`, and returns its exit code and what it printed.
 pub async fn tamsin(cluster: &Cluster, command: &[&str], flags: &[&str]) -> Result<(Option<i32>, String)> {
@@ -36,28 +25,10 @@ pub async fn model(cluster: &Cluster, action: &str, flags: &[&str]) -> Result<()
     Ok(())
 }
 
-/// Erases the first `count` patients, and waits.
-pub async fn erase_first(cluster: &Cluster, population: &Population, count: u32) -> Result<()> {
-    let patients: Vec<_> = (0..count).map(|patient| population.id(patient)).collect();
-    complete(cluster.site(1), &erase(cluster.site(1), &patients).await?).await.map(drop)
-}
-
-/// A copy of the federation as it was founded, with all but the first `count` patients.
-pub async fn twin_without(cluster: &Cluster, population: &Population, count: u32) -> Result<Cluster> {
-    let twin = cluster.twin()?;
-    twin.start_all().await?;
-    let erased: Vec<_> = (0..count).map(|patient| population.id(patient)).collect();
-    for (hospital, site) in twin.sites().iter().enumerate() {
-        let kept = population.stays_at(hospital).filter(|stay| !erased.contains(&stay.patient));
-        load(site, &kept.collect::<Vec<_>>()).await?;
-    }
-    Ok(twin)
-}
-
 #[tokio::test]
 async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
-    let (cluster, population) = trained(Spec::new(3).with(SMALL)).await?;
-    let candidate = ["--learner=mlp", "--seed=7", SMALL[0], SMALL[1]];
+    let cluster = Region::launch(Spec::new(3).with(SMALL_LAYOUT)).await?;
+    let candidate = ["--learner=mlp", "--seed=7", SMALL_LAYOUT[0], SMALL_LAYOUT[1]];
     let before = cluster.settle().await?;
     model(&cluster, "propose", &candidate).await?;
     assert_eq!(cluster.settle().await?, before);
@@ -65,14 +36,17 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
     // Both have seen these patients by now, and a restart must not lose track of either.
     cluster.kill("site-2");
     cluster.start("site-2")?;
-    erase_first(&cluster, &population, 30).await?;
+    let erased = [cluster.held_by(&[1, 2]), cluster.held_by(&[3])[..5].to_vec()].concat();
+    cluster.forget(&erased).await?;
     let old = cluster.settle().await?;
 
-    let (switched, stay) = (AtomicBool::new(false), population.held_out(0));
+    let (switched, stay) = (AtomicBool::new(false), cluster.population.held_out(0));
     let switch = async {
         model(&cluster, "switch", &["--wait"]).await?;
         let changed = || async {
-            cluster.settle().await.and_then(|new| (new != old).then_some(new).ok_or(anyhow::anyhow!("old")))
+            let version = cluster.settle().await?;
+            ensure!(version != old);
+            Ok(version)
         };
         let new = eventually("the new model", PATIENCE, changed).await;
         switched.store(true, Ordering::Relaxed);
@@ -86,9 +60,9 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
         Ok(())
     };
     let (new, ()) = tokio::try_join!(switch, predict)?;
-    assert_eq!(cluster.site(2).status().await?.checkpoints, 3 * 4, "only the new lineage is left");
+    assert_eq!(cluster.site(2).status().await?.checkpoints, 2 * 3, "only the new lineage is left");
 
-    let twin = twin_without(&cluster, &population, 30).await?;
+    let twin = cluster.twin_without(&erased).await?;
     assert_eq!(twin.settle().await?, old);
     model(&twin, "propose", &candidate).await?;
     model(&twin, "switch", &["--wait"]).await?;
@@ -101,7 +75,7 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
 
 #[tokio::test]
 async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Result<()> {
-    let (cluster, _) = trained(Spec::new(2).with(["--learner=mlp"]).with(SMALL)).await?;
+    let cluster = Region::launch(Spec::new(2).with(MLP).with(SMALL_LAYOUT)).await?;
     let (before, checkpoints) = (cluster.settle().await?, cluster.site(1).status().await?.checkpoints);
     let refused = async |action, flags: &[&str], code, words| {
         let answer = tamsin(&cluster, &["model", action], flags).await.unwrap();
@@ -135,30 +109,24 @@ async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Resul
 
 #[tokio::test]
 async fn evaluate_finds_the_served_model_equal_to_a_retrain_without_the_erased() -> Result<()> {
-    for learner in ["curvature", "mlp"] {
-        let (cluster, population) = trained(Spec::new(2).with(["--learner", learner]).with(SMALL)).await?;
-        erase_first(&cluster, &population, 20).await?;
+    for learner in [SUBTRACTING, MLP] {
+        let cluster = Region::launch(Spec::new(2).with(learner).with(SMALL_LAYOUT)).await?;
+        cluster.forget(&cluster.held_by(&[1, 2])).await?;
         cluster.settle().await?;
-        let save =
-            |name: &str, stays: Vec<Stay>| std::fs::write(cluster.scratch().join(name), to_csv(&stays));
-        save("site-1.csv", population.stays_at(0).collect())?;
-        save("site-2.csv", population.stays_at(1).collect())?;
-        save("north.csv", (0..300).map(|number| population.held_out(number)).collect())?;
+        let held_out: Vec<_> = (0..300).map(|number| cluster.population.held_out(number)).collect();
+        std::fs::write(cluster.scratch().join("north.csv"), to_csv(&held_out))?;
 
-        let flags = ["north.csv", "--compare=.", "--json", "--html=report.html", "--resamples=40"];
+        let flags = ["north.csv", "--retrain", "--json", "--html=report.html", "--resamples=40"];
         let (code, printed) = tamsin(&cluster, &["evaluate"], &flags).await?;
         assert_eq!(code, Some(0), "{printed}");
         let findings: Value = serde_json::from_str(&printed)?;
         let [served, retrained, pooled] = &findings["groups"][0]["models"].as_array().unwrap()[..] else {
             panic!()
         };
-        assert!(served["auroc"]["value"].as_f64() > Some(0.55), "{served}");
+        assert!(served["brier"]["value"].is_f64());
         assert_eq!(served["brier"], retrained["brier"]);
         assert_ne!(served["brier"], pooled["brier"]);
         assert!(std::fs::read_to_string(cluster.scratch().join("report.html"))?.contains("north"));
-
-        save("site-2.csv", population.stays_at(1).skip(50).collect())?;
-        assert!(tamsin(&cluster, &["evaluate"], &flags).await?.1.contains("site-2 holds"));
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use tamsin_client::{Client, retry};
 use tamsin_protocol::Token;
 use tamsin_records::{PatientId, Stay};
 use tamsin_testbed::synth::{Population, Settings};
-use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually, load_population};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, load_population};
 
 use crate::TAMSIN;
 
@@ -75,6 +75,23 @@ impl Region {
     /// The stays at the site of this number.
     pub fn stays(&self, site: usize) -> Vec<Stay> {
         self.population.stays_at(site - 1).collect()
+    }
+
+    /// Erases `patients`, and waits until that is complete.
+    pub async fn forget(&self, patients: &[PatientId]) -> Result<()> {
+        complete(self.site(1), &erase(self.site(1), patients).await?).await.map(drop)
+    }
+
+    /// A running copy of the federation as it was founded, loaded with everyone but `patients`.
+    pub async fn twin_without(&self, patients: &[PatientId]) -> Result<Cluster> {
+        let twin = self.twin()?;
+        twin.start_all().await?;
+        for (number, site) in (1..).zip(twin.sites()) {
+            let mut stays = self.stays(number);
+            stays.retain(|stay| !patients.contains(&stay.patient));
+            load(site, &stays).await?;
+        }
+        Ok(twin)
     }
 
     /// The bits of `site`'s answers for a few patients whom nobody holds.

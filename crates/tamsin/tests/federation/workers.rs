@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use tamsin_client::shapes::State;
-use tamsin_testbed::synth::Population;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
 use tempfile::TempDir;
 
-use crate::changeover::{SMALL, erase_first, model, trained, twin_without};
+use crate::changeover::model;
+use crate::support::{Region, SMALL_LAYOUT, fenced};
 
 const SOURCE: &str = include_str!("learners/flaky.py");
 
@@ -37,7 +37,7 @@ impl Flaky {
     }
 
     fn spec(&self, sites: usize) -> Spec {
-        Spec::new(sites).with(["--worker", &self.command()]).with(SMALL)
+        Spec::new(sites).with(["--worker", &self.command()]).with(SMALL_LAYOUT)
     }
 }
 
@@ -52,20 +52,16 @@ async fn has_trouble(cluster: &Cluster, words: &str) -> Result<()> {
 
 /// Erases `patient` while training fails with `words`, and requires that it completes only after `mend`.
 async fn erase_through_trouble(
-    cluster: &Cluster,
-    (population, patient): (&Population, u32),
+    cluster: &Region,
+    patient: u32,
     words: &str,
     mend: impl FnOnce() -> std::io::Result<()>,
 ) -> Result<()> {
     let site = cluster.site(1);
-    let ids = erase(site, &[population.id(patient)]).await?;
+    let ids = erase(site, &[cluster.population.id(patient)]).await?;
     has_trouble(cluster, words).await?;
-    let fenced = || async {
-        ensure!(site.erasure(ids[0]).await?.state == State::Fenced);
-        Ok(())
-    };
-    eventually("the erasure to be fenced, and no more", PATIENCE, fenced).await?;
-    site.predict(&population.held_out(0).rows).await?;
+    assert_eq!(fenced(site, ids[0]).await?.state, State::Fenced);
+    site.predict(&cluster.population.held_out(0).rows).await?;
     assert_eq!(site.erasure(ids[0]).await?.waiting_for, ["site-1"]);
     mend()?;
     complete(site, &ids).await?;
@@ -77,7 +73,7 @@ async fn erase_through_trouble(
 #[tokio::test]
 async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> {
     let flaky = Flaky::new()?;
-    let (cluster, population) = trained(flaky.spec(1)).await?;
+    let cluster = Region::launch(flaky.spec(1)).await?;
     let faults = [
         ("crash", "crashed"),
         ("nan", "not finite"),
@@ -99,17 +95,18 @@ async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> 
                 .map_err(std::io::Error::other)
                 .and(fs::remove_file(flaky.file("fault")))
         };
-        erase_through_trouble(&cluster, (&population, patient), words, mend).await?;
+        erase_through_trouble(&cluster, patient, words, mend).await?;
     }
     assert!(!cluster.log("site-1").contains("chatter"), "what a learner prints may hold records");
-    assert_eq!(twin_without(&cluster, &population, 4).await?.settle().await?, cluster.settle().await?);
+    let erased = [0, 1, 2, 3].map(|patient| cluster.population.id(patient));
+    assert_eq!(cluster.twin_without(&erased).await?.settle().await?, cluster.settle().await?);
     Ok(())
 }
 
 #[tokio::test]
 async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -> Result<()> {
     let flaky = Flaky::new()?;
-    let (cluster, population) = trained(flaky.spec(1)).await?;
+    let cluster = Region::launch(flaky.spec(1)).await?;
     let before = cluster.settle().await?;
     cluster.kill("site-1");
     fs::write(flaky.file("flaky.py"), SOURCE.replace("0.9 *", "0.8 *"))?;
@@ -117,14 +114,14 @@ async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -
     assert_eq!(cluster.settle().await?, before);
 
     let mend = || fs::write(flaky.file("flaky.py"), SOURCE);
-    erase_through_trouble(&cluster, (&population, 0), "the learner has changed: flaky.py is", mend).await
+    erase_through_trouble(&cluster, 0, "the learner has changed: flaky.py is", mend).await
 }
 
 #[tokio::test]
 async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Result<()> {
     let flaky = Flaky::new()?;
-    let (cluster, population) = trained(Spec::new(2).with(SMALL)).await?;
-    model(&cluster, "propose", &["--worker", &flaky.command(), SMALL[0], SMALL[1]]).await?;
+    let cluster = Region::launch(Spec::new(2).with(SMALL_LAYOUT)).await?;
+    model(&cluster, "propose", &["--worker", &flaky.command(), SMALL_LAYOUT[0], SMALL_LAYOUT[1]]).await?;
     let told = || async {
         let stragglers = cluster.site(1).model().await?.waiting_for;
         ensure!(stragglers.iter().filter(|site| site.reason.contains("learner install")).count() == 2);
@@ -132,7 +129,7 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
     };
     eventually("both sites to say what they lack", PATIENCE, told).await?;
     // A candidate that has seen nobody holds up no erasure.
-    erase_first(&cluster, &population, 5).await?;
+    cluster.forget(&cluster.held_by(&[1])[..5]).await?;
 
     let sites = ["site-1", "site-2"].map(|site| cluster.dir().join(site));
     assert!(
@@ -145,8 +142,8 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
             .success()
     );
     model(&cluster, "switch", &["--wait"]).await?;
-    erase_first(&cluster, &population, 10).await?;
+    cluster.forget(&cluster.held_by(&[1, 2])).await?;
     assert_eq!(cluster.site(2).model().await?.serving.course.learner, "python");
-    cluster.site(2).predict(&population.held_out(0).rows).await?;
+    cluster.site(2).predict(&cluster.population.held_out(0).rows).await?;
     Ok(())
 }
