@@ -23,7 +23,7 @@ pub fn train_pooled(
     stays: &[&[Row]],
     progress: impl Fn(u64),
 ) -> Result<Arc<dyn Model>, Error> {
-    let (validation, training) = stays.split_at((stays.len() / VALIDATION_ONE_IN).min(VALIDATION_STAYS_MAX));
+    let (validation, training) = split(stays);
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut seed = || std::array::from_fn(|_| random.next_u32() as u8);
     let mut checkpoint = learner.start(seed())?;
@@ -54,4 +54,17 @@ pub fn train_pooled(
         }
     }
     Ok(best)
+}
+
+type Stays<'a> = Vec<&'a [Row]>;
+
+/// The stays for validation, and the rest. Septic ones are counted apart, so that even a few give it one.
+fn split<'a>(stays: &[&'a [Row]]) -> (Stays<'a>, Stays<'a>) {
+    let one_in = VALIDATION_ONE_IN.max(stays.len() / VALIDATION_STAYS_MAX);
+    let mut counts = [0; 2];
+    stays.iter().partition(|stay| {
+        let count = &mut counts[usize::from(stay.iter().any(|row| row.label == Some(true)))];
+        *count += 1;
+        *count % one_in == 1
+    })
 }

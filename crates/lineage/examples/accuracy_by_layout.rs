@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tamsin_lineage::Course;
-use tamsin_protocol::{Digest, Layout, SiteId, Token};
+use tamsin_lineage::{Course, Inspection};
+use tamsin_protocol::{Digest, Layout, Token};
 use tamsin_records::{Labels, Stay, read_file};
 
 const SEEDS: u64 = 3;
@@ -46,7 +46,7 @@ fn auroc(learner: &str, stays: &[Stay], shard_records: u64, slices: u32, seed: u
     let recipe = tamsin_learn::default_recipe(learner, seed)?;
     let layout = Layout { shards: (records / shard_records).max(1) as u32, slices };
     let course = Course { learner: tamsin_learn::learner(&recipe)?, recipe, layout };
-    let contribution = course.retrain(SiteId(1), [1; 32], training, |_| ())?;
+    let contribution = Inspection::imagine(course.clone(), training).contribution(|_| ())?;
     let model = course.learner.model(&course.learner.merger().merge(&[Arc::new(contribution)])?)?;
     let scored = held_out.iter().flat_map(|(_, stay)| {
         model.risks(&stay.rows).into_iter().zip(stay.rows.iter().map(|row| row.label == Some(true)))

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tamsin_protocol::{Digest, Part, ShardHead, SiteId, Token};
-use tamsin_records::Row;
+use tamsin_protocol::{Contribution, Digest, Manifest, Part, ShardHead, SiteId, Token};
+use tamsin_records::{Row, Stay};
 
 use crate::disk::{Disk, SystemDisk};
 use crate::keys::Secret;
-use crate::store::{Folders, Frame};
+use crate::store::{Chart, Folders, Frame};
 use crate::{Course, Error, Placement, Settings};
 
 /// What a scan of every byte found.
@@ -75,6 +75,29 @@ impl Inspection {
             }
         }
         Ok(Self { tokens, stray_bytes, checkpoints, frames, site: settings.site, secret, course })
+    }
+
+    /// What a scan would find at a site that held these stays and had no checkpoints. For experiments.
+    pub fn imagine<'a>(course: Course, stays: impl IntoIterator<Item = (Token, &'a Stay)>) -> Self {
+        let (secret, mut charts) = (Secret([1; 32]), BTreeMap::<Token, Chart>::new());
+        for (token, stay) in stays {
+            charts.entry(token).or_default().merge(secret.encounter(token, &stay.encounter), &stay.rows);
+        }
+        let frames =
+            charts.iter().map(|(&token, chart)| (token, Frame::new(&secret, token, 0, chart))).collect();
+        let (tokens, checkpoints) = (charts.into_keys().collect(), BTreeSet::new());
+        Self { tokens, stray_bytes: 0, checkpoints, frames, site: SiteId(1), secret, course }
+    }
+
+    /// Retrains every shard, and gives what the site would then contribute.
+    pub fn contribution(&self, progress: impl Fn(u64)) -> Result<Contribution, Error> {
+        let all = (0..self.course.layout.shards).map(|shard| self.retrain(shard, &progress));
+        let all = all.collect::<Result<Vec<_>, _>>()?;
+        let shards = all.iter().filter_map(|shard| shard.heads.last().copied()).collect();
+        let rows = all.iter().map(|shard| shard.rows).sum();
+        let manifest =
+            Manifest { recipe: self.course.recipe.name(), shards, rows_serving: rows, rows_held: rows };
+        Ok(Contribution { manifest, parts: self.parts(&all)? })
     }
 
     /// The stays in the wanted shards, in order of token.

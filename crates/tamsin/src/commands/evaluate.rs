@@ -10,7 +10,7 @@ use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled};
 use tamsin_learn::{Learner, Model};
 use tamsin_lineage::Inspection;
 use tamsin_node::SiteConfig;
-use tamsin_protocol::{Contribution, Course, Digest, Manifest, Recipe};
+use tamsin_protocol::{Course, Digest, Recipe};
 use tamsin_records::{Labels, Row, Stay, read_file};
 
 use crate::exit::Exit;
@@ -108,8 +108,7 @@ async fn ask(site: &Client, stays: &[Stay]) -> Result<(Digest, Vec<f64>)> {
 struct Records {
     recipe: Recipe,
     learner: Arc<dyn Learner>,
-    /// Each site's files, and its shards.
-    sites: Vec<(Inspection, Vec<u32>)>,
+    sites: Vec<Inspection>,
 }
 
 impl Records {
@@ -125,7 +124,7 @@ impl Records {
             let course =
                 tamsin_lineage::Course { recipe: recipe.clone(), learner: Arc::clone(&learner), layout };
             let shards: Vec<u32> = (0..layout.shards).collect();
-            Ok((Inspection::read(&tamsin_site::workshop_settings(config), course, &shards)?, shards))
+            Ok(Inspection::read(&tamsin_site::workshop_settings(config), course, &shards)?)
         };
         let sites = configs.par_iter().map(inspect).collect::<Result<_>>()?;
         Ok(Self { recipe, learner, sites })
@@ -133,22 +132,14 @@ impl Records {
 
     fn retrained(&self) -> Result<Arc<dyn Model>> {
         let bar = progress::bar("records retrained", None);
-        let contribute = |(site, shards): &(Inspection, Vec<u32>)| {
-            let retrained = shards.par_iter().map(|&shard| site.retrain(shard, |rows| bar.inc(rows)));
-            let retrained = retrained.collect::<Result<Vec<_>, _>>()?;
-            let shards = retrained.iter().filter_map(|shard| shard.heads.last().copied()).collect();
-            let rows = retrained.iter().map(|shard| shard.rows).sum();
-            let manifest =
-                Manifest { recipe: self.recipe.name(), shards, rows_serving: rows, rows_held: rows };
-            Ok(Arc::new(Contribution { manifest, parts: site.parts(&retrained)? }))
-        };
+        let contribute = |site: &Inspection| Ok(Arc::new(site.contribution(|rows| bar.inc(rows))?));
         let contributions = self.sites.par_iter().map(contribute).collect::<Result<Vec<_>>>()?;
         Ok(self.learner.model(&self.learner.merger().merge(&contributions)?)?)
     }
 
     fn pooled(&self) -> Result<Arc<dyn Model>> {
         // In order of token, which is as good as shuffled.
-        let mut stays: Vec<_> = self.sites.iter().flat_map(|(site, _)| site.stays()).collect();
+        let mut stays: Vec<_> = self.sites.iter().flat_map(Inspection::stays).collect();
         stays.sort_by_key(|(token, _)| *token);
         let stays: Vec<&[Row]> = stays.iter().map(|(_, rows)| rows.as_slice()).collect();
         let bar = progress::bar("records trained pooled", None);
