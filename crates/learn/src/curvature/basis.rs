@@ -12,7 +12,12 @@ pub(super) const TERM_LIMIT: f32 = 127.0;
 /// Bounds a checkpoint at 16 MB, and a merge at about a second.
 const TERMS_MAX: usize = 2000;
 /// Adding this to a small float rounds it to a whole number, which the float's low bits then spell.
-pub(super) const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
+const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
+
+/// A term as an integer. Unlike a cast, this is cheap in a vector register.
+pub(super) fn whole(term: f32) -> i16 {
+    (term + ROUNDER).to_bits() as i16
+}
 
 /// The terms in order: a constant, each input, each bend's ramps, and each product of two factors.
 pub(super) struct Basis {

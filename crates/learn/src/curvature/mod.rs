@@ -25,7 +25,7 @@ use tamsin_protocol::{Contribution, Digest, Part, Recipe};
 use tamsin_records::Row;
 
 use self::basis::{Basis, TERM_LIMIT};
-use self::gram::Batch;
+use self::gram::{Batch, Kernel};
 use self::model::{Fit, Scorer};
 use self::settings::Settings;
 use crate::features::Features;
@@ -40,13 +40,14 @@ struct Form {
     settings: Settings,
     /// The widest instructions at hand. They change the speed and never a result.
     arch: Arch,
+    kernel: Kernel,
 }
 
 impl Form {
     fn new(recipe: &Recipe) -> Result<Self, Error> {
         let features = Features::parse(&recipe.features)?;
         let settings = Settings::parse(&recipe.settings)?;
-        Ok(Self { basis: Basis::new(&features, &settings)?, features, settings, arch: Arch::new() })
+        Ok(Self { basis: Basis::new(&features, &settings)?, features, settings, arch: Arch::new(), kernel: Kernel::fastest() })
     }
 
     /// The triangle's columns: the terms, then the label.
@@ -63,7 +64,7 @@ impl Form {
             total.ok_or(Error::Malformed("checkpoint: it never held these records".into()))?.to_le_bytes();
 
         let weights = [1, i32::from(self.settings.septic_weight)];
-        let mut batches = weights.map(|weight| Batch::new(self.arch, self.side(), sign * weight));
+        let mut batches = weights.map(|weight| Batch::new(self.kernel, self.side(), sign * weight));
         let mut columns = Vec::with_capacity(self.side());
         for stay in stays {
             self.features.each(stay, |row, inputs| {

@@ -96,19 +96,21 @@ fn every_instruction_set_gives_the_same_bits() {
 }
 
 #[test]
-fn sums_in_floats_equal_sums_in_integers_at_the_largest_values() {
-    let (side, weight) = (53, -255);
-    let value = |hour: usize, column: usize| [127, -127, hour as i64 % 128][column % 3];
-    let mut cells = vec![[0; 8]; triangle::cells(side)];
-    let mut batch = Batch::new(Arch::new(), side, weight);
-    for hour in 0..1500 {
-        batch.push(&(0..side).map(|column| value(hour, column) as f32).collect::<Vec<_>>(), &mut cells);
-    }
-    batch.flush(&mut cells);
-    for row in 0..side {
-        for (column, cell) in cells[triangle::row(row)].iter().enumerate() {
-            let sum: i64 = (0..1500).map(|hour| value(hour, row) * value(hour, column)).sum();
-            assert_eq!(i64::from_le_bytes(*cell), sum * i64::from(weight));
+fn every_kernel_sums_exactly_at_the_largest_values() {
+    let (side, weight, hours) = (75, -255, 1501);
+    let value = |hour: usize, column: usize| [127, -127, ((hour + column) % 128) as i64][column % 3];
+    for kernel in Kernel::available() {
+        let mut cells = vec![[0; 8]; triangle::cells(side)];
+        let mut batch = Batch::new(kernel, side, weight);
+        for hour in 0..hours {
+            batch.push(&(0..side).map(|column| value(hour, column) as f32).collect::<Vec<_>>(), &mut cells);
+        }
+        batch.flush(&mut cells);
+        for row in 0..side {
+            for (column, cell) in cells[triangle::row(row)].iter().enumerate() {
+                let sum: i64 = (0..hours).map(|hour| value(hour, row) * value(hour, column)).sum();
+                assert_eq!(i64::from_le_bytes(*cell), sum * i64::from(weight), "{kernel:?}");
+            }
         }
     }
 }
