@@ -21,6 +21,8 @@ use crate::{Course, Error, Link, Placement};
 
 /// Loads are added in portions of about this many rows, since an erasure may have to wait for one.
 const PORTION_ROWS: u32 = 2048;
+/// A job with more patients than this takes long enough to delay a prediction, so it gives way to them.
+const BRIEF_EDITS: usize = 4;
 /// An erasure of very many patients is decoded this many at a time.
 const DECODED_AT_ONCE: usize = 512;
 /// How long a head stays in memory only, in case it changes again.
@@ -253,7 +255,7 @@ impl Trainer for Amend {
             }
         }
         let pending = self.next_edits(number, urgency);
-        let (edits, bulk) = (pending.edits.clone(), urgency > Urgency::Retraction && !pending.catches_up);
+        let (edits, bulk) = (pending.edits.clone(), pending.edits.len() > BRIEF_EDITS);
         self.shards[number as usize].pending = Some(pending);
         Some(self.job(number, bulk, move |tools, course| {
             amend(tools, course, number, head, &edits).map(Done::Amended)

@@ -66,7 +66,9 @@ impl Batch {
                 let sums = tile(&self.panels[top / PANEL], top % PANEL, across);
                 for (row, sums) in (top..self.side).zip(&sums) {
                     for (cell, sum) in cells[triangle::row(row)][left..].iter_mut().zip(sums) {
-                        *cell = i64::from_le_bytes(*cell).wrapping_add(i64::from(sum * self.weight)).to_le_bytes();
+                        *cell = i64::from_le_bytes(*cell)
+                            .wrapping_add(i64::from(sum * self.weight))
+                            .to_le_bytes();
                     }
                 }
             }
@@ -92,7 +94,10 @@ impl Kernel {
     pub fn available() -> impl Iterator<Item = Self> {
         let candidates = [
             #[cfg(target_arch = "x86_64")]
-            (is_x86_feature_detected!("avx512vnni") && is_x86_feature_detected!("avx512f"), Instructions::Vnni),
+            (
+                is_x86_feature_detected!("avx512vnni") && is_x86_feature_detected!("avx512f"),
+                Instructions::Vnni,
+            ),
             #[cfg(target_arch = "x86_64")]
             (is_x86_feature_detected!("avx2"), Instructions::Avx2),
             (true, Instructions::Portable),

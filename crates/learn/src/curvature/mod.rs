@@ -47,7 +47,13 @@ impl Form {
     fn new(recipe: &Recipe) -> Result<Self, Error> {
         let features = Features::parse(&recipe.features)?;
         let settings = Settings::parse(&recipe.settings)?;
-        Ok(Self { basis: Basis::new(&features, &settings)?, features, settings, arch: Arch::new(), kernel: Kernel::fastest() })
+        Ok(Self {
+            basis: Basis::new(&features, &settings)?,
+            features,
+            settings,
+            arch: Arch::new(),
+            kernel: Kernel::fastest(),
+        })
     }
 
     /// The triangle's columns: the terms, then the label.

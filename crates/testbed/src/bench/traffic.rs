@@ -124,7 +124,7 @@ impl Traffic {
         let pacer = Pacer { doors, odds: cumulative(weights), questions, rate, controls: controls.clone() };
         let (opened, open) = tokio::sync::oneshot::channel();
         let pacer = thread::spawn(move || {
-            let threads = thread::available_parallelism()?.get().div_ceil(8);
+            let threads = thread::available_parallelism()?.get().div_ceil(4);
             let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
             runtime.block_on(pacer.connect());
             _ = opened.send(());
