@@ -90,6 +90,7 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
     press(page, "button", "Print")
     expect(page.frame_locator("iframe").locator("body")).to_contain_text(net.erase("site-1", ["MRN-everywhere"])[0])
     page.keyboard.press("Escape")
+    expect(page.get_by_role("button", name="Request ").first).to_be_focused()
 
     press(page, "link", "Requests")
     with page.expect_download() as download:

@@ -54,11 +54,23 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The hubs have no quorum, so nothing is acknowledged or served."}
 
+  - name: a rolled-back ledger
+    interval: 1m
+    input_series:
+      - {series: 'tamsin_halted{instance="a"}', values: 0x4 1x4}
+    alert_rule_test:
+      - {alertname: TamsinLedgerHalted, eval_time: 4m, exp_alerts: []}
+      - alertname: TamsinLedgerHalted
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The ledger was rolled back, and all has stopped until it is recovered."}
+
   - name: a site in trouble
     interval: 1m
     input_series:
       - {series: 'tamsin_records_missing{instance="a"}', values: 0x9 1x9}
-      - {series: 'tamsin_training_trouble{instance="a"}', values: 0x9 1x9}
+      - {series: 'tamsin_trouble{instance="a"}', values: 0x9 1x9}
       - {series: 'tamsin_disk_size_bytes{instance="a"}', values: 100x20}
       - {series: 'tamsin_disk_free_bytes{instance="a"}', values: 10x9 9x9}
       - {series: 'tamsin_webhook_failing{instance="a"}', values: 0x9 1x40}
@@ -70,12 +82,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a lacks records that it once confirmed."}
-      - {alertname: TamsinTrainingStuck, eval_time: 14m, exp_alerts: []}
-      - alertname: TamsinTrainingStuck
+      - {alertname: TamsinSiteInTrouble, eval_time: 14m, exp_alerts: []}
+      - alertname: TamsinSiteInTrouble
         eval_time: 15m
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "a cannot train or purge."}
+            exp_annotations: {summary: "a is in trouble; `tamsin status` says which."}
       - {alertname: TamsinDiskLow, eval_time: 14m, exp_alerts: []}
       - alertname: TamsinDiskLow
         eval_time: 15m

@@ -1,4 +1,4 @@
-# What to do about each alert is in docs/guides/runbooks.md, under the alert's name.
+# What to do about each alert is in docs/guides/monitoring.md.
 groups:
   - name: tamsin
     rules:
@@ -35,6 +35,12 @@ groups:
         annotations:
           summary: A hub is down or behind.
 
+      - alert: TamsinLedgerHalted
+        expr: max(tamsin_halted) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The ledger was rolled back, and all has stopped until it is recovered.
+
       - alert: TamsinRecordsMissing
         expr: tamsin_records_missing == 1
         for: 5m
@@ -42,12 +48,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks records that it once confirmed."
 
-      - alert: TamsinTrainingStuck
-        expr: tamsin_training_trouble == 1
+      - alert: TamsinSiteInTrouble
+        expr: tamsin_trouble == 1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot train or purge."
+          summary: "{{ $labels.instance }} is in trouble; `tamsin status` says which."
 
       # An erasure writes the new files before it deletes the old ones, so it needs room.
       - alert: TamsinDiskLow

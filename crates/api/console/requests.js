@@ -46,7 +46,7 @@ export function requestsPage(signal) {
   ];
 }
 
-export function backlogTiles({ backlog, as_of }) {
+function backlogTiles({ backlog, as_of }) {
   const { overdue, blocked, open, complete, oldest_accepted_at } = backlog;
   const oldest = open && duration(Math.max(0, Date.parse(as_of) - Date.parse(oldest_accepted_at)));
   return [

@@ -7,10 +7,8 @@ use axum::http::header::{
 };
 use axum::response::Redirect;
 use axum::routing::get;
-
-/// Nothing inline, nothing from elsewhere, and no framing.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
-                      base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+use base64::prelude::{BASE64_STANDARD, Engine};
+use sha2::{Digest, Sha256};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -29,18 +27,26 @@ const FILES: [(&str, &str, &str); 12] = [
     ("site.js", SCRIPT, include_str!("../console/site.js")),
 ];
 
+/// Nothing from elsewhere, no framing, and nothing inline but the style of the printable certificate.
+fn policy() -> String {
+    let print_style = BASE64_STANDARD.encode(Sha256::digest(tamsin_proof::PRINT_STYLE));
+    format!(
+        "default-src 'none'; script-src 'self'; style-src 'self' 'sha256-{print_style}'; img-src 'self'; \
+         connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+    )
+}
+
 pub fn routes() -> Router {
     let to_console = || get(async || Redirect::temporary("/console/"));
     let mut router = Router::new().route("/", to_console()).route("/console", to_console());
     for (name, media_type, text) in FILES {
         let headers = [
             (CONTENT_TYPE, media_type),
-            (CONTENT_SECURITY_POLICY, POLICY),
             (X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (REFERRER_POLICY, "no-referrer"),
             (CACHE_CONTROL, "no-cache"),
         ];
-        router = router.route(&format!("/console/{name}"), get((headers, text)));
+        router = router.route(&format!("/console/{name}"), get((headers, [(CONTENT_SECURITY_POLICY, policy())], text)));
     }
     router
 }

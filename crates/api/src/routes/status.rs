@@ -102,7 +102,7 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Whether records that were once confirmed are lacking",
         status.records_missing,
     );
-    scrape.gauge("training_trouble", "Whether training or purging cannot go on", status.trouble.is_some());
+    scrape.gauge("trouble", "Whether the site's status names a trouble", status.trouble.is_some());
     scrape.gauge("checkpoints", "Checkpoints on disk", status.checkpoints);
     scrape.gauge("checkpoint_bytes", "Their size", status.checkpoint_bytes);
     scrape.gauge(
