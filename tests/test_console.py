@@ -2,7 +2,7 @@
 
 import re
 import shutil
-import time
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from federation import PATIENCE_SECONDS, ROOT, tamsin
@@ -111,10 +111,18 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
         expect(first).to_contain_text(text)
     expect(tile(page, "Blocked")).to_have_text("1")
     shoot(page, "requests")
-    started = time.monotonic()
+
+    # The console goes by the hub's clock, which cannot be wound forward, so its word is changed on the way.
+    def four_days_later(route):
+        network = net.persist("site-1", "/v1/network")
+        route.fulfill(json={**network, "as_of": (datetime.now(UTC) + timedelta(days=4, minutes=30)).isoformat()})
+
+    page.route("**/v1/network", four_days_later)
+    expect(first).to_contain_text("overdue by 24 h")
+    page.unroute_all(behavior="wait")
+
     page.get_by_role("button", name="Next").press("Enter")
     expect(page.get_by_text("26–50 of 100,000")).to_be_visible()
-    print(f"turning a page took {time.monotonic() - started:.3f} s")
     expect(page.get_by_role("button", name="Next")).to_be_focused()
     expect(page.locator("tbody tr")).to_have_count(25)
 

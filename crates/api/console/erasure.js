@@ -36,7 +36,7 @@ function showErasure(id) {
     if (proof.hasChildNodes()) return;
     const erasure = await ask(`/v1/erasures/${id}`);
     const waiting = erasure.waiting_for.length > 0 && h("p", `Waiting for ${erasure.waiting_for.join(", ")}${erasure.reason ? ` (${erasure.reason})` : ""}.`);
-    show(timeline, steps(erasure), waiting, progress(erasure, Date.now()));
+    show(timeline, steps(erasure), waiting, erasure.reason && h("p.error", erasure.reason), progress(erasure, Date.now()));
     if (erasure.state === "complete") show(proof, await certificate(id));
   });
 }
