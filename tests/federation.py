@@ -51,7 +51,9 @@ class Federation:
     def __init__(self, folder, sites, *flags):
         tamsin("init", folder, "--sites", sites, "--base-port", free_ports(4 * (sites + 5)), *flags)
         self.folder = folder
-        self.nodes = {node["name"]: node for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
+        self.nodes = {
+            node["name"]: node for node in json.loads((folder / "cluster.json").read_text())["nodes"]
+        }
         self.sites = [name for name, node in self.nodes.items() if node["role"] == "site"]
         self.processes = {}
 
@@ -114,6 +116,9 @@ class Federation:
     def settle(self):
         def is_settled():
             statuses = [self.call(site, "/v1/status").json() for site in self.sites if site in self.processes]
-            return all(status["settled"] for status in statuses) and len({s["model_version"] for s in statuses}) == 1
+            return (
+                all(status["settled"] for status in statuses)
+                and len({s["model_version"] for s in statuses}) == 1
+            )
 
         eventually(is_settled)

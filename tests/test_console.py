@@ -20,8 +20,14 @@ def page():
         page = browser.new_page(ignore_https_errors=True, viewport={"width": 1280, "height": 860})
         page.set_default_timeout(1000 * PATIENCE_SECONDS)
         page.on("pageerror", lambda error: faults.append(error))
-        page.on("console", lambda message: "Content Security Policy" in message.text and faults.append(message.text))
-        page.on("request", lambda sent: ("//127.0.0.1:" not in sent.url or "MRN" in sent.url) and faults.append(sent.url))
+        page.on(
+            "console",
+            lambda message: "Content Security Policy" in message.text and faults.append(message.text),
+        )
+        page.on(
+            "request",
+            lambda sent: ("//127.0.0.1:" not in sent.url or "MRN" in sent.url) and faults.append(sent.url),
+        )
         yield page
     assert faults == []
 
@@ -65,7 +71,9 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
     sign_in(page, net, net.token("site-1"))
     press(page, "link", "Erase")
     registry = tmp_path / "registry.csv"
-    registry.write_text('\ufeffname,patient_id\r\n"Doe, J",MRN-everywhere\r\nRoe,MRN-2-7\r\nPoe,<b>MRN</b>\r\nRoe,MRN-2-7\r\n')
+    registry.write_text(
+        '\ufeffname,patient_id\r\n"Doe, J",MRN-everywhere\r\nRoe,MRN-2-7\r\nPoe,<b>MRN</b>\r\nRoe,MRN-2-7\r\n'
+    )
     page.get_by_label("Or a registry file").set_input_files(registry)
     shoot(page, "name")
     press(page, "button", "Review")
@@ -88,7 +96,9 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
         press(page, "button", "Download certificate")
     tamsin("verify", download.value.path(), "--trust", net.folder / "trust.json")
     press(page, "button", "Print")
-    expect(page.frame_locator("iframe").locator("body")).to_contain_text(net.erase("site-1", ["MRN-everywhere"])[0])
+    expect(page.frame_locator("iframe").locator("body")).to_contain_text(
+        net.erase("site-1", ["MRN-everywhere"])[0]
+    )
     page.keyboard.press("Escape")
     expect(page.get_by_role("button", name="Request ").first).to_be_focused()
 
@@ -115,7 +125,9 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
     # The console goes by the hub's clock, which cannot be wound forward, so its word is changed on the way.
     def four_days_later(route):
         network = net.persist("site-1", "/v1/network")
-        route.fulfill(json={**network, "as_of": (datetime.now(UTC) + timedelta(days=4, minutes=30)).isoformat()})
+        route.fulfill(
+            json={**network, "as_of": (datetime.now(UTC) + timedelta(days=4, minutes=30)).isoformat()}
+        )
 
     page.route("**/v1/network", four_days_later)
     expect(first).to_contain_text("overdue by 24 h")
@@ -136,7 +148,9 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
     press(page, "link", "Network")
     expect(tile(page, "Hospitals online")).to_have_text("2 of 3")
     expect(page.locator(".hospitals .away")).to_contain_text("owes 1")
-    expect(page.locator(".hospitals .away").get_by_role("img")).to_have_accessible_name("0 serving, 0 rolled back, 4 withdrawn")
+    expect(page.locator(".hospitals .away").get_by_role("img")).to_have_accessible_name(
+        "0 serving, 0 rolled back, 4 withdrawn"
+    )
     shoot(page, "network")
     net.start("site-3")
     expect(tile(page, "Complete")).to_have_text("100,000")
@@ -166,5 +180,11 @@ def test_registry_files_are_read_exactly_or_refused(page, federation):
     read = "async text => { try { return (await import('./registry.js')).patientIds(text) } catch (e) { return e.message } }"
     assert page.evaluate(read, " a \n\nb\r\na") == ["a", "b"]
     assert page.evaluate(read, 'x;Patient_ID\n1;" a;""b"" "\n') == [' a;"b" ']
-    for ambiguous, line in [("a\nb,c", 2), ("mrn,name\na,b", 1), ('a\n"b', 2), ("patient_id,x\n,1", 2), ("é" * 65, 1)]:
+    for ambiguous, line in [
+        ("a\nb,c", 2),
+        ("mrn,name\na,b", 1),
+        ('a\n"b', 2),
+        ("patient_id,x\n,1", 2),
+        ("é" * 65, 1),
+    ]:
         assert f"line {line} " in page.evaluate(read, ambiguous)

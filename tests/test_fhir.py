@@ -26,11 +26,17 @@ def loinc(*codes):
 
 
 def measured(codes, value, unit):
-    return {"code": loinc(*codes), "valueQuantity": {"value": value, "system": "http://unitsofmeasure.org", "code": unit}}
+    return {
+        "code": loinc(*codes),
+        "valueQuantity": {"value": value, "system": "http://unitsofmeasure.org", "code": unit},
+    }
 
 
 def observation(clock, fields, patient="p1", encounter="e1"):
-    links = {"subject": {"reference": f"Patient/{patient}"}, "encounter": {"reference": f"Encounter/{encounter}"}}
+    links = {
+        "subject": {"reference": f"Patient/{patient}"},
+        "encounter": {"reference": f"Encounter/{encounter}"},
+    }
     return Observation(status="final", effectiveDateTime=f"2026-03-01T{clock}:00Z", **links, **fields)
 
 
@@ -57,10 +63,18 @@ def view(net, observations):
     (service,) = net.call("site-1", "/cds-services").json()["services"]
     bundle = Bundle(type="searchset", entry=[{"resource": each} for each in observations] or None)
     answers = {"Patient": PATIENT, "Encounter": ENCOUNTER, "Observation": bundle}
-    prefetch = {key: as_json(answers[query.split("/")[0].split("?")[0]]) for key, query in service["prefetch"].items()}
+    prefetch = {
+        key: as_json(answers[query.split("/")[0].split("?")[0]]) for key, query in service["prefetch"].items()
+    }
     context = {"userId": "Practitioner/1", "patientId": "p1", "encounterId": "e1"}
-    call = {"hook": service["hook"], "hookInstance": "d1577c69-dfbe-44ad-ba6d-3e05e953b2ea", "context": context}
-    (card,) = net.persist("site-1", f"/cds-services/{service['id']}", json={**call, "prefetch": prefetch})["cards"]
+    call = {
+        "hook": service["hook"],
+        "hookInstance": "d1577c69-dfbe-44ad-ba6d-3e05e953b2ea",
+        "context": context,
+    }
+    (card,) = net.persist("site-1", f"/cds-services/{service['id']}", json={**call, "prefetch": prefetch})[
+        "cards"
+    ]
     assert len(card["summary"]) < 140 and card["source"]["label"]
     return card
 
@@ -90,7 +104,9 @@ def test_a_card_has_the_risk_of_the_same_chart_sent_as_hours(net):
 
 def test_a_refusal_is_a_card_that_says_why(net):
     assert "no vital sign" in refusal(view(net, []))
-    assert "another patient" in refusal(view(net, [*CHART, observation("09:50", measured(["8867-4"], 60, "/min"), "p2")]))
+    assert "another patient" in refusal(
+        view(net, [*CHART, observation("09:50", measured(["8867-4"], 60, "/min"), "p2")])
+    )
     unfetched = {"hook": "patient-view", "context": {"patientId": "p1"}}
     assert net.call("site-1", "/cds-services/sepsis-risk", json=unfetched).status_code == 412
 
@@ -115,8 +131,14 @@ def test_an_unknown_unit_is_refused_until_the_hospital_adds_it(net):
         (export / f"{name}.ndjson").write_text("".join(each.model_dump_json() + "\n" for each in resources))
     labels = net.folder / "labels.csv"
     labels.write_text("patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T15:30:00Z\n")
-    assert json.loads(tamsin("load", net.folder / "site-1", export, "--fhir-labels", labels, "--json"))["stored"] == 2
+    assert (
+        json.loads(tamsin("load", net.folder / "site-1", export, "--fhir-labels", labels, "--json"))["stored"]
+        == 2
+    )
 
     same = "patient_id,encounter_id,hour,O2Sat,FiO2,HR,Temp,SBP,DBP,Age,Gender,SepsisLabel\n"
     same += "p1,e1,1,94,0.4,,,,,75,0,0\np1,e1,3,,,128,39,88,50,75,0,1\n"
-    assert net.persist("site-1", "/v1/records", data=same, headers={"Content-Type": "text/csv"})["unchanged"] == 2
+    assert (
+        net.persist("site-1", "/v1/records", data=same, headers={"Content-Type": "text/csv"})["unchanged"]
+        == 2
+    )

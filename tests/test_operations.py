@@ -24,7 +24,9 @@ class Receiver(HTTPServer):
         self.notices = []
 
     def told(self, kind):
-        return [erasure for notice in self.notices if notice["type"] == kind for erasure in notice["erasures"]]
+        return [
+            erasure for notice in self.notices if notice["type"] == kind for erasure in notice["erasures"]
+        ]
 
 
 class Delivery(BaseHTTPRequestHandler):
@@ -89,7 +91,9 @@ def test_metrics_feed_every_alert_and_follow_a_failure(federation):
     net.load("site-2", ["MRN-4711"])
     net.settle()
     site, hub = metrics(net, "site-1"), metrics(net, "hub-1")
-    assert set(re.findall(r"tamsin_\w+", (ROOT / "deploy/prometheus/alerts.yml").read_text())) <= set(site) | set(hub)
+    assert set(re.findall(r"tamsin_\w+", (ROOT / "deploy/prometheus/alerts.yml").read_text())) <= set(
+        site
+    ) | set(hub)
     assert (site["tamsin_records"], site["tamsin_hubs_voting"], hub["tamsin_leading"]) == (8, 1, 1)
     eventually(lambda: all(net.call(node, "/readyz").ok for node in net.nodes))
 

@@ -46,7 +46,8 @@ pub fn routes() -> Router {
             (REFERRER_POLICY, "no-referrer"),
             (CACHE_CONTROL, "no-cache"),
         ];
-        router = router.route(&format!("/console/{name}"), get((headers, [(CONTENT_SECURITY_POLICY, policy())], text)));
+        router = router
+            .route(&format!("/console/{name}"), get((headers, [(CONTENT_SECURITY_POLICY, policy())], text)));
     }
     router
 }

@@ -63,6 +63,13 @@ fn forbid_core_dumps() {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // `println!` panics when its reader has gone, as `head` does. Shells expect a quiet 128 + SIGPIPE.
+        if panic
+            .payload_as_str()
+            .is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
+        {
+            std::process::exit(141);
+        }
         if !tamsin_records::panic_is_contained() {
             report(panic);
             std::process::abort();
