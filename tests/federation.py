@@ -57,12 +57,15 @@ class Federation:
         self.sites = [name for name, node in self.nodes.items() if node["role"] == "site"]
         self.processes = {}
 
+    def launch(self, name):
+        with open(self.folder / f"{name}.log", "a") as log:
+            command = [TAMSIN, "run", self.folder / name, "--log-format", "json"]
+            self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0)
+
     def start(self, *names):
         """Starts these nodes, or all, and waits until they answer."""
         for name in names or self.nodes:
-            with open(self.folder / f"{name}.log", "a") as log:
-                command = [TAMSIN, "run", self.folder / name, "--log-format", "json"]
-                self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0)
+            self.launch(name)
         for name in names or self.nodes:
             eventually(lambda: self.call(name, "/healthz").ok)
         return self

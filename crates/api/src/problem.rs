@@ -61,6 +61,7 @@ impl Refusal {
             }
             Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::Site(Site::Removed) => (StatusCode::FORBIDDEN, "removed"),
             Self::NoRoute => (StatusCode::NOT_FOUND, "no-route"),
             Self::Unknown(_) | Self::Site(Site::NotFound) => (StatusCode::NOT_FOUND, "unknown"),
             Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "wrong-method"),

@@ -136,7 +136,7 @@ impl SiteConfig {
             threads: settings.training.threads.map_or_else(default_threads, |threads| threads.get().into()),
             listen: settings.https.listen,
             url: settings.https.host.url(settings.https.listen.port()),
-            tls: tls::server_config(&folder, &settings.https)?,
+            tls: tls::server_config(&folder, &id.to_string(), &settings.https)?,
             access: Arc::new(Gate::open(&folder)?),
             hubs: settings.hubs,
             webhook: settings.webhook,
@@ -208,7 +208,7 @@ impl HubConfig {
             },
             ledger: ledger(&folder, settings.ledger),
             https_listen: settings.https.listen,
-            tls: tls::server_config(&folder, &settings.https)?,
+            tls: tls::server_config(&folder, &format!("hub-{index}"), &settings.https)?,
         })
     }
 }

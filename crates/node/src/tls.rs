@@ -27,13 +27,13 @@ pub fn provider() -> Arc<CryptoProvider> {
     PROVIDER.clone()
 }
 
-pub(crate) fn server_config(folder: &Path, settings: &Https) -> Result<Arc<ServerConfig>, Error> {
+pub(crate) fn server_config(folder: &Path, node: &str, settings: &Https) -> Result<Arc<ServerConfig>, Error> {
     let source = match &settings.own_certificate {
         Some(own) => Source::Files { chain: folder.join(&own.chain), key: folder.join(&own.key) },
         None => {
-            let path = folder.join(files::ISSUER);
-            let issuer = Authority::from_credential(read(&path, &folder.join(files::ISSUER_KEY))?)
-                .map_err(|problem| Error::invalid(&path, format_args!("{problem} (in it, or in its key)")))?;
+            let key = folder.join(files::ISSUER_KEY);
+            let issuer = Authority::delegated(node, read(&folder.join(files::ISSUER), &key)?)
+                .map_err(|problem| Error::invalid(&key, problem))?;
             Source::Issuer {
                 issuer: Box::new(issuer),
                 host: settings.host.clone(),

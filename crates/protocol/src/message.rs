@@ -109,6 +109,8 @@ pub enum Reply {
     Unavailable(String),
     /// It is against the rules, for this reason.
     Forbidden(String),
+    /// The site has been removed, and may only attest.
+    Removed,
 }
 
 /// From a hub to a site.

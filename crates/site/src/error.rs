@@ -20,6 +20,9 @@ pub enum Error {
     /// The erasure has no certificate yet.
     #[error("the erasure is not complete yet")]
     NotComplete,
+    /// The site has no say in the federation any more.
+    #[error("this hospital was removed from the federation")]
+    Removed,
     /// It is against the rules.
     #[error("{0}")]
     Invalid(String),
@@ -41,6 +44,7 @@ impl From<Reply> for Error {
     fn from(reply: Reply) -> Self {
         match reply {
             Reply::Unavailable(reason) => Self::Unavailable { reason },
+            Reply::Removed => Self::Removed,
             Reply::Forbidden(reason) => Self::Invalid(reason),
             _ => Self::unavailable("the hub's reply does not fit the request"),
         }

@@ -2,8 +2,13 @@
 
 use std::fmt::Write;
 
+use std::fmt;
+use std::marker::PhantomData;
+
 use axum::Json;
 use axum::extract::State;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use tamsin_client::shapes::Prediction;
@@ -43,9 +48,10 @@ pub async fn discover() -> Json<Value> {
 pub struct Call {
     #[schema(inline)]
     hook: Hook,
+    #[serde(deserialize_with = "object")]
     #[schema(inline)]
     context: Context,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "object")]
     #[schema(inline)]
     prefetch: Prefetch,
 }
@@ -75,6 +81,24 @@ struct Prefetch {
     #[serde(default, deserialize_with = "present")]
     #[schema(value_type = Option<Object>)]
     observations: Option<Option<Resource>>,
+}
+
+/// Serde would also take a list, for the fields in order.
+fn object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
+    struct Fields<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Fields<T> {
+        type Value = T;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<T, A::Error> {
+            T::deserialize(MapAccessDeserializer::new(fields))
+        }
+    }
+    deserializer.deserialize_map(Fields(PhantomData))
 }
 
 /// In CDS Hooks a null means "there is none", and an absent key "I did not look".

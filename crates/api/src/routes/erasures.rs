@@ -136,9 +136,10 @@ pub async fn preview(
 pub struct Window {
     /// How many to skip.
     #[serde(default)]
+    #[param(format = "uint64")]
     offset: u64,
     /// How many to give: 100 unless told, and never more than 1,000.
-    #[param(nullable = false)]
+    #[param(format = "uint64", nullable = false)]
     limit: Option<u64>,
 }
 

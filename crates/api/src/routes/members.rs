@@ -43,7 +43,7 @@ pub async fn invite(
     responses(
         (status = 204, description = "The removal is in the ledger."),
         (status = 404, description = "That is not the name of a site."),
-        (status = 422, description = "The federation has no such site, or has removed this one."),
+        (status = 422, description = "The federation has no such site, or it is this one."),
     )
 )]
 pub async fn remove(
@@ -51,6 +51,10 @@ pub async fn remove(
     Who(caller): Who,
     Named(site): Named<SiteId>,
 ) -> Result<StatusCode> {
+    // So a slip of the finger cannot leave a federation with no site that could invite another.
+    if site == app.site.config().id {
+        return Err(Refusal::Invalid("a hospital is removed by another; ask at a different site".into()));
+    }
     tracing::info!(who = caller.name, %site, "removal requested");
     app.site.govern(Decree::Remove(site)).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -38,9 +38,10 @@ impl Authority {
         Ok(Self { certificate: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
     }
 
-    pub fn from_credential(credential: Credential) -> Result<Self, rcgen::Error> {
-        let issuer = Issuer::from_ca_cert_pem(&credential.certificate, KeyPair::from_pem(&credential.key)?)?;
-        Ok(Self { issuer, certificate: credential.certificate })
+    /// The issuer that [`delegate`](Self::delegate) made for `node`. Its name is worked out again, not parsed:
+    /// the library panics on some damaged names.
+    pub fn delegated(node: &str, Credential { certificate, key }: Credential) -> Result<Self, rcgen::Error> {
+        Ok(Self { issuer: Issuer::new(issuer_params(node), KeyPair::from_pem(&key)?), certificate })
     }
 
     /// An issuer for `node` that can certify `host` and nothing else.
@@ -53,7 +54,7 @@ impl Authority {
             )),
         };
         let permitted_subtrees = host.certified_names().into_iter().map(subtree).collect();
-        let mut params = authority_params(&format!("{node} issuer"), 0);
+        let mut params = issuer_params(node);
         params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
         self.sign(params)
     }
@@ -74,6 +75,10 @@ impl Authority {
         let key = KeyPair::generate()?;
         Ok(Credential { certificate: params.signed_by(&key, &self.issuer)?.pem(), key: key.serialize_pem() })
     }
+}
+
+fn issuer_params(node: &str) -> CertificateParams {
+    authority_params(&format!("{node} issuer"), 0)
 }
 
 fn authority_params(name: &str, authorities_below: u8) -> CertificateParams {

@@ -168,9 +168,7 @@ impl Draft<'_> {
             Call::Erase(_) | Call::Query(_) | Call::Govern(_) if halted => {
                 Reply::Unavailable("the ledger was rolled back and is being recovered".into())
             }
-            _ if removed && !halted => {
-                Reply::Forbidden("this hospital was removed from the federation".into())
-            }
+            _ if removed && !halted => Reply::Removed,
             Call::Erase(tokens) => {
                 let accepted_ms = self.wall_ms;
                 self.erase(site, tokens.iter().map(|&token| Request { token, accepted_ms }));

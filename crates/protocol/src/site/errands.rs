@@ -191,7 +191,7 @@ impl Session {
             refusal => {
                 // A removed hospital can enrol nobody, and no erasure would ever find a stray that it kept.
                 let strays: Vec<Token> = self.holdings.strays().collect();
-                if matches!(refusal, Reply::Forbidden(_)) && !strays.is_empty() {
+                if refusal == Reply::Removed && !strays.is_empty() {
                     self.holdings.refuse(&strays);
                     self.erase_before_offering(core, strays);
                 }

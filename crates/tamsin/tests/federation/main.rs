@@ -17,6 +17,7 @@ mod resharding;
 mod secrecy;
 mod support;
 mod traces;
+mod up;
 mod workers;
 
 /// The binary under test.
