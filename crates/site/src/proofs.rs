@@ -7,25 +7,25 @@ use tamsin_protocol::{Answer, Query, Token, Wanted};
 use crate::{Error, Site};
 
 impl Site {
-    /// The certificate of a complete erasure, and what it shows.
+    /// Checks the hub's evidence for the erasure `id`, and signs it. This takes a millisecond or more.
     ///
     /// It verifies only with this site's own answer to the roll call, so its head is one that the site had
     /// found to extend all the history it has seen.
-    pub async fn certificate(&self, id: Token) -> Result<(Signed<Certificate>, Explanation), Error> {
-        let evidence: Evidence = self.proof(Wanted::Certificate(id)).await?;
+    pub fn certify(
+        &self,
+        id: Token,
+        evidence: Evidence,
+    ) -> Result<(Signed<Certificate>, Explanation), Error> {
         if evidence.id != id {
             return Err(Error::unavailable("the hub sent the evidence of another erasure"));
         }
-        let config = self.config.clone();
-        let issue = move || {
-            let certificate =
-                Signed::new(evidence.into(), &config.trust.origin, config.id, &config.signing_key);
-            certificate.verify(&config.trust).map(|explanation| (certificate, explanation))
-        };
-        tokio::task::spawn_blocking(issue).await.map_err(|_| Error::stopping())?.map_err(|invalid| {
+        let config = &self.config;
+        let certificate = Signed::new(evidence.into(), &config.trust.origin, config.id, &config.signing_key);
+        let explanation = certificate.verify(&config.trust).map_err(|invalid| {
             tracing::error!(%invalid, "the hub's evidence of an erasure does not hold");
             Error::unavailable(format!("the hub's evidence does not hold: {invalid}"))
-        })
+        })?;
+        Ok((certificate, explanation))
     }
 
     /// A proof as the hub gave it, of the type that `wanted` describes.

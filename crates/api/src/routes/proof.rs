@@ -6,6 +6,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
 use tamsin_proof::audit::Challenge;
+use tamsin_proof::{Certificate, Explanation, Signed};
 use tamsin_protocol::{Position, Token, Wanted};
 use utoipa::IntoParams;
 
@@ -25,8 +26,7 @@ use crate::{App, workers};
     )
 )]
 pub async fn certificate(State(app): State<App>, Named(id): Named<Token>) -> Result<impl IntoResponse> {
-    let (certificate, _) = app.site.certificate(id).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], workers::urgent(move || certificate.to_json()).await))
+    Ok(([(CONTENT_TYPE, "application/json")], issue(app, id, |certificate, _| certificate.to_json()).await?))
 }
 
 /// Get that certificate as a page to print
@@ -39,8 +39,20 @@ pub async fn certificate(State(app): State<App>, Named(id): Named<Token>) -> Res
     )
 )]
 pub async fn printable(State(app): State<App>, Named(id): Named<Token>) -> Result<Html<String>> {
-    let (certificate, explanation) = app.site.certificate(id).await?;
-    Ok(Html(certificate.printable(&explanation)))
+    issue(app, id, Signed::printable).await.map(Html)
+}
+
+/// Clients fetch certificates by the thousand, so the work gives way to predictions.
+async fn issue(
+    app: App,
+    id: Token,
+    write: fn(&Signed<Certificate>, &Explanation) -> String,
+) -> Result<String> {
+    let evidence = app.site.proof(Wanted::Certificate(id)).await?;
+    let work = move || {
+        app.site.certify(id, evidence).map(|(certificate, explanation)| write(&certificate, &explanation))
+    };
+    Ok(workers::bulk(work).await?)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,15 +1,38 @@
 //! Judges evidence. Neither the hub that gathered it nor the site that issued it is believed.
 
 use std::collections::BTreeSet;
+use std::sync::{Mutex, PoisonError};
 
+use serde::Serialize;
 use tamsin_node::Trust;
-use tamsin_protocol::{Attestation, Fact, Header, Request, SiteId};
+use tamsin_protocol::{Attestation, Digest, Fact, Header, Request, SiteId};
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 
 use super::{Clearing, Evidence, Holder, Included, Place, Word};
 use crate::Invalid;
 use crate::document::key;
 use crate::invalid::require;
+
+/// Enough for the rolls and fences of a storm at hundreds of sites.
+const REMEMBERED_MAX: usize = 16_384;
+
+/// Runs a signature check, unless it has lately passed on the same `inputs`, which must be all that it reads.
+/// A storm's certificates share their roll and their fences, and those signatures are most of the work.
+fn once(inputs: impl Serialize, check: impl FnOnce() -> bool) -> bool {
+    static PASSED: Mutex<BTreeSet<Digest>> = Mutex::new(BTreeSet::new());
+    let passed = || PASSED.lock().unwrap_or_else(PoisonError::into_inner);
+    let inputs = Digest::of("tamsin signature check 1", &[&crate::encode(&inputs)]);
+    if passed().contains(&inputs) {
+        return true;
+    }
+    let holds = check();
+    let mut passed = passed();
+    if passed.len() >= REMEMBERED_MAX {
+        passed.clear();
+    }
+    passed.extend(holds.then_some(inputs));
+    holds
+}
 
 impl Evidence {
     pub(super) fn check(&self, issuer: SiteId, trust: &Trust) -> Result<(), Invalid> {
@@ -61,7 +84,9 @@ impl Evidence {
         for (site, excerpt) in self.sites() {
             let (key, origin) = (key(trust, site)?, &trust.origin);
             let signed = match excerpt.word {
-                Word::Present(commitment) => commitment.is_renewed_by(head, site, key, origin),
+                Word::Present(commitment) => once(("present", commitment, head, site, key, origin), || {
+                    commitment.is_renewed_by(head, site, key, origin)
+                }),
                 Word::Silent(_) if site == issuer => return Err(Invalid::AbsentIssuer(issuer)),
                 Word::Silent(commitment) => commitment.is_none_or(|signed| signed.is_by(site, key, origin)),
             };
@@ -97,7 +122,8 @@ impl Evidence {
         self.find("the fence", &Fact::Fence { floor, departures: departures.clone() }, fence_place)?;
         require(Some(floor) >= cleared, Invalid::Unproven("the fence shuts out every tainted version"))?;
         departures.iter().try_for_each(|departure| {
-            let signed = departure.cosigned.is_by(key(trust, departure.site)?, &trust.origin);
+            let (key, origin) = (key(trust, departure.site)?, &trust.origin);
+            let signed = once(("departed", departure, key, origin), || departure.cosigned.is_by(key, origin));
             require(signed, Invalid::Signature(departure.site, "leaving the tainted versions"))?;
             require(departure.cosigned.head.floor >= floor, Invalid::Unproven("every site reached the fence"))
         })

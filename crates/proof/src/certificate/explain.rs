@@ -52,7 +52,7 @@ impl Certificate {
             ));
             trusted.push(
                 "Holders did what they signed, and the hub merged what it logged. \
-                 `tamsin audit --certificate` tests a holder's word by retraining."
+                 An audit tests a holder's word, by retraining."
                     .into(),
             );
             let lapsed = names(sites().filter(|site| !departed.contains(site)));
@@ -89,7 +89,7 @@ impl Holder {
         let replacements: usize =
             self.retirements.iter().map(|retirement| retirement.replacements.len()).sum();
         format!(
-            "{site} signed at {time} that it had deleted the patient's records and {} that saw them, \
+            "By {time}, {site} had signed that it had deleted the patient's records and {} that saw them, \
              and put {replacements} in their place.",
             counted(retired, "checkpoint")
         )

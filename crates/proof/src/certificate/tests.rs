@@ -49,7 +49,7 @@ fn a_certificate_says_what_happened_and_what_it_takes_on_trust() {
         "was complete at 2027-01-15T08:00:11.000Z",
         "taken by site-2 and accepted at 2027-01-15T08:00:06.000Z",
         "held by site-1, site-3 and no other",
-        "site-3 signed at 2027-01-15T08:00:11.000Z that it had deleted the patient's records and 2 checkpoints",
+        "By 2027-01-15T08:00:11.000Z, site-3 had signed that it had deleted the patient's records and 2 checkpoints",
         "(entry 9) is the first",
         "By 2027-01-15T08:00:09.000Z, 3 of 4 hospitals had signed",
         "site-4 did not sign by then",
@@ -96,6 +96,8 @@ fn any_change_to_the_file_is_refused() {
 #[test]
 fn any_change_is_refused_even_if_the_issuer_signs_it() {
     let honest = Certificate::from(evidence());
+    // So that its signatures are remembered, and a mutant could hide behind them.
+    issue(honest.clone()).verify(&trust()).unwrap();
     let mut tried = 0;
     for (change, mutant) in mutants(&to_value(&honest).unwrap()) {
         // What does not survive parsing cannot be signed.
