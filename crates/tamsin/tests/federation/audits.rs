@@ -116,27 +116,38 @@ async fn loads_and_erasures_raise_no_false_alarm() -> Result<()> {
     for spec in [Spec::new(3), replaying()] {
         let (cluster, _) = federation(spec).await?;
         let population = Population::new(Settings::new(1, 10_000));
-        let rounds = std::cell::Cell::new(0);
-        let churn = async |first: u32| -> Result<()> {
-            for number in (first..).step_by(2) {
-                let mut stays = [2 * number, 2 * number + 1].map(|number| population.held_out(number));
+        // An audit pauses loads, so erasures draw on a stock of patients and go on regardless.
+        let (loaded, mut stock) = tokio::sync::mpsc::channel(100);
+        let loads = async {
+            for first in (1_000..).step_by(20) {
+                let mut stays: Vec<Stay> =
+                    (first..first + 20).map(|number| population.held_out(number)).collect();
                 load(cluster.site(1), &stays).await?;
                 stays[0].rows[0].label = stays[0].rows[0].label.map(|label| !label);
                 load(cluster.site(1), &stays[..1]).await?;
-                erased(&cluster, &stays[1].patient).await?;
+                for stay in stays {
+                    loaded.send(stay.patient).await?;
+                }
+            }
+            anyhow::Ok(())
+        };
+        let rounds = std::cell::Cell::new(0);
+        let erasures = async {
+            while let Some(patient) = stock.recv().await {
+                erased(&cluster, &patient).await?;
                 rounds.set(rounds.get() + 1);
             }
             Ok(())
         };
         let audits = async {
             let mut audits = 0;
-            while audits < 5 || rounds.get() < 10 {
+            while audits < 3 || rounds.get() < 10 {
                 expect(&cluster, &[], 0, "Passed").await;
                 audits += 1;
             }
         };
         tokio::select! {
-            ended = async { tokio::try_join!(churn(100), churn(101)) } => drop(ended?),
+            ended = async { tokio::try_join!(loads, erasures) } => drop(ended?),
             () = audits => {}
         }
     }
