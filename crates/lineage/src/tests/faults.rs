@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::memory_disk::MemoryDisk;
 use super::rig::{Rig, Setup, both_ways, each};
-use super::toy::{Person, marked, patient, token};
+use super::toy::{Person, marked, patient, rows, token};
 use crate::Error;
 use crate::disk::Disk;
 
@@ -230,4 +230,33 @@ fn nothing_is_confirmed_or_attested_while_syncs_fail() {
         rig.disk.0.lock().sync_fails = false;
         assert_eq!(rig.settle(), setup.twin_of(1..20));
     });
+}
+
+#[test]
+fn an_erasure_overtakes_a_load_that_is_waiting_for_the_disk() {
+    both_ways(2, 3, |setup| {
+        let rig = Rig::holding(&setup, 0..20);
+        rig.disk.0.lock().records_stall = true;
+        let loaded = std::thread::scope(|scope| {
+            let load = scope.spawn(|| rig.load([20, 21], 0));
+            rig.until("the records are written", || rig.people_on_disk().contains(&20));
+            rig.erase(&[20]);
+            rig.contribution();
+            rig.disk.0.lock().records_stall = false;
+            load.join().unwrap().unwrap()
+        });
+        assert_eq!((loaded.suppressed, loaded.stored), (rows(20), rows(21)));
+        assert_eq!(rig.settle(), setup.twin_of((0..20).chain([21])));
+    });
+}
+
+#[test]
+fn zeros_that_a_killed_process_never_synced_are_not_trusted() {
+    let setup = Setup::amended(2, 3);
+    let rig = Rig::holding(&setup, 0..20);
+    let segment = &rig.disk.paths("/data/records")[0];
+    rig.disk.0.lock().records_stall = true;
+    rig.erase(&[0]);
+    rig.until("the zeros are written", || marked(&rig.disk.read_all(segment).unwrap()).all(|person| person != 0));
+    assert_eq!(Rig::on(&setup, rig.disk.after_kill(), &[0]).settle(), setup.twin_of(1..20));
 }

@@ -34,6 +34,8 @@ pub struct State {
     pub full: bool,
     /// No sync succeeds.
     pub sync_fails: bool,
+    /// Syncs of the record files wait.
+    pub records_stall: bool,
     /// The most checkpoint files that there have been at once.
     pub most_checkpoints: usize,
 }
@@ -172,6 +174,9 @@ impl Disk for MemoryDisk {
     }
 
     fn sync(&self, path: &Path) -> Result<(), Error> {
+        while path.starts_with("/data/records") && self.0.lock().records_stall {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         let state = &mut *self.0.lock();
         let result = state.call(path).and(if state.sync_fails {
             Err(failure(path, ErrorKind::Other))

@@ -247,6 +247,7 @@ impl Rig {
 impl Drop for Rig {
     fn drop(&mut self) {
         self.setup.toy.stop_at(&[]);
+        self.disk.0.lock().records_stall = false;
         if !std::thread::panicking() {
             assert_eq!(self.log.lock().broken_promises, [""; 0]);
         }
