@@ -13,7 +13,7 @@ use tamsin_records::{Labels, Stay, read_file};
 
 const SEEDS: u64 = 3;
 /// The first is all the records pooled.
-const SHARD_RECORDS: [u64; 7] = [u64::MAX, 300_000, 75_000, 15_000, 3000, 1200, 300];
+const SHARD_RECORDS: [u64; 6] = [u64::MAX, 300_000, 75_000, 15_000, 3000, 1200];
 const SLICES: [u32; 3] = [1, 4, 50];
 
 fn main() -> Result<()> {

@@ -24,6 +24,8 @@ fn main() {
         [(20, 50), (100, 10), (200, 5), (250, 4), (500, 2), (1000, 1), (250, 1), (250, 16), (1000, 4)];
     table("2,000 requests a day and a storm", ORDINARY, &layouts);
     table("The same on 8 threads", Scenario { threads: 8, ..ORDINARY }, &[(20, 50), (250, 4), (400, 4)]);
+    let storm = Scenario { threads: 4, requests_a_day: 0.0, days: 0.0, ..ORDINARY };
+    table("A storm alone, on 4 threads", storm, &[(20, 50), (20, 4), (20, 1), (100, 4)]);
     let opt_outs = Scenario { requests_a_day: 45_000.0, storm_requests: 0, ..ORDINARY };
     table("45,000 requests a day", opt_outs, &[(20, 50), (250, 4), (1000, 4), (2500, 4), (5000, 4)]);
     table(

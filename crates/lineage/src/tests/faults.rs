@@ -257,6 +257,8 @@ fn zeros_that_a_killed_process_never_synced_are_not_trusted() {
     let segment = &rig.disk.paths("/data/records")[0];
     rig.disk.0.lock().records_stall = true;
     rig.erase(&[0]);
-    rig.until("the zeros are written", || marked(&rig.disk.read_all(segment).unwrap()).all(|person| person != 0));
+    rig.until("the zeros are written", || {
+        marked(&rig.disk.read_all(segment).unwrap()).all(|person| person != 0)
+    });
     assert_eq!(Rig::on(&setup, rig.disk.after_kill(), &[0]).settle(), setup.twin_of(1..20));
 }

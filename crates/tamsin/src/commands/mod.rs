@@ -14,6 +14,7 @@ mod join;
 pub mod learner;
 mod load;
 mod model;
+mod plan;
 mod predict;
 mod recover;
 mod remove;
@@ -47,6 +48,7 @@ macro_rules! commands {
 // In the order of `--help`.
 commands! {
     Demo => demo,
+    Plan => plan,
     Init => init,
     Run => run,
     Up => up,

@@ -64,7 +64,7 @@ enum Format {
     Csv,
 }
 
-fn count(text: &str) -> Result<u64, &'static str> {
+pub fn count(text: &str) -> Result<u64, &'static str> {
     let (digits, scale) = [("k", 1e3), ("M", 1e6)]
         .into_iter()
         .find_map(|(suffix, scale)| Some((text.strip_suffix(suffix)?, scale)))
@@ -74,7 +74,7 @@ fn count(text: &str) -> Result<u64, &'static str> {
     count.map(|count| count.round() as u64).ok_or("expected a count such as 5000, 50k or 12M")
 }
 
-fn within<const LOW: u16, const HIGH: u16>(text: &str) -> Result<f32, String> {
+pub fn within<const LOW: u16, const HIGH: u16>(text: &str) -> Result<f32, String> {
     let number = text.parse().ok().filter(|number| (f32::from(LOW)..=f32::from(HIGH)).contains(number));
     number.ok_or_else(|| format!("expected a number from {LOW} to {HIGH}"))
 }

@@ -175,3 +175,17 @@ async fn the_benchmark_runs_twice_against_a_federation_that_it_did_not_start() -
     assert_eq!(cluster.site(1).get::<Value>("/v1/network").await?["backlog"]["complete"], 200);
     Ok(())
 }
+
+#[test]
+fn plan_names_a_layout_or_says_that_none_keeps_both_promises() {
+    let plan =
+        |flags: &str| tamsin(Path::new("."), &format!("plan --full-retrain 3days --max-cores 1 {flags}"));
+    let merged = plan("--learner curvature-every-slice --deadline 30h --json").json();
+    assert_eq!(merged["recommended"]["layout"], json!({ "shards": 250, "slices": 4 }));
+    assert_eq!(merged["meets_both_promises"], true);
+    assert!(plan("--learner mlp").succeeds().contains("No layout meets both"));
+    assert!(plan("--learner other").succeeds().contains("has not been measured"));
+    assert!(plan("--deadline 1s").succeeds().contains("No layout meets 1.00 s"));
+    assert_eq!(plan("--learner curvature --json").json()["recommended"]["cores"], 1);
+    tamsin(Path::new("."), "plan --speed 0").fails(1, "above zero");
+}
