@@ -175,6 +175,9 @@ pub struct Welcome {
     pub last_duty: Position,
     /// Every token that the site has ever enrolled.
     pub roster: Vec<(Token, Listing)>,
+    /// The requests since the head in the site's hello that it took or that name it. A disk that
+    /// was wiped or restored has forgotten them, and a recovery of the ledger would need them.
+    pub requests: Vec<Request>,
 }
 
 /// Where one token of a roster stands.

@@ -368,6 +368,7 @@ impl Term {
             courses: state.courses().clone(),
             last_duty: state.erasures().last_duty(site),
             roster: state.listings(site),
+            requests: if diverged { Vec::new() } else { state.requests_since(known, site) },
         };
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
         self.tell_version(state, outputs, site);

@@ -11,7 +11,7 @@ use super::{Core, Disk, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
 use crate::{
     Attestation, Call, CallId, Contribution, Digest, Holding, Millis, Position, Presence, Purge, Reply,
-    SignedHead, ToHub, ToSite, Token, Welcome,
+    Request, SignedHead, ToHub, ToSite, Token, Welcome,
 };
 
 /// The most purges under one signature, which keeps an attestation well within an entry.
@@ -55,7 +55,7 @@ fn extends(old: Option<SignedHead>, new: SignedHead, proof: &[Hash]) -> bool {
 
 impl Session {
     pub(super) fn open(core: &mut Core, welcome: Welcome, disk: &dyn Disk) -> Verdict<Self> {
-        let Welcome { head, proof, halted, lease_ms, courses, last_duty, roster } = welcome;
+        let Welcome { head, proof, halted, lease_ms, courses, last_duty, roster, requests } = welcome;
         let consistent = extends(core.head, head, &proof);
         if !(consistent || (halted && core.recovery.is_some())) {
             return Err(Some(Trouble::Forked));
@@ -81,6 +81,7 @@ impl Session {
             vouch: None,
         };
         session.accept(core, head);
+        session.save(core, requests);
         core.trouble = halted.then_some(Trouble::Halted);
         core.outputs.extend([Output::Follow(courses), Output::Forget(arrears.attested)]);
         session.order(core, last_duty, arrears.to_erase);
@@ -195,7 +196,7 @@ impl Session {
         }
     }
 
-    fn save(&self, core: &mut Core, requests: Vec<crate::Request>) {
+    fn save(&self, core: &mut Core, requests: Vec<Request>) {
         core.outputs.extend(core.head.map(|head| Output::Save { head, requests, then: None }));
     }
 

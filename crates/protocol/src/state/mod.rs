@@ -15,7 +15,7 @@ use tamsin_transparency::{Hash, Head, Roster, Tree};
 use crate::overview::Coverage;
 use crate::{
     Admission, Admitted, Charter, Commitment, Courses, Decree, Digest, Entry, ErasureStatus, Event, Header,
-    Invitation, Lessee, Listing, Millis, Position, Publication, SiteId, Token,
+    Invitation, Lessee, Listing, Millis, Position, Publication, Request, SiteId, Token,
 };
 
 /// A site's place in the newest version.
@@ -365,6 +365,18 @@ impl State {
         let position = self.versions.get(name)?;
         let seats = self.members().filter_map(|(site, member)| Some((site, member.seated_at(position)?.1?)));
         Some(seats.collect())
+    }
+
+    /// The requests accepted after `position` that `site` took, or whose patient it has held.
+    pub fn requests_since(&self, position: Position, site: SiteId) -> Vec<Request> {
+        let (all, member) = (self.erasures.all(), self.member(site));
+        let recent = all.iter().rev().take_while(|(_, erasure)| erasure.accepted > position);
+        recent
+            .filter(|(token, erasure)| {
+                erasure.taken_at == site || member.is_some_and(|member| member.roster.contains(&token.0))
+            })
+            .map(|(token, erasure)| Request { token, accepted_ms: erasure.accepted_ms })
+            .collect()
     }
 
     /// Where each token of a site's roster stands.

@@ -219,3 +219,20 @@ async fn an_etcd_member_dies_with_a_hub_that_alone_is_killed() -> Result<()> {
     })
     .await
 }
+
+#[tokio::test]
+async fn a_wiped_site_relearns_its_requests_in_time_for_the_ledger_to_be_lost_too() -> Result<()> {
+    let region = with_hubs(1).await?;
+    let (site, [gone]) = (region.site(1), stays_of_first_site(&region));
+    let id = erase_fully(site, &gone.patient).await?;
+    region.kill("site-1");
+    region.wipe("site-1")?;
+    region.start("site-1")?;
+    load(site, &region.stays(1)).await?;
+
+    region.kill("hub-1");
+    region.wipe("hub-1")?;
+    region.start("hub-1")?;
+    assert!(region.command().arg("recover").arg(region.dir()).output()?.status.success());
+    complete(site, &[id]).await.map(drop)
+}

@@ -101,6 +101,7 @@ impl Liar {
         let serving = Course { recipe: self.config.recipe.clone(), layout: self.config.layout };
         let courses = Courses { serving, candidate: None };
         let welcome = Welcome {
+            requests: Vec::new(),
             head,
             proof,
             halted: false,
