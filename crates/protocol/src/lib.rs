@@ -28,5 +28,5 @@ pub use model::{
 };
 pub use names::{Digest, Holding, MalformedName, MalformedSite, Millis, Position, Seal, SiteId, Token};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
-pub use state::{Erasure, Erasures, List, Member, Seat, State, Tenure};
+pub use state::{Erasure, Erasures, List, Member, Seat, State};
 pub use statement::{Attestation, Commitment, Presence, SignedHead, Signer};

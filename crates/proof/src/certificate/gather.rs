@@ -1,7 +1,7 @@
 //! Cuts one erasure's evidence from the ledger.
 
 use tamsin_protocol::hub::Roll;
-use tamsin_protocol::{Attestation, Fact, Header, SiteId, Stage, State, Tenure, Token};
+use tamsin_protocol::{Attestation, Fact, Header, SiteId, Stage, State, Token};
 
 use super::{Attested, Clearing, Evidence, Holder, Included, Place, Request, Reseated, RosterExcerpt, Word};
 use crate::archive::{Archive, Opened, Stub, Unprovable};
@@ -21,8 +21,7 @@ impl Docket {
     pub(crate) fn new(state: &State, token: Token) -> Option<Self> {
         let erasure = state.erasures().get(token).filter(|erasure| erasure.stage() == Stage::Complete)?;
         let stub = |position| Stub::new(state, position);
-        let holders = state.erasures().tenures(token).map(|(site, tenure)| {
-            let Tenure::Attested(attested) = tenure else { return None };
+        let holders = state.erasures().attestations(token).map(|(site, attested)| {
             let (seated, _) = state.member(site)?.seated_at(erasure.cleared)?;
             Some((site, stub(attested), stub(seated)))
         });

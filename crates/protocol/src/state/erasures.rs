@@ -38,17 +38,6 @@ impl Erasure {
     }
 }
 
-/// One site's hold on one patient.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Tenure {
-    /// Enrolled, with nothing confirmed yet.
-    Enrolled,
-    /// Held, and last confirmed like this.
-    Confirmed(Seal),
-    /// Ended by the attestation at this position. Nothing else ends a tenure.
-    Attested(Position),
-}
-
 /// The erasures that name one site.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Duties {
@@ -72,7 +61,10 @@ pub struct Erasures {
     open: BTreeSet<usize>,
     /// The indexes of the others, in order of completion.
     completed: List<u32>,
-    tenures: Map<(Token, SiteId), Tenure>,
+    /// Who may hold whom, and what they last confirmed. Only an attestation ends a tenure.
+    tenures: Map<(Token, SiteId), Option<Seal>>,
+    /// Where each ended, by the erasure's index, which takes far less room than its token.
+    attestations: Map<(u32, SiteId), Position>,
     duties: BTreeMap<SiteId, Duties>,
     /// For each erasure not yet cleared, how many seats stand in its way.
     tainted_seats: BTreeMap<usize, u16>,
@@ -82,14 +74,14 @@ pub struct Erasures {
 
 impl Erasures {
     pub(super) fn enrol(&mut self, site: SiteId, token: Token) {
-        if self.tenures.get((token, site)).is_none() {
-            self.tenures.insert((token, site), Tenure::Enrolled);
+        if self.tenures.get((token, site)).is_none() && !self.has_attested(site, token) {
+            self.tenures.insert((token, site), None);
         }
     }
 
     pub(super) fn confirm(&mut self, site: SiteId, token: Token, seal: Seal) {
-        if let Some(Tenure::Enrolled | Tenure::Confirmed(_)) = self.tenures.get((token, site)) {
-            self.tenures.insert((token, site), Tenure::Confirmed(seal));
+        if self.tenures.get((token, site)).is_some() {
+            self.tenures.insert((token, site), Some(seal));
         }
     }
 
@@ -154,8 +146,9 @@ impl Erasures {
 
     pub(super) fn attest(&mut self, position: Position, site: SiteId, token: Token) {
         if self.listing(site, token) == Listing::Owed {
-            self.tenures.insert((token, site), Tenure::Attested(position));
             let index = self.index_of(token);
+            self.tenures.remove((token, site));
+            self.attestations.insert((index as u32, site), position);
             self.duties.entry(site).or_default().owed.remove(&index);
             self.complete_if_done(position, index);
         }
@@ -208,26 +201,28 @@ impl Erasures {
         self.indexes.get(token).is_some_and(|index| (index as usize) < self.assigned)
     }
 
-    /// Every site that ever enrolled `token`.
-    pub fn tenures(&self, token: Token) -> impl Iterator<Item = (SiteId, Tenure)> {
-        let tenures = self.tenures.starting_at((token, SiteId(0)));
-        tenures.map_while(move |((held, site), tenure)| (held == token).then_some((site, tenure)))
+    /// The sites that have attested for `token`, in order, each with the position of its attestation.
+    pub fn attestations(&self, token: Token) -> impl Iterator<Item = (SiteId, Position)> {
+        self.indexes.get(token).into_iter().flat_map(|index| by_site(&self.attestations, index))
     }
 
     /// The sites that have enrolled `token` and not attested.
     pub fn waiting_for(&self, token: Token) -> impl Iterator<Item = SiteId> {
-        self.tenures(token).filter(|(_, tenure)| !matches!(tenure, Tenure::Attested(_))).map(|(site, _)| site)
+        by_site(&self.tenures, token).map(|(site, _)| site)
     }
 
     /// Where `token` stands at `site`.
     pub fn listing(&self, site: SiteId, token: Token) -> Listing {
         match self.tenures.get((token, site)) {
-            None => Listing::Held(None),
-            Some(Tenure::Attested(_)) => Listing::Attested,
             Some(_) if self.is_assigned(token) => Listing::Owed,
-            Some(Tenure::Enrolled) => Listing::Held(None),
-            Some(Tenure::Confirmed(seal)) => Listing::Held(Some(seal)),
+            Some(seal) => Listing::Held(seal),
+            None if self.has_attested(site, token) => Listing::Attested,
+            None => Listing::Held(None),
         }
+    }
+
+    fn has_attested(&self, site: SiteId, token: Token) -> bool {
+        self.attestations(token).any(|(attester, _)| attester == site)
     }
 
     /// The position of the last erasure that named `site`.
@@ -248,4 +243,10 @@ impl Erasures {
             )
         })
     }
+}
+
+/// Every site's entry for `key`.
+fn by_site<K: Ord + Copy, V: Copy>(map: &Map<(K, SiteId), V>, key: K) -> impl Iterator<Item = (SiteId, V)> {
+    let entries = map.starting_at((key, SiteId(0)));
+    entries.map_while(move |((found, site), value)| (found == key).then_some((site, value)))
 }

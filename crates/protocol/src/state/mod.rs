@@ -6,7 +6,7 @@ mod paged;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ed25519_dalek::VerifyingKey;
-pub use erasures::{Erasure, Erasures, Tenure};
+pub use erasures::{Erasure, Erasures};
 pub use paged::List;
 use paged::Map;
 use serde::{Deserialize, Serialize};

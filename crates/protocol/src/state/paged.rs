@@ -69,7 +69,7 @@ impl<T: Copy> IndexMut<usize> for List<T> {
     }
 }
 
-/// An ordered map that never loses a key.
+/// An ordered map.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Map<K: Ord, V> {
     /// By the least key that each may hold, which for the first is none.
@@ -96,8 +96,7 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) {
-        let (_, page) =
-            self.pages.range_mut(..=Some(key)).next_back().expect("no key is below the first page");
+        let (_, page) = self.page_mut(key);
         let Page { keys, values } = Arc::make_mut(page);
         let at = match keys.binary_search(&key) {
             Ok(at) => return values[at] = value,
@@ -111,6 +110,17 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
         }
     }
 
+    pub(crate) fn remove(&mut self, key: K) {
+        let (&least, page) = self.page_mut(key);
+        let Ok(at) = page.keys.binary_search(&key) else { return };
+        let Page { keys, values } = Arc::make_mut(page);
+        remove_tightly(keys, at);
+        remove_tightly(values, at);
+        if keys.is_empty() && least.is_some() {
+            self.pages.remove(&least);
+        }
+    }
+
     /// The entries from `least` on, in order.
     pub(crate) fn starting_at(&self, least: K) -> impl Iterator<Item = (K, V)> {
         self.pages.range(self.page(least).0..).flat_map(move |(_, page)| {
@@ -121,6 +131,17 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
 
     fn page(&self, key: K) -> (&Option<K>, &Arc<Page<K, V>>) {
         self.pages.range(..=Some(key)).next_back().expect("no key is below the first page")
+    }
+
+    fn page_mut(&mut self, key: K) -> (&Option<K>, &mut Arc<Page<K, V>>) {
+        self.pages.range_mut(..=Some(key)).next_back().expect("no key is below the first page")
+    }
+}
+
+fn remove_tightly<T>(items: &mut Vec<T>, at: usize) {
+    items.remove(at);
+    if items.capacity() - items.len() >= 2 * MAP_GROWTH {
+        items.shrink_to(items.len() + MAP_GROWTH);
     }
 }
 
@@ -147,6 +168,10 @@ mod tests {
         for step in 0..200_u32 {
             map.insert(step * 37 % 101, step);
             expected.insert(step * 37 % 101, step);
+            if step % 100 > 50 {
+                map.remove(step % 100);
+                expected.remove(&(step % 100));
+            }
             clones.push((map.clone(), expected.clone()));
         }
         for ((map, expected), key) in clones.iter().flat_map(|pair| (0..103).map(move |key| (pair, key))) {
