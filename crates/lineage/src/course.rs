@@ -2,23 +2,12 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tamsin_learn::{Learner, Seed};
 use tamsin_protocol::{Digest, Layout, Recipe, SiteId};
 use tamsin_records::Row;
 
 use crate::store::{Frame, Index, Summary};
 use crate::{Error, Placement};
-
-/// Which of a shard's checkpoints are kept. Either way the last one has the same name and bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Keep {
-    /// One for each slice. An erasure replays from the last one that is clean.
-    EverySlice,
-    /// The last only. An erasure is subtracted from it. Learners that cannot do so keep every slice.
-    Head,
-}
 
 /// What one lineage trains.
 #[derive(Clone)]

@@ -40,10 +40,11 @@ mod workshop;
 mod tests;
 
 pub use audit::{Inspection, Retrained};
-pub use course::{Course, Keep};
+pub use course::Course;
 pub use error::Error;
 pub use forecast::{Forecast, Scenario};
 pub use load::{Loaded, Patient};
 pub use placement::Placement;
 pub use status::{Link, ShardState, ShardStatus, Status};
+pub use tamsin_protocol::Keep;
 pub use workshop::{Report, Settings, Workshop};

@@ -9,10 +9,10 @@ use std::time::Duration;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use rustls::ServerConfig;
 use tamsin_ledger::Backend;
-use tamsin_protocol::{Layout, Recipe, SiteId};
+use tamsin_protocol::{Keep, Layout, Recipe, SiteId};
 
 use crate::access::Gate;
-use crate::settings::{self, Keep, Webhook};
+use crate::settings::{self, Webhook};
 use crate::{Error, TokenKey, Trust, files, keys, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.

@@ -6,12 +6,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::{Layout, Recipe};
+use tamsin_protocol::{Keep, Layout, Recipe};
 
 use crate::access::{self, Role};
 use crate::error::require;
 use crate::files::{self, Draft};
-use crate::settings::{self, Keep};
+use crate::settings;
 use crate::tls::authority::Authority;
 use crate::{Directory, Error, Host, Listing, NodeRole, Trust, keys};
 

@@ -26,5 +26,5 @@ pub use host::Host;
 pub use init::{Plan, init};
 pub use join::{InvitationFile, join};
 pub use keys::TokenKey;
-pub use settings::{Keep, Webhook};
+pub use settings::Webhook;
 pub use trust::Trust;

@@ -8,10 +8,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use humantime::format_duration;
+use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
 use tamsin_ledger::Backend;
-use tamsin_protocol::Layout;
+use tamsin_protocol::{Keep, Layout};
 
 use crate::error::require;
 use crate::{Error, Host};
@@ -19,16 +19,6 @@ use crate::{Error, Host};
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
 const CERTIFICATE_LIFETIMES: RangeInclusive<Duration> = Duration::from_secs(3)..=DAY.saturating_mul(397);
-
-/// Which checkpoints a site keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Keep {
-    /// Each shard's last.
-    Head,
-    /// One after every slice.
-    EverySlice,
-}
 
 /// Where a site reports erasures that are complete or at risk. Paths are relative to its folder.
 #[derive(Clone, Debug, Deserialize)]

@@ -17,14 +17,14 @@ pub mod site;
 mod state;
 mod statement;
 
-pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
+pub use admission::{Admission, Admitted, Application, Denial, Invitation, Membership, Ticket};
 pub use entry::{
     Charter, Decree, Departure, Entry, Event, Fact, Header, Lessee, Publication, Request, SeatChange,
     UnreadableEntry,
 };
 pub use message::{Call, CallId, Hello, Listing, Reply, ToHub, ToSite, Version, Welcome};
 pub use model::{
-    Contribution, Course, Courses, Layout, Manifest, Part, Purge, Recipe, Retirement, ShardHead,
+    Contribution, Course, Courses, Keep, Layout, Manifest, Part, Purge, Recipe, Retirement, ShardHead,
 };
 pub use names::{Digest, Holding, MalformedName, MalformedSite, Millis, Position, Seal, SiteId, Token};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};

@@ -8,7 +8,8 @@ use tamsin_transparency::Hash;
 
 use crate::{
     Admitted, Answer, Application, Attestation, Commitment, Contribution, Courses, Decree, Denial, Digest,
-    ErasureStatus, Lessee, Millis, Part, Position, Presence, Query, Request, Seal, SignedHead, SiteId, Token,
+    ErasureStatus, Lessee, Membership, Millis, Part, Position, Presence, Query, Request, Seal, SignedHead,
+    SiteId, Token,
 };
 
 /// Matches a reply to its call.
@@ -90,6 +91,8 @@ pub enum Call {
     Govern(Decree),
     /// Puts back requests that a halted ledger may have lost.
     Restore(Vec<Request>),
+    /// Puts back the admissions and removals that it may have lost.
+    Reinstate(Membership),
     /// Ends the site's part in a recovery, and excuses sites that an operator has given up on.
     Vouch { excused: Vec<SiteId> },
 }
@@ -141,6 +144,8 @@ pub enum ToSite {
     Rejected(String),
     /// The outcome of a call.
     Reply(CallId, Reply),
+    /// Hospitals have joined or been removed.
+    Membership(Membership),
     /// An operator has removed the site. It gets duties, and nothing else.
     Removed,
     /// The outcome of an application, after which the link closes.

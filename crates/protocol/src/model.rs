@@ -68,6 +68,16 @@ pub struct Courses {
     pub candidate: Option<Course>,
 }
 
+/// Which of a shard's checkpoints are kept. Either way the last one has the same name and bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Keep {
+    /// One for each slice. An erasure replays from the last one that is clean.
+    EverySlice,
+    /// The last only. An erasure is subtracted from it. Learners that cannot do so keep every slice.
+    Head,
+}
+
 /// A piece of a contribution or of a served model. Links send only the parts that changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {

@@ -259,7 +259,7 @@ impl SiteProcess {
                     self.soon(env, chore_ms, Input::RollBack);
                 }
             }
-            Output::Forget(_) => {}
+            Output::Forget(_) | Output::Remember(_) => {}
             Output::Install { version, until } => {
                 self.retire(env);
                 let (position, model) = (version.position, Patients::in_model(&version.parts));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tamsin_protocol::{
-    Contribution, Digest, Holding, Manifest, Purge, Request, ShardHead, SignedHead, Token, site,
+    Contribution, Digest, Holding, Manifest, Membership, Purge, Request, ShardHead, SignedHead, Token, site,
 };
 
 use crate::Patients;
@@ -41,6 +41,11 @@ impl site::Disk for Disk {
 
     fn holds(&self, token: Token) -> bool {
         self.held.has(token)
+    }
+
+    /// Simulated sites forget removals, as a site with a wiped disk does.
+    fn membership(&self) -> Membership {
+        Membership::default()
     }
 
     fn requests(&self) -> Vec<Request> {

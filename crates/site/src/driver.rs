@@ -12,8 +12,8 @@ use tamsin_lineage::{Report, Workshop};
 use tamsin_node::clock;
 use tamsin_protocol::site::{Disk, Errand, Outcome, Output, Site, Trouble};
 use tamsin_protocol::{
-    CallId, Course, Courses, Digest, Holding, Layout, Position, Reply, Request, SignedHead, ToHub, ToSite,
-    Token,
+    CallId, Course, Courses, Digest, Holding, Layout, Membership, Position, Reply, Request, SignedHead,
+    ToHub, ToSite, Token,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
@@ -48,6 +48,20 @@ struct Save {
 struct Shelves {
     workshop: Arc<Workshop>,
     requests_path: PathBuf,
+    data_dir: PathBuf,
+    membership: Membership,
+}
+
+impl Shelves {
+    /// This waits for the disk on the driver's thread, but only when a hospital has joined or left.
+    fn remember(&mut self, membership: Membership) {
+        if membership.changes() > self.membership.changes() {
+            if let Err(error) = journal::write_membership(&self.data_dir, &membership) {
+                tracing::error!(%error, "cannot save who has joined or left; restart the site to try again");
+            }
+            self.membership = membership;
+        }
+    }
 }
 
 impl Disk for Shelves {
@@ -62,6 +76,10 @@ impl Disk for Shelves {
     fn requests(&self) -> Vec<Request> {
         // To go on would be to vouch for a ledger that may lack them.
         journal::read_requests(&self.requests_path).expect("a site that cannot read its journal must stop")
+    }
+
+    fn membership(&self) -> Membership {
+        self.membership.clone()
     }
 }
 
@@ -87,6 +105,7 @@ impl Driver {
         site: &crate::Site,
         rules: Site,
         journal: Journal,
+        membership: Membership,
         inbox: mpsc::UnboundedReceiver<Input>,
     ) -> io::Result<()> {
         let (saves, queue) = std::sync::mpsc::channel();
@@ -95,6 +114,8 @@ impl Driver {
             disk: Shelves {
                 workshop: Arc::clone(&site.workshop),
                 requests_path: journal.requests_path().into(),
+                data_dir: site.config.data_dir.clone(),
+                membership,
             },
             installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
             saves,
@@ -177,6 +198,7 @@ impl Driver {
                     let then = then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
                     _ = self.saves.send(Save { head, requests, then });
                 }
+                Output::Remember(membership) => self.disk.remember(membership),
                 Output::Follow(courses) => {
                     self.courses = Some(courses);
                     self.follow();

@@ -1,21 +1,23 @@
-//! The site's own memory of the ledger: its newest head, and the erasure requests that it has seen.
+//! The site's own memory of the ledger: its newest head, the erasure requests that it has seen, and who
+//! has joined or left.
 //!
-//! The head exposes a ledger that was rolled back; the requests are what such a ledger is recovered
-//! from. Both files are arrays of fixed-size, checksummed records, so damage costs only the record hit.
+//! The head exposes a ledger that was rolled back; the rest is what such a ledger is recovered
+//! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record hit.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tamsin_protocol::{Request, SignedHead};
+use tamsin_protocol::{Membership, Request, SignedHead};
 
 use crate::StartError;
 
 /// The first byte of every record.
 const FORMAT: u8 = 1;
+const MEMBERSHIP: &str = "journal/membership";
 const CHECKSUM_BYTES: usize = 8;
 const REQUEST_BYTES: usize = 36;
 /// A block each, so that a torn write of one slot cannot touch another.
@@ -97,6 +99,26 @@ impl Journal {
 /// Every intact request.
 pub(crate) fn read_requests(path: &Path) -> io::Result<Vec<Request>> {
     fs::read(path)?.chunks(REQUEST_BYTES).filter_map(|record| decode(record).transpose()).collect()
+}
+
+/// The last membership that was written; that of the founding if none is intact.
+pub(crate) fn read_membership(data_dir: &Path) -> io::Result<Membership> {
+    match fs::read(data_dir.join(MEMBERSHIP)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Membership::default()),
+        record => Ok(decode(&record?)?.unwrap_or_default()),
+    }
+}
+
+/// Durably replaces it.
+pub(crate) fn write_membership(data_dir: &Path, membership: &Membership) -> io::Result<()> {
+    let body_bytes =
+        postcard::experimental::serialized_size(&(FORMAT, membership)).map_err(io::Error::other)?;
+    let path = data_dir.join(MEMBERSHIP);
+    let mut draft = File::create(path.with_extension("new"))?;
+    draft.write_all(&encode(membership, body_bytes + CHECKSUM_BYTES))?;
+    draft.sync_all()?;
+    fs::rename(path.with_extension("new"), &path)?;
+    File::open(path.with_file_name(""))?.sync_all()
 }
 
 fn encode(value: &impl Serialize, record_bytes: usize) -> Vec<u8> {

@@ -68,6 +68,8 @@ impl Site {
             _ = reports.send(Input::Report(report))
         })?;
         let (journal, head) = Journal::open(&config.data_dir)?;
+        let membership = journal::read_membership(&config.data_dir)
+            .map_err(|error| StartError::Journal(config.data_dir.clone(), error))?;
         let settings = rules::Settings {
             lessee: Lessee { site: config.id, run: getrandom::u64().map_err(StartError::Random)? },
             origin: config.trust.origin.clone(),
@@ -84,7 +86,7 @@ impl Site {
             loads: Arc::default(),
             inputs,
         };
-        Driver::start(&site, rules::Site::new(settings, head), journal, inbox)?;
+        Driver::start(&site, rules::Site::new(settings, head), journal, membership, inbox)?;
         links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));
@@ -247,16 +249,12 @@ impl Site {
 
 /// Where and how the workshop of this site works.
 pub fn workshop_settings(config: &SiteConfig) -> tamsin_lineage::Settings {
-    use tamsin_lineage::Keep;
     tamsin_lineage::Settings {
         dir: config.data_dir.clone(),
         mirror: config.mirror.clone(),
         site: config.id,
         secret: config.secret,
         threads: config.threads,
-        checkpoints: config.checkpoints.map(|keep| match keep {
-            tamsin_node::Keep::Head => Keep::Head,
-            tamsin_node::Keep::EverySlice => Keep::EverySlice,
-        }),
+        checkpoints: config.checkpoints,
     }
 }

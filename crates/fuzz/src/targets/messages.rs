@@ -10,8 +10,8 @@ use tamsin_proof::{Certificate, Content, Evidence, Notary, Order, Signed};
 use tamsin_protocol::hub::{self, Hub, Write};
 use tamsin_protocol::site::{self, Disk, Errand, Site};
 use tamsin_protocol::{
-    Charter, Contribution, Course, Decree, Digest, Entry, Holding, Layout, Lessee, Manifest, Millis, Purge,
-    Query, Recipe, Request, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
+    Charter, Contribution, Course, Decree, Digest, Entry, Holding, Layout, Lessee, Manifest, Membership,
+    Millis, Purge, Query, Recipe, Request, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
 };
 
 use crate::Target;
@@ -39,6 +39,10 @@ impl Disk for EmptyDisk {
 
     fn holds(&self, _: Token) -> bool {
         false
+    }
+
+    fn membership(&self) -> Membership {
+        Membership::default()
     }
 
     fn requests(&self) -> Vec<Request> {

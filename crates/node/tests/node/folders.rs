@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tamsin_ledger::Backend;
-use tamsin_node::{Keep, Node, Plan};
+use tamsin_node::{Node, Plan};
+use tamsin_protocol::Keep;
 use tamsin_records::PatientId;
 use tempfile::TempDir;
 

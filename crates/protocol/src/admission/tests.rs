@@ -1,5 +1,5 @@
 use super::*;
-use crate::{Charter, Course, Decree, Entry, Event, Layout, Recipe};
+use crate::{Charter, Course, Entry, Layout, Recipe};
 
 const ORIGIN: &str = "test";
 const TOKEN_KEY: [u8; 32] = [9; 32];

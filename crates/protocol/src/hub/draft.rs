@@ -164,7 +164,16 @@ impl Draft<'_> {
                 self.erase(site, requests.into_iter());
                 Reply::Done
             }
-            Call::Vouch { .. } | Call::Restore(_) => Reply::Unavailable("the ledger is not halted".into()),
+            Call::Reinstate(membership) if halted => {
+                if !removed {
+                    self.events.extend(membership.lost_by(self.state, site));
+                    self.sealed = true;
+                }
+                Reply::Done
+            }
+            Call::Vouch { .. } | Call::Restore(_) | Call::Reinstate(_) => {
+                Reply::Unavailable("the ledger is not halted".into())
+            }
             Call::Erase(_) | Call::Query(_) | Call::Govern(_) if halted => {
                 Reply::Unavailable("the ledger was rolled back and is being recovered".into())
             }
@@ -243,6 +252,7 @@ impl Call {
             | Self::Query(Query::Erasures { tokens, .. }) => tokens.len(),
             Self::Confirm(seals) => seals.len(),
             Self::Restore(requests) => requests.len(),
+            Self::Reinstate(membership) => membership.changes(),
             Self::Vouch { excused } => excused.len(),
             Self::Query(_) | Self::Govern(_) => 0,
         }

@@ -11,8 +11,8 @@ use super::roll::{Roll, Rolls};
 use super::seats::Seats;
 use super::{GRACE_MS, LinkId, Output};
 use crate::{
-    Application, Call, CallId, Decree, Denial, Event, Hello, Lessee, Millis, Position, Reply, SignedHead,
-    Signer, SiteId, State, ToHub, ToSite, Welcome,
+    Application, Call, CallId, Decree, Denial, Event, Hello, Lessee, Membership, Millis, Position, Reply,
+    SignedHead, Signer, SiteId, State, ToHub, ToSite, Welcome,
 };
 
 /// Calls beyond this many, from one site, are turned away.
@@ -272,6 +272,15 @@ impl Term {
                 self.tell(state, outputs, site, ToSite::Duty { position: state.position(), requests });
             }
         }
+        let is_turnover = |event: &Event| {
+            matches!(event, Event::Admit(_) | Event::Govern { decree: Decree::Remove(_), .. })
+        };
+        if written.events.iter().any(is_turnover) {
+            let membership = Membership::of(state);
+            state.members().for_each(|(site, _)| {
+                self.tell(state, outputs, site, ToSite::Membership(membership.clone()))
+            });
+        }
         for event in written.events {
             self.announce_event(written, outputs, event);
         }
@@ -371,6 +380,7 @@ impl Term {
             requests: if diverged { Vec::new() } else { state.requests_since(known, site) },
         };
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
+        self.tell(state, outputs, site, ToSite::Membership(Membership::of(state)));
         self.tell_version(state, outputs, site);
     }
 

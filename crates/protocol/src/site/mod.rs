@@ -18,8 +18,8 @@ use serving::Serving;
 use session::Session;
 
 use crate::{
-    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Request, SignedHead,
-    Signer, SiteId, ToHub, ToSite, Token, Version,
+    CallId, Contribution, Courses, Hello, Holding, Lessee, Membership, Millis, Position, Purge, Request,
+    SignedHead, Signer, SiteId, ToHub, ToSite, Token, Version,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -47,6 +47,8 @@ pub trait Disk {
     fn holds(&self, token: Token) -> bool;
     /// Every request ever saved with [`Output::Save`].
     fn requests(&self) -> Vec<Request>;
+    /// What was saved with [`Output::Remember`].
+    fn membership(&self) -> Membership;
 }
 
 /// Something for the driver to do.
@@ -61,6 +63,8 @@ pub enum Output {
     Finish(CallId, Outcome),
     /// Saves the head and adds to the saved requests. Once that is durable, ends the errand, if any.
     Save { head: SignedHead, requests: Vec<Request>, then: Option<(CallId, Outcome)> },
+    /// Saves this in place of a membership with fewer changes.
+    Remember(Membership),
     /// Trains these courses.
     Follow(Courses),
     /// Erases patients. Each order is answered by [`Site::contributed`], and each token by [`Site::purged`].

@@ -88,6 +88,7 @@ impl Session {
         session.confirm(core, &arrears.unconfirmed);
         if halted {
             core.serving.withdraw(&mut core.outputs);
+            session.call(core, Call::Reinstate(disk.membership()));
             for requests in disk.requests().chunks(CALL_TOKENS_MAX) {
                 session.call(core, Call::Restore(requests.to_vec()));
             }
@@ -127,6 +128,10 @@ impl Session {
             ToSite::Courses(courses) => {
                 core.outputs.push(Output::Follow(courses));
                 self.order(core, self.last_duty(), Vec::new());
+            }
+            ToSite::Membership(membership) => {
+                core.outputs.push(Output::Remember(membership));
+                self.save(core, Vec::new());
             }
             ToSite::Removed => {
                 core.serving.withdraw(&mut core.outputs);

@@ -165,9 +165,14 @@ impl State {
             }
             Event::Govern { site, decree } => self.govern(*site, decree),
             Event::Admit(admission) => {
-                let inviter = self.member(admission.inviter).map(|inviter| inviter.key);
+                let inviter =
+                    self.member(admission.inviter).filter(|_| !self.is_full()).map(|inviter| inviter.key);
                 if let Some(key) = inviter.and_then(|inviter| admission.vouched_key(&inviter, &self.origin)) {
                     self.admit(key, Some(*admission));
+                    // A newcomer whom a recovery has put back has memories of its own to vouch for.
+                    if self.is_halted() {
+                        self.awaiting_vouch.insert(SiteId(self.members.len() as u16));
+                    }
                 }
             }
             Event::Halt { site } => {
@@ -220,7 +225,8 @@ impl State {
             Decree::Invite(invitation) => {
                 _ = self.invitations.entry(invitation.ticket).or_insert((by, *invitation))
             }
-            Decree::Remove(site) => self.member_mut(*site).removed = true,
+            Decree::Remove(site) if self.member(*site).is_some() => self.member_mut(*site).removed = true,
+            Decree::Remove(_) => {}
             Decree::Propose(course) => self.courses.candidate = Some(course.clone()),
             Decree::Abandon => self.courses.candidate = None,
             Decree::Switch => {
@@ -267,6 +273,11 @@ impl State {
     /// Every site ever admitted, in order.
     pub fn members(&self) -> impl Iterator<Item = (SiteId, &Member)> {
         (1..).map(SiteId).zip(&self.members)
+    }
+
+    /// Whether the sites' numbers have run out.
+    pub(crate) fn is_full(&self) -> bool {
+        self.members.len() + 1 >= u16::MAX.into()
     }
 
     /// The invitation with this ticket, and who issued it.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tamsin_node::{Host, Keep, Plan};
+use tamsin_node::{Host, Plan};
+use tamsin_protocol::Keep;
 use tamsin_protocol::{Course, Layout, SiteId};
 use tamsin_worker::Identity;
 

@@ -51,7 +51,10 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn is_recovered(site: &Client) -> Result<()> {
     // A halted ledger answers no question.
-    let _: serde_json::Value = site.get("/v1/network").await?;
+    match site.get::<serde_json::Value>("/v1/network").await {
+        Err(tamsin_client::Error::Refused { problem, .. }) if problem.kind.ends_with(":removed") => {}
+        answered => _ = answered?,
+    }
     ensure!(site.status().await?.leader.is_some(), "it is not in session with a hub");
     Ok(())
 }

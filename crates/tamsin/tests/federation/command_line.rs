@@ -10,39 +10,7 @@ use serde_json::{Value, json};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 
 use crate::TAMSIN;
-use crate::support::Region;
-
-struct Ran {
-    code: i32,
-    out: String,
-    err: String,
-}
-
-/// Runs a command line, split at spaces, in `folder`.
-fn tamsin(folder: &Path, line: &str) -> Ran {
-    let output = Command::new(TAMSIN).args(line.split(' ')).current_dir(folder).output().unwrap();
-    let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    Ran { code: output.status.code().unwrap(), out, err }
-}
-
-impl Ran {
-    #[track_caller]
-    fn succeeds(self) -> String {
-        assert_eq!(self.code, 0, "{}{}", self.out, self.err);
-        self.out
-    }
-
-    #[track_caller]
-    fn json(self) -> Value {
-        serde_json::from_str(&self.succeeds()).unwrap()
-    }
-
-    #[track_caller]
-    fn fails(self, code: i32, saying: &str) {
-        let said = self.out + &self.err;
-        assert!(self.code == code && said.contains(saying), "exit {}: {said}", self.code);
-    }
-}
+use crate::support::{Ran, Region, tamsin};
 
 #[tokio::test]
 async fn from_synthetic_records_to_a_verified_certificate() -> Result<()> {

@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::TAMSIN;
-use crate::membership::stays;
+use crate::support::stays;
 
 /// A link to the hub, on which a test says what it likes.
 struct Rogue {

@@ -2,41 +2,22 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Output;
 
 use anyhow::{Result, ensure};
 use tamsin_client::shapes::State;
 use tamsin_client::{Client, retry};
 use tamsin_node::SiteConfig;
-use tamsin_records::Stay;
-use tamsin_testbed::synth::{Population, Settings};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, settle};
 
 use crate::TAMSIN;
-
-/// Stays of different patients.
-pub fn stays(count: u32) -> Vec<Stay> {
-    let population = Population::new(Settings::new(1, 1_000));
-    (0..count).map(|number| population.held_out(number)).collect()
-}
-
-/// Runs `tamsin` in the federation's folder.
-pub fn tamsin(cluster: &Cluster, arguments: &str) -> Output {
-    cluster.command().current_dir(cluster.dir()).args(arguments.split(' ')).output().unwrap()
-}
-
-#[track_caller]
-pub fn succeed(cluster: &Cluster, arguments: &str) -> String {
-    let Output { status, stdout, stderr } = tamsin(cluster, arguments);
-    assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
-    String::from_utf8(stdout).unwrap().trim().into()
-}
+use crate::support::{stays, tamsin};
 
 /// Invites, joins and starts `site-{number}`, on a port that site 1 has and does not use.
 fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
     let port = SiteConfig::open(&cluster.dir().join("site-1"))?.listen.port() + number - 1;
-    succeed(cluster, &format!("invite {inviter} --output ../invitation-{number}"));
-    succeed(cluster, &format!("join ../new-{number} --invitation ../invitation-{number} --port {port}"));
+    tamsin(cluster.dir(), &format!("invite {inviter} --output ../invitation-{number}")).succeeds();
+    tamsin(cluster.dir(), &format!("join ../new-{number} --invitation ../invitation-{number} --port {port}"))
+        .succeeds();
     let (dir, name) = (cluster.scratch().join(format!("new-{number}")), format!("site-{number}"));
     let client = Client::named(&dir, &name)?;
     fs::rename(dir.join(&name), cluster.dir().join(&name))?;
@@ -74,7 +55,7 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
         [(&third, later[0], "site-1, site-2, site-3"), (&founder, earlier[0], "site-1")]
     {
         fs::write(cluster.scratch().join("proof.json"), retry(PATIENCE, || issuer.certificate(id)).await?)?;
-        let explanation = succeed(&cluster, "verify ../proof.json --trust trust.json");
+        let explanation = tamsin(cluster.dir(), "verify ../proof.json --trust trust.json").succeeds();
         assert!(explanation.contains(&format!("held by {holders} and no other")), "{explanation}");
     }
     Ok(())
@@ -84,8 +65,7 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
 async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
     admit(&cluster, "site-1", 2)?;
-    let again = tamsin(&cluster, "join ../thief --invitation ../invitation-2");
-    assert!(String::from_utf8(again.stderr)?.contains("has been used"));
+    tamsin(cluster.dir(), "join ../thief --invitation ../invitation-2").fails(1, "has been used");
     assert_eq!(fs::read_dir(cluster.scratch().join("thief"))?.count(), 0);
 
     let read = |path: &Path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
@@ -110,16 +90,16 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     load(leaving, &stays[10..]).await?;
     cluster.settle().await?;
 
-    assert!(!tamsin(&cluster, "remove site-1 site-2").status.success(), "it needs --yes");
-    assert!(!tamsin(&cluster, "remove site-1 site-9 --yes").status.success());
-    succeed(&cluster, "remove site-1 site-2 --yes");
+    tamsin(cluster.dir(), "remove site-1 site-2").fails(1, "--yes");
+    tamsin(cluster.dir(), "remove site-1 site-1 --yes").fails(1, "by another");
+    tamsin(cluster.dir(), "remove site-1 site-9 --yes").fails(1, "no such site");
+    tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
     eventually("the removal to take effect", PATIENCE, || async {
         ensure!(seats(staying).await? == ["site-1"] && !leaving.status().await?.serving);
         Ok(())
     })
     .await?;
-    let retaliation = tamsin(&cluster, "remove site-2 site-1 --yes");
-    assert!(String::from_utf8(retaliation.stderr)?.contains("was removed"));
+    tamsin(cluster.dir(), "remove site-2 site-1 --yes").fails(1, "was removed");
 
     cluster.kill("site-2");
     let patients = [stays[10].patient.clone(), stays[0].patient.clone()];
@@ -135,5 +115,40 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     assert_eq!(leaving.placements(&patients[..1]).await?, [[]]);
     assert_eq!(seats(staying).await?, ["site-1"]);
     assert!(leaving.predict(&stays[0].rows).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_ledger_that_was_lost_whole_gets_back_who_joined_and_who_left() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
+    let (founder, newcomer, stays) = (cluster.site(1), admit(&cluster, "site-1", 3)?, stays(20));
+    for site in [founder, cluster.site(2), &newcomer] {
+        load(site, &stays).await?;
+    }
+    tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
+    settle(&[founder.clone(), newcomer.clone()], PATIENCE).await?;
+
+    cluster.kill_all();
+    cluster.wipe("hub-1")?;
+    cluster.nodes().iter().try_for_each(|node| cluster.start(node))?;
+    let noticed = async |site: &Client| {
+        eventually("the loss to be noticed", PATIENCE, || async {
+            ensure!(site.status().await?.trouble.is_some_and(|trouble| trouble.contains("tamsin recover")));
+            Ok(())
+        })
+        .await
+    };
+    noticed(founder).await?;
+    noticed(cluster.site(2)).await?;
+    // The founders alone cannot end it: the newcomer holds patients of whom the ledger no longer knows.
+    tamsin(cluster.dir(), "recover . --wait 3s").fails(3, "still waits");
+
+    cluster.start("site-3")?;
+    noticed(&newcomer).await?;
+    tamsin(cluster.dir(), "recover site-3").succeeds();
+    complete(founder, &erase(founder, &[stays[0].patient.clone()]).await?).await?;
+    assert_eq!(newcomer.placements(&[stays[0].patient.clone()]).await?, [[]]);
+    settle(&[founder.clone(), newcomer], PATIENCE).await?;
+    assert_eq!(seats(founder).await?, ["site-1", "site-3"]);
     Ok(())
 }

@@ -13,7 +13,7 @@ use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay, to_csv};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, load};
 
 use crate::TAMSIN;
-use crate::membership::{stays, succeed};
+use crate::support::{stays, tamsin};
 
 const PATIENT: &str = "MRN-planted-70319";
 const ENCOUNTER: &str = "visit-planted-91248";
@@ -223,7 +223,9 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
     let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
     let admin = cluster.site(1);
     let bearer = |role| {
-        admin.with_token(&succeed(&cluster, &format!("token create site-1 {role}-user --role {role}")))
+        admin.with_token(
+            &tamsin(cluster.dir(), &format!("token create site-1 {role}-user --role {role}")).succeeds(),
+        )
     };
     let foreign = admin.with_token_file(&cluster.dir().join("site-2/admin.token"))?;
     let anonymous = Client::new(admin.url(), &cluster.dir().join("ca.pem"))?;
@@ -259,12 +261,12 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
     let backup = cluster.backup("site-1")?;
     cluster.start_all().await?;
     eraser.erasure(id).await?;
-    succeed(&cluster, "token revoke site-1 erase-user");
+    tamsin(cluster.dir(), "token revoke site-1 erase-user").succeeds();
     assert_eq!(call(&eraser, Method::GET, "/v1/status", "", "").await?.0, 401);
     cluster.kill("site-1");
     cluster.restore("site-1", &backup)?;
     cluster.start_all().await?;
     assert_eq!(call(&eraser, Method::GET, "/v1/status", "", "").await?.0, 401);
-    assert!(!succeed(&cluster, "token list site-1").contains("erase-user"));
+    assert!(!tamsin(cluster.dir(), "token list site-1").succeeds().contains("erase-user"));
     Ok(())
 }

@@ -1,9 +1,12 @@
 //! A small federation with patients in it, which is where most tests begin.
 
 use std::ops::Deref;
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use serde_json::Value;
 use tamsin_client::shapes::{Erasure, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Token;
@@ -123,4 +126,42 @@ pub fn checkpoints(cluster: &Cluster, site: &str) -> Vec<Vec<u8>> {
     let mut contents: Vec<_> = files.filter_map(|file| std::fs::read(file).ok()).collect();
     contents.sort();
     contents
+}
+
+/// Stays of different patients.
+pub fn stays(count: u32) -> Vec<Stay> {
+    let population = Population::new(Settings::new(1, 1_000));
+    (0..count).map(|number| population.held_out(number)).collect()
+}
+
+pub struct Ran {
+    pub code: i32,
+    pub out: String,
+    err: String,
+}
+
+/// Runs a command line, split at spaces, in `folder`.
+pub fn tamsin(folder: &Path, line: &str) -> Ran {
+    let output = Command::new(TAMSIN).args(line.split(' ')).current_dir(folder).output().unwrap();
+    let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    Ran { code: output.status.code().unwrap(), out, err }
+}
+
+impl Ran {
+    #[track_caller]
+    pub fn succeeds(self) -> String {
+        assert_eq!(self.code, 0, "{}{}", self.out, self.err);
+        self.out
+    }
+
+    #[track_caller]
+    pub fn json(self) -> Value {
+        serde_json::from_str(&self.succeeds()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn fails(self, code: i32, saying: &str) {
+        let said = self.out + &self.err;
+        assert!(self.code == code && said.contains(saying), "exit {}: {said}", self.code);
+    }
 }
