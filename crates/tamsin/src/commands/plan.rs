@@ -262,7 +262,7 @@ impl Args {
             ),
             None => format!(
                 "{choice}\nWhat it costs in accuracy has not been measured, and small shards can cost an ensemble several\n\
-                 points of AUROC (see --learner mlp). Measure it with `tamsin evaluate --compare` before you rely on it."
+                 points of AUROC (see --learner mlp). Measure it with `tamsin evaluate --retrain` before you rely on it."
             ),
         }
     }
