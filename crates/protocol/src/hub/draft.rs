@@ -70,16 +70,16 @@ impl Term {
 
     fn draft_hellos(&mut self, draft: &mut Draft) {
         let canvassing = self.is_canvassing();
-        for (&site, session) in &mut self.sessions {
-            let diverged = session.hello.as_ref().is_some_and(|hello| hello.diverges_from(draft.state));
-            if diverged {
-                if !draft.state.awaiting_vouch().contains(&site) {
-                    draft.events.push(Event::Halt { site });
-                }
-                // Even if it is awaited already: no vouch may end the halt in the entry that answers it.
-                draft.sealed |=
-                    !draft.state.is_halted() || session.hello.as_ref().is_some_and(|hello| hello.recovering);
+        for site in std::mem::take(&mut self.diverged) {
+            if !draft.state.awaiting_vouch().contains(&site) {
+                draft.events.push(Event::Halt { site });
             }
+            draft.sealed |= !draft.state.is_halted();
+        }
+        for session in self.sessions.values_mut() {
+            let diverged = session.hello.as_ref().is_some_and(|hello| hello.diverges_from(draft.state));
+            // Even if the site is awaited already: no vouch may end the halt in the entry that answers it.
+            draft.sealed |= diverged && session.hello.as_ref().is_some_and(|hello| hello.recovering);
             if (diverged || !canvassing)
                 && let Some(hello) = session.hello.take()
             {

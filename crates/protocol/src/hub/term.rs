@@ -52,6 +52,8 @@ pub(super) struct Term {
     sites: BTreeMap<LinkId, SiteId>,
     pub(super) ungreeted: Vec<LinkId>,
     pub(super) applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
+    /// Sites that have shown a head which the ledger lacks. Their word stands even if they hang up.
+    pub(super) diverged: BTreeSet<SiteId>,
     pub(super) leases: Leases,
     pub(super) seats: Seats,
     rolls: Rolls,
@@ -74,6 +76,7 @@ impl Term {
             sites: BTreeMap::new(),
             ungreeted: links,
             applicants: BTreeMap::new(),
+            diverged: BTreeSet::new(),
             leases: Leases::inherit(state, now),
             seats: Seats::new(state, now),
             rolls: Rolls::default(),
@@ -104,9 +107,7 @@ impl Term {
 
     /// Whether the ledger may be acted on, as far as this hub can tell.
     pub(super) fn is_trusted(&self, state: &State) -> bool {
-        let diverged =
-            |session: &Session| session.hello.as_ref().is_some_and(|hello| hello.diverges_from(state));
-        !self.is_canvassing() && !state.is_halted() && !self.sessions.values().any(diverged)
+        !self.is_canvassing() && !state.is_halted() && self.diverged.is_empty()
     }
 
     pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
@@ -156,6 +157,7 @@ impl Term {
         self.heard_at = now;
         self.seats.hear(now, site);
         if let ToHub::Hello(hello) = message {
+            self.diverged.extend(hello.diverges_from(state).then_some(site));
             self.dismiss(outputs, site);
             self.sites.insert(link, site);
             let (lessee, hello) = (hello.lessee, Some(hello));
