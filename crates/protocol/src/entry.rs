@@ -129,7 +129,7 @@ pub enum Event {
     Attest { site: SiteId, attestation: Attestation },
     /// An operator's order, given at `site`.
     Govern { site: SiteId, decree: Decree },
-    /// `site` holds a signed head that is not in this log. All stops until every site has vouched.
+    /// `site` holds, or may hold, a signed head that is not in this log. All stops until every site has vouched.
     Halt { site: SiteId },
     /// All that `site` remembers is in this log again.
     Vouch { site: SiteId },

@@ -233,7 +233,12 @@ impl Hub {
                 }
                 self.role = Role::Claiming;
                 let found = (self.state.position() == 0).then(|| Event::Found(self.settings.charter.clone()));
-                found.into_iter().chain([lead]).collect()
+                // A ledger found in mid-recovery may itself be an old copy, and its vouches out of date.
+                let doubted = self.state.members().filter(|(site, member)| {
+                    let vouched = self.state.is_halted() && !self.state.awaiting_vouch().contains(site);
+                    vouched && !member.removed && !self.witnessed
+                });
+                found.into_iter().chain(doubted.map(|(site, _)| Event::Halt { site })).chain([lead]).collect()
             }
             Role::Claiming => return None,
             // A leader that can reach the ledger but no site gives another hub the chance.
