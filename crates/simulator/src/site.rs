@@ -127,11 +127,7 @@ impl SiteProcess {
             Input::Closed(link) => self.drop_link(env, link),
             Input::Submit(errand) => self.submit(env, errand),
             Input::Recover => self.site.recover(Vec::new()),
-            Input::Saved => {
-                let Save { head, requests, then } = self.saves.pop_front().expect("one event for each save");
-                disk.save(head, &requests);
-                then.into_iter().for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
-            }
+            Input::Saved => self.save(env, disk, 1),
             Input::Load(admitted) => {
                 let holdings = self.workshop.load(disk, admitted);
                 env.note(format_args!("{:?} now holds {:?}", self.process.node, disk.held));
@@ -174,18 +170,31 @@ impl SiteProcess {
         }
     }
 
-    fn receive(&mut self, env: &mut Env, disk: &Disk, link: LinkId, message: ToSite) {
+    fn receive(&mut self, env: &mut Env, disk: &mut Disk, link: LinkId, message: ToSite) {
         if !env.network.carries(link) || !self.links.contains(&Some(link)) {
             return;
         }
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
+            // The rules are about to read the saved requests, and the daemon first waits for its journal.
+            if matches!(&message, ToSite::Welcome(welcome) if welcome.halted) {
+                self.save(env, disk, self.saves.len());
+            }
             self.site.receive(env.clock(node), message, disk);
         } else if message == ToSite::Greeting {
             self.greeted_by.into_iter().for_each(|old| self.drop_link(env, old));
             self.greeted_by = Some(link);
             self.site.greeted();
+        }
+    }
+
+    /// Makes the oldest `count` saves durable.
+    fn save(&mut self, env: &mut Env, disk: &mut Disk, count: usize) {
+        for _ in 0..count {
+            let Some(Save { head, requests, then }) = self.saves.pop_front() else { return };
+            disk.save(head, &requests);
+            then.into_iter().for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
         }
     }
 

@@ -43,11 +43,14 @@ struct Save {
     head: SignedHead,
     requests: Vec<Request>,
     then: Option<(Waiter, Outcome)>,
+    _unwritten: Arc<()>,
 }
 
 struct Shelves {
     workshop: Arc<Workshop>,
     requests_path: PathBuf,
+    /// Shared with every [`Save`] that has not reached the journal yet.
+    unwritten: Arc<()>,
     data_dir: PathBuf,
     membership: Membership,
 }
@@ -74,6 +77,10 @@ impl Disk for Shelves {
     }
 
     fn requests(&self) -> Vec<Request> {
+        // A request still on its way to the journal is about to be acknowledged, so a recovery needs it too.
+        while Arc::strong_count(&self.unwritten) > 1 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         // To go on would be to vouch for a ledger that may lack them.
         journal::read_requests(&self.requests_path).expect("a site that cannot read its journal must stop")
     }
@@ -114,6 +121,7 @@ impl Driver {
             disk: Shelves {
                 workshop: Arc::clone(&site.workshop),
                 requests_path: journal.requests_path().into(),
+ unwritten: Arc::default(),
                 data_dir: site.config.data_dir.clone(),
                 membership,
             },
@@ -196,7 +204,8 @@ impl Driver {
                 }
                 Output::Save { head, requests, then } => {
                     let then = then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
-                    _ = self.saves.send(Save { head, requests, then });
+                    let _unwritten = Arc::clone(&self.disk.unwritten);
+_ = self.saves.send(Save { head, requests, then, _unwritten });
                 }
                 Output::Remember(membership) => self.disk.remember(membership),
                 Output::Follow(courses) => {
@@ -256,7 +265,7 @@ impl Driver {
 
 /// Saves all that is waiting with one write, and only then lets the clients hear.
 fn save_all(mut journal: Journal, queue: &std::sync::mpsc::Receiver<Save>) {
-    while let Ok(Save { mut head, mut requests, then }) = queue.recv() {
+    while let Ok(Save { mut head, mut requests, then, _unwritten }) = queue.recv() {
         let mut waiters = Vec::from_iter(then);
         for later in queue.try_iter() {
             head = later.head;

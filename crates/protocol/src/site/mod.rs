@@ -45,7 +45,7 @@ pub trait Disk {
     fn holdings(&self) -> Vec<(Token, Holding)>;
     /// Whether one patient is among them.
     fn holds(&self, token: Token) -> bool;
-    /// Every request ever saved with [`Output::Save`].
+    /// Every request ever handed to [`Output::Save`], even if that save has not finished.
     fn requests(&self) -> Vec<Request>;
     /// What was saved with [`Output::Remember`].
     fn membership(&self) -> Membership;
