@@ -50,6 +50,9 @@ pub(super) struct Enrolment {
 impl Core {
     pub(super) fn submit(&mut self, now: Millis, errand: Errand) -> CallId {
         let id = self.next_call();
+        if let Errand::Confirm(holdings) = &errand {
+            holdings.iter().for_each(|(token, _)| _ = self.loading.remove(token));
+        }
         let wait_ms = match errand {
             Errand::Query(Query::Erasures { wait: Some((_, wait_ms)), .. }) => wait_ms,
             _ => 0,
@@ -177,7 +180,9 @@ impl Session {
                 self.confirm(core, &strays);
                 for id in enrolment.errands {
                     if let Some(Pending { errand: Errand::Admit(tokens), .. }) = core.errands.get(&id) {
-                        core.finish(id, Outcome::Admitted(self.holdings.admitted(tokens)));
+                        let admitted = self.holdings.admitted(tokens);
+                        core.loading.extend(admitted.iter().map(|&(token, _)| token));
+                        core.finish(id, Outcome::Admitted(admitted));
                     }
                 }
             }

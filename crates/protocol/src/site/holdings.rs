@@ -72,6 +72,13 @@ impl Holdings {
         (this, arrears)
     }
 
+    /// A load that a rollback has overtaken is about to write `token`, so it must be enrolled again.
+    pub(super) fn expect(&mut self, token: Token) {
+        if self.is_unknown(token) {
+            self.strays.entry(token).or_default();
+        }
+    }
+
     pub(super) fn strays(&self) -> impl ExactSizeIterator<Item = Token> {
         self.strays.keys().copied()
     }

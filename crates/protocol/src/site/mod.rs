@@ -9,7 +9,7 @@ mod holdings;
 mod serving;
 mod session;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use errands::Pending;
@@ -115,6 +115,8 @@ struct Core {
     head: Option<SignedHead>,
     serving: Serving,
     errands: BTreeMap<CallId, Pending>,
+    /// Patients admitted for a load that may yet write them. All were once on the roster, which bounds it.
+    loading: BTreeSet<Token>,
     last_call: CallId,
     last_order: u64,
     /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
@@ -142,6 +144,7 @@ impl Site {
             head,
             serving: Serving::default(),
             errands: BTreeMap::new(),
+            loading: BTreeSet::new(),
             last_call: 0,
             last_order: 0,
             recovery: None,

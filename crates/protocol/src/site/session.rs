@@ -80,6 +80,7 @@ impl Session {
             roll: None,
             vouch: None,
         };
+        core.loading.iter().for_each(|&token| session.holdings.expect(token));
         session.accept(core, head);
         session.save(core, requests);
         core.trouble = halted.then_some(Trouble::Halted);
