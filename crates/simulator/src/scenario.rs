@@ -70,7 +70,27 @@ impl Scenario {
             fault_ms: dice.pick(&[1_000, 6_000, 12_000]),
             always_serving: false,
         };
-        if dice.one_in(16) { scenario.losing_a_minority() } else { scenario }
+        if dice.one_in(16) {
+            scenario.losing_a_minority()
+        } else if dice.one_in(16) {
+            scenario.rolling_back()
+        } else {
+            scenario
+        }
+    }
+
+    /// Rollbacks in quick succession, on slow disks: most of them strike in the midst of a recovery.
+    fn rolling_back(self) -> Self {
+        Self {
+            hubs: 1,
+            chore_ms: 1_500,
+            training_ms: self.training_ms.min(500),
+            faults: vec![Fault::RollBackLedger, Fault::PauseSite],
+            fault_gap_ms: 4_000,
+            fault_ms: 1_000,
+            always_serving: false,
+            ..self
+        }
     }
 
     /// The one failure that must not cost a single prediction, at the default lease.

@@ -121,7 +121,7 @@ impl Driver {
             disk: Shelves {
                 workshop: Arc::clone(&site.workshop),
                 requests_path: journal.requests_path().into(),
- unwritten: Arc::default(),
+                unwritten: Arc::default(),
                 data_dir: site.config.data_dir.clone(),
                 membership,
             },
@@ -205,7 +205,7 @@ impl Driver {
                 Output::Save { head, requests, then } => {
                     let then = then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
                     let _unwritten = Arc::clone(&self.disk.unwritten);
-_ = self.saves.send(Save { head, requests, then, _unwritten });
+                    _ = self.saves.send(Save { head, requests, then, _unwritten });
                 }
                 Output::Remember(membership) => self.disk.remember(membership),
                 Output::Follow(courses) => {
