@@ -45,14 +45,22 @@ def main() -> None:
     identity = {"name": file.stem, "fingerprint": fingerprint(file)}
     trainer = Trainer(load(file))
     send(replies, {"protocol": PROTOCOL, "identity": identity})
-    while (message := receive(sys.stdin.buffer)) is not None:
-        request, state, arrow = message
-        try:
-            trained = trainer.train(request, state, arrow)
-        except Exception as error:
-            send(replies, {"failure": describe(error, file, in_full=request["rehearsal"])})
-        else:
-            send(replies, {}, *trained)
+    while answer(trainer, file, replies):
+        pass
+
+
+def answer(trainer: "Trainer", file: Path, replies: BinaryIO) -> bool:
+    """Answers one request, if the site is still there. An idle worker thus holds no slice and no model."""
+    if (message := receive(sys.stdin.buffer)) is None:
+        return False
+    request, state, arrow = message
+    try:
+        trained = trainer.train(request, state, arrow)
+    except Exception as error:
+        send(replies, {"failure": describe(error, file, in_full=request["rehearsal"])})
+    else:
+        send(replies, {}, *trained)
+    return True
 
 
 def load(file: Path) -> type[Learner]:
