@@ -102,6 +102,8 @@ pub(crate) struct Driver {
     layout: Option<Layout>,
     courses: Option<Courses>,
     learners: HashMap<Digest, Arc<dyn Learner>>,
+    /// Of the newest version.
+    installed_recipe: Digest,
     /// Where the site keeps the commands that start workers.
     folder: PathBuf,
     logged_trouble: Option<Trouble>,
@@ -133,6 +135,7 @@ impl Driver {
             layout: site.config.layout,
             courses: None,
             learners: HashMap::new(),
+            installed_recipe: Digest::default(),
             folder: site.config.folder.clone(),
             logged_trouble: None,
         };
@@ -216,7 +219,8 @@ impl Driver {
                 Output::Forget(tokens) => self.disk.workshop.attested(&tokens),
                 Output::Install { version, until } => {
                     let learner = self.learners.get(&version.recipe).cloned();
-                    self.forget_learners(version.recipe);
+                    self.installed_recipe = version.recipe;
+                    self.forget_learners();
                     self.installer.install(version, learner, until);
                 }
                 Output::Extend { floor, until } => self.installer.extend(floor, until),
@@ -236,16 +240,17 @@ impl Driver {
             let candidate = candidate.and_then(|candidate| self.prepare(candidate));
             self.disk.workshop.follow(serving, candidate);
         }
+        self.forget_learners();
     }
 
     /// Lets go of old learners, and so of their workers. The newest version may still be of an old recipe.
-    fn forget_learners(&mut self, installed: Digest) {
+    fn forget_learners(&mut self) {
         let Some(Courses { serving, candidate }) = self.courses.as_ref().filter(|_| self.learners.len() > 1)
         else {
             return;
         };
         let wanted: Vec<_> = candidate.iter().chain([serving]).map(|course| course.recipe.name()).collect();
-        self.learners.retain(|name, _| *name == installed || wanted.contains(name));
+        self.learners.retain(|name, _| *name == self.installed_recipe || wanted.contains(name));
     }
 
     fn prepare(&mut self, Course { recipe, layout }: Course) -> Option<tamsin_lineage::Course> {

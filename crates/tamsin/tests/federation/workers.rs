@@ -36,6 +36,14 @@ impl Flaky {
         )
     }
 
+    fn has_workers(&self) -> bool {
+        let script = self.file("flaky.py");
+        let mut commands = fs::read_dir("/proc")
+            .unwrap()
+            .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
+        commands.any(|command| command.split('\0').any(|word| script == Path::new(word)))
+    }
+
     fn spec(&self, sites: usize) -> Spec {
         Spec::new(sites).with(["--worker", &self.command()]).with(SMALL_LAYOUT)
     }
@@ -146,4 +154,30 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
     assert_eq!(cluster.site(2).model().await?.serving.course.learner, "python");
     cluster.site(2).predict(&cluster.population.held_out(0).rows).await?;
     Ok(())
+}
+
+#[tokio::test]
+async fn an_abandoned_candidate_leaves_no_worker_running() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let cluster = Region::launch(Spec::new(1).with(SMALL_LAYOUT)).await?;
+    let mut install = cluster.command();
+    assert!(
+        install
+            .args(["learner", "install", &flaky.command()])
+            .arg(cluster.dir().join("site-1"))
+            .output()?
+            .status
+            .success()
+    );
+    let has_workers = async |wanted: bool| {
+        let is_so = || async {
+            ensure!(flaky.has_workers() == wanted);
+            Ok(())
+        };
+        eventually(format!("the presence of workers to be {wanted}"), PATIENCE, is_so).await
+    };
+    model(&cluster, "propose", &["--worker", &flaky.command()]).await?;
+    has_workers(true).await?;
+    model(&cluster, "abandon", &[]).await?;
+    has_workers(false).await
 }
