@@ -267,7 +267,18 @@ impl Shift {
 }
 
 /// Lowers the priority of the calling thread.
+#[allow(unsafe_code, reason = "a trial")]
 fn give_way() {
+    const SCHED_IDLE: i32 = 5;
+    unsafe extern "C" {
+        fn sched_setscheduler(thread: i32, policy: i32, priority: *const i32) -> i32;
+    }
+    match std::env::var("TAMSIN_GIVE_WAY").as_deref() {
+        // SAFETY: the pointer is to a live `sched_param`, which is one integer.
+        Ok("idle") if unsafe { sched_setscheduler(0, SCHED_IDLE, &0) } == 0 => return,
+        Ok("never") => return,
+        _ => {}
+    }
     // It fails only if the thread is nicer already.
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BULK_NICENESS);
 }
