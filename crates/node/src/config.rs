@@ -78,7 +78,7 @@ pub struct SiteConfig {
     pub listen: SocketAddr,
     /// Where clients find it.
     pub url: String,
-    /// For its clients. Offers HTTP/1.1.
+    /// For its clients.
     pub tls: Arc<ServerConfig>,
     /// Says who bears an access token.
     pub access: Arc<Gate>,
@@ -175,7 +175,7 @@ pub struct HubConfig {
     pub ledger: tamsin_ledger::Settings,
     /// Where it serves metrics and health, over HTTPS.
     pub https_listen: SocketAddr,
-    /// For those routes. Offers HTTP/1.1.
+    /// For those routes.
     pub tls: Arc<ServerConfig>,
 }
 

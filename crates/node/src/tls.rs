@@ -42,11 +42,10 @@ pub(crate) fn server_config(folder: &Path, node: &str, settings: &Https) -> Resu
         }
     };
     let current = Mutex::new((source.edition(), source.obtain()?));
-    let mut config = ServerConfig::builder_with_provider(provider())
+    let config = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(Renewing { source, current }));
-    config.alpn_protocols = vec![b"http/1.1".into()];
     Ok(Arc::new(config))
 }
 

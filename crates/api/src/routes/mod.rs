@@ -59,7 +59,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(proof::entry))
                 .routes(routes!(proof::keys)),
         ),
-        (Lane::new(&[tamsin_node::access::Role::Admin], 16), group().routes(routes!(recovery::consent))),
+        (Lane::new(&[Admin], 16), group().routes(routes!(recovery::consent))),
         (
             Lane::new(&[Admin], 4),
             group().routes(routes!(model::propose, model::abandon)).routes(routes!(model::switch)),

@@ -58,6 +58,7 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
         let explanation = tamsin(cluster.dir(), "verify ../proof.json --trust trust.json").succeeds();
         assert!(explanation.contains(&format!("held by {holders} and no other")), "{explanation}");
     }
+    tamsin(cluster.dir(), "audit site-3").succeeds();
     Ok(())
 }
 
@@ -115,6 +116,12 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     assert_eq!(leaving.placements(&patients[..1]).await?, [[]]);
     assert_eq!(seats(staying).await?, ["site-1"]);
     assert!(leaving.predict(&stays[0].rows).await.is_err());
+
+    // Its keys are all that it needs to keep.
+    cluster.kill("site-2");
+    cluster.wipe("site-2")?;
+    cluster.start("site-2")?;
+    complete(staying, &erase(staying, &[stays[11].patient.clone()]).await?).await?;
     Ok(())
 }
 

@@ -235,6 +235,7 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
     // Every route that is not named here, present or future, is closed to the roles that may not learn who holds whom.
     let for_all = ["/v1/status", "/v1/me", "/metrics"];
     let for_predictors = ["/v1/predict", "/v1/predict/batch", "/cds-services/sepsis-risk"];
+    let for_admins = ["/v1/invitations", "/v1/sites", "/v1/model", "/v1/recovery"];
     for (method, path, guarded) in routes(admin).await? {
         let status = async |site| call(site, method.clone(), &fill(&path, "0"), "", "").await.unwrap().0;
         assert_eq!(guarded, !["/healthz", "/readyz", "/cds-services"].contains(&&*path), "{path}");
@@ -243,7 +244,7 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
             let open = for_all.contains(&&*path);
             assert_eq!(status(&predictor).await != 403, open || for_predictors.contains(&&*path), "{path}");
             assert_eq!(status(&loader).await != 403, open || path == "/v1/records", "{path}");
-            let governs = method == Method::DELETE || path == "/v1/invitations";
+            let governs = method != Method::GET && for_admins.iter().any(|start| path.starts_with(start));
             assert!(!governs || [status(&eraser).await, status(&auditor).await] == [403; 2], "{path}");
         }
     }
