@@ -2,7 +2,7 @@
 
 **The problem.** We knew that the Parquet library panics on damaged files, caught those panics (a734174), and thought that
 was the end of it. The first run of the mutation test, under an allocator capped at 2 GiB, aborted on a request for
-2,147,483,647 bytes. Guided fuzzing found one for 5.4 GB within 30 s, from a file of under 4 kB. The library's source
+2,147,483,647 bytes. Guided fuzzing found one for 5.4 GB within 30 s, from a file of 879 bytes. The library's source
 (parquet 60.3) shows more: it sizes dictionaries and length tables by counts in the file, inflates gzip and Brotli without a
 bound, and recurses once for each level of the schema. A failed allocation or a full stack is not a panic, and cannot be caught.
 Sent to a real site, our test bodies killed it. Any token with the `predict` role could have done so.
@@ -33,7 +33,8 @@ pass through it. If large Parquet loads come to matter, piping the rows back is 
 
 ## What else the fuzzers found
 
-@@FUZZ@@
+libFuzzer ran twice on the same busy machine: two minutes a target at 7ea2856 (14 million inputs), and three minutes for each of 26
+targets at 4de9a0f (42 million). The second run found nothing but Parquet files that exhaust memory, which are the taster's to stop.
 
 - A damaged name in `issuer.pem` panicked the certificate library when a node started. Nodes no longer parse that name (0040f78).
 - The test that sends planted ids to every route found one quoted back, as the name of an unknown column. A lost line
