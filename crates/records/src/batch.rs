@@ -29,9 +29,11 @@ pub struct Place {
 }
 
 impl Batch {
-    /// How many rows of the request repeated an earlier one.
-    pub fn duplicates(&self) -> u64 {
-        (self.places.len() - self.stays.iter().map(|stay| stay.rows.len()).sum::<usize>()) as u64
+    /// How many rows of the request each stay had, counting those that repeated an earlier one.
+    pub fn rows_sent(&self) -> Vec<u64> {
+        let mut counts = vec![0; self.stays.len()];
+        self.places.iter().for_each(|place| counts[place.stay as usize] += 1);
+        counts
     }
 
     /// One answer for each row of the request, given one for each row of a stay.

@@ -32,7 +32,7 @@ use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_TOKENS_MAX;
 use tamsin_protocol::site::{self as rules, Errand, Outcome};
 use tamsin_protocol::{Answer, Decree, ErasureStatus, Lessee, Query, Reply, SiteId, Stage, Token};
-use tamsin_records::{PatientId, Stay};
+use tamsin_records::{Batch, PatientId, Stay};
 use tokio::sync::{mpsc, oneshot};
 
 /// What became of the rows of a load.
@@ -109,12 +109,15 @@ impl Site {
     }
 
     /// Stores records, and returns once they and the ledger's note of them are durable.
-    pub async fn load(&self, stays: Vec<Stay>) -> Result<Loaded, Error> {
+    pub async fn load(&self, batch: Batch) -> Result<Loaded, Error> {
         let mut patients: BTreeMap<Token, Vec<Stay>> = BTreeMap::new();
-        for stay in stays {
-            patients.entry(self.config.token_key.token(&stay.patient)).or_default().push(stay);
+        let mut rows_sent: BTreeMap<Token, u64> = BTreeMap::new();
+        for (rows, stay) in batch.rows_sent().into_iter().zip(batch.stays) {
+            let token = self.config.token_key.token(&stay.patient);
+            patients.entry(token).or_default().push(stay);
+            *rows_sent.entry(token).or_default() += rows;
         }
-        let mut total = Loaded::default();
+        let (mut stored, mut held) = (0, 0);
         while !patients.is_empty() {
             let tokens: Vec<Token> = patients.keys().copied().take(CALL_TOKENS_MAX).collect();
             let admitted = match self.run(Errand::Admit(tokens.clone())).await? {
@@ -126,8 +129,8 @@ impl Site {
                     Some(Patient { token, stays: patients.remove(&token)?, confirmed })
                 })
                 .collect();
-            let erased = tokens.iter().filter_map(|token| patients.remove(token)).flatten();
-            total.suppressed += erased.map(|stay| stay.rows.len() as u64).sum::<u64>();
+            // The others are erased.
+            tokens.iter().for_each(|token| drop(patients.remove(token)));
 
             let (workshop, entered) = (Arc::clone(&self.workshop), self.loads.enter().await);
             let loaded = tokio::task::spawn_blocking(move || {
@@ -136,12 +139,11 @@ impl Site {
             })
             .await
             .map_err(|_| Error::stopping())??;
+            stored += loaded.stored;
+            held += loaded.holdings.iter().filter_map(|(token, _)| rows_sent.remove(token)).sum::<u64>();
             self.done(Errand::Confirm(loaded.holdings)).await?;
-            total.stored += loaded.stored;
-            total.unchanged += loaded.unchanged;
-            total.suppressed += loaded.suppressed;
         }
-        Ok(total)
+        Ok(Loaded { stored, unchanged: held - stored, suppressed: rows_sent.values().sum() })
     }
 
     /// Accepts erasures, durably here and on a quorum of hubs, and then waits for a stage if asked to.

@@ -21,13 +21,12 @@ use crate::{App, workers};
 )]
 pub async fn load(State(app): State<App>, request: Request) -> Result<Json<Loaded>> {
     let (batch, room) = table(request, Labels::Required).await?;
-    let repeats = batch.duplicates();
     // A client that hangs up does not stop the writing, so it must not give back the room either.
-    let writing = tokio::spawn(async move { (app.site.load(batch.stays).await, room).0 });
+    let writing = tokio::spawn(async move { (app.site.load(batch).await, room).0 });
     let loaded = writing.await.expect("loading neither panics nor is cancelled")?;
     Ok(Json(Loaded {
         stored: loaded.stored,
-        unchanged: loaded.unchanged + repeats,
+        unchanged: loaded.unchanged,
         suppressed: loaded.suppressed,
     }))
 }

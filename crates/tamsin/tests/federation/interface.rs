@@ -74,6 +74,12 @@ async fn records_are_stored_once_corrected_by_key_and_refused_whole() -> Result<
     call(site, "/v1/records", Some((PARQUET, b"PAR1 no PAR1".into())), 422).await;
     assert_eq!(site.status().await?.records, records + 2);
 
+    post(site, "/v1/erasures", json!({"patient_ids": ["gone"]}), 202).await;
+    assert_eq!(
+        send("gone,e,0,80,0\ngone,e,0,80,0\nnew,e,0,80,0\nnew,e,0,80,0\n", 200).await,
+        json!({"stored": 1, "unchanged": 1, "suppressed": 2})
+    );
+
     let stay = region.population.arrival(0).1;
     assert_eq!(
         call(site, "/v1/records", Some((PARQUET, to_parquet(&stay))), 200).await,
