@@ -23,8 +23,19 @@ A restart, a wiped disk, an old backup and a dropped connection are one code pat
 the hub: a load makes one round trip to enrol its patients, and hears who is erased. Sites that do not hold a
 patient never hear of the erasure at all.
 
-The costs: a load needs a quorum of hubs, and a welcome is about 35 bytes for each patient that the site has
+The costs: a load needs a quorum of hubs, and a welcome is about 40 bytes for each patient that the site has
 ever held. The hub learns when a token's records change, though not how many there are.
+
+## When lost records count as back
+
+An equal digest proves it, but an EHR's resend usually has newer hours too, and a digest cannot show that one
+set contains another. The first rule therefore took any request with at least as many of the patient's rows
+as were confirmed. That was wrong: the patient's next hours, or a new stay, passed for the lost ones and
+cleared `records_missing`. A holding now also has a 32-bit Bloom filter of each stay's encounter and first
+hour, and the request must have those beginnings as well as the count. This is still a judgement by shape: one
+stay passes for another once in 4,096 times (more often in a request with several of the patient's stays), and
+a resend with a gap in the middle passes if newer hours make up the count. A digest for every row would be
+exact, and would put 12M digests in the ledger.
 
 ## A ledger that was rolled back
 

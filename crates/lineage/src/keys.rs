@@ -2,6 +2,7 @@
 
 use tamsin_learn::Seed;
 use tamsin_protocol::{Digest, ShardHead, Token};
+use tamsin_records::Row;
 
 /// The site's secret.
 #[derive(Clone)]
@@ -26,6 +27,13 @@ impl Secret {
     /// Stands for an encounter's id, which is never stored.
     pub fn encounter(&self, token: Token, id: &str) -> u128 {
         self.short_hash("encounter", &[&token.0, id.as_bytes()])
+    }
+
+    /// One stay's part of [`tamsin_protocol::Holding::beginnings`]: a bit in each of its four bytes.
+    pub fn beginning(&self, encounter: u128, rows: &[Row]) -> u32 {
+        let Some(first) = rows.first() else { return 0 };
+        let hash = self.hash("beginning", &[&encounter.to_le_bytes(), &first.hour.to_le_bytes()]);
+        u32::from_le_bytes(std::array::from_fn(|index| 1 << (hash.0[index] % 8)))
     }
 
     /// Seeds the noise of the contribution that is made of these checkpoints.

@@ -120,16 +120,20 @@ fn write(tools: &Tools, inbox: &Inbox, patients: &[Patient], loaded: &mut Loaded
 fn merge(tools: &Tools, patient: &Patient) -> Result<Merged, Error> {
     let old = tools.store.read(patient.token)?;
     let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
-    let mut rows_changed = 0;
+    let (mut rows_changed, mut beginnings) = (0, 0);
     for stay in &patient.stays {
         let encounter = tools.secret.encounter(patient.token, &stay.encounter);
         rows_changed += chart.merge(encounter, &stay.rows);
+        beginnings |= tools.secret.beginning(encounter, &stay.rows);
     }
     let mut frame = tools.store.frame(patient.token, &chart);
     let rows_sent = patient.rows() as u64;
     let held = old.as_ref().map(|old| old.summary);
+    // A digest cannot show that a request has all that was confirmed and more, so this goes by its shape.
+    let resent =
+        (patient.confirmed).is_some_and(|it| rows_sent >= it.rows.into() && it.beginnings & !beginnings == 0);
     frame.summary.revision =
-        revision(held.map(|held| held.holding()), patient.confirmed, frame.summary.holding(), rows_sent);
+        revision(held.map(|held| held.holding()), patient.confirmed, frame.summary.holding(), resent);
     let needs_writing = held != Some(frame.summary) || !tools.store.is_fully_held(patient.token);
     Ok(Merged {
         frame,
@@ -141,9 +145,9 @@ fn merge(tools: &Tools, patient: &Patient) -> Result<Merged, Error> {
 }
 
 /// The revision of `merged`: zero for as long as records that were `confirmed` may be missing from it.
-fn revision(held: Option<Holding>, confirmed: Option<Holding>, merged: Holding, rows_sent: u64) -> u32 {
+fn revision(held: Option<Holding>, confirmed: Option<Holding>, merged: Holding, resent: bool) -> u32 {
     let covered = confirmed.is_none_or(|confirmed| held.is_some_and(|held| held.covers(&confirmed)));
-    let restored = confirmed.is_some_and(|it| rows_sent >= it.rows.into() || merged.digest == it.digest);
+    let restored = resent || confirmed.is_some_and(|it| merged.digest == it.digest);
     match held {
         Some(held) if covered && held.digest == merged.digest => held.revision,
         _ if covered || restored => {

@@ -120,6 +120,8 @@ pub struct Holding {
     pub revision: u32,
     /// How many records.
     pub rows: u32,
+    /// A Bloom filter of each stay's encounter and first hour. It tells a resend from later records.
+    pub beginnings: u32,
     /// A keyed hash of those records.
     pub digest: u64,
 }
@@ -133,7 +135,8 @@ impl Holding {
     /// Hides the counts, which would tell a hub how long the patient stayed.
     pub fn seal(&self, secret: &[u8; 32]) -> Seal {
         let counts = u64::from(self.revision) << 32 | u64::from(self.rows);
-        Seal { digest: self.digest, counts: counts ^ Seal::pad(secret, self.digest) }
+        let pad = Seal::pad(secret, self.digest);
+        Seal { digest: self.digest, counts: counts ^ pad.0, beginnings: self.beginnings ^ pad.1 }
     }
 }
 
@@ -142,19 +145,22 @@ impl Holding {
 pub struct Seal {
     digest: u64,
     counts: u64,
+    beginnings: u32,
 }
 
 impl Seal {
     /// The inverse of [`Holding::seal`].
     pub fn open(&self, secret: &[u8; 32]) -> Holding {
-        let counts = self.counts ^ Self::pad(secret, self.digest);
-        Holding { revision: (counts >> 32) as u32, rows: counts as u32, digest: self.digest }
+        let pad = Self::pad(secret, self.digest);
+        let (counts, beginnings) = (self.counts ^ pad.0, self.beginnings ^ pad.1);
+        Holding { revision: (counts >> 32) as u32, rows: counts as u32, beginnings, digest: self.digest }
     }
 
-    fn pad(secret: &[u8; 32], digest: u64) -> u64 {
-        let mut pad = [0; 8];
+    fn pad(secret: &[u8; 32], digest: u64) -> (u64, u32) {
+        let mut pad = [0; 16];
         let mut hasher = blake3::Hasher::new_keyed(secret);
         hasher.update(b"seal").update(&digest.to_le_bytes()).finalize_xof().fill(&mut pad);
-        u64::from_le_bytes(pad)
+        let pad = u128::from_le_bytes(pad);
+        (pad as u64, (pad >> 64) as u32)
     }
 }

@@ -101,7 +101,7 @@ impl Workshop {
             let revision = confirmed.map_or(0, |confirmed| confirmed.revision) + 1;
             holdings.push((
                 token,
-                *disk.records.entry(token).or_insert(Holding { revision, rows: 1, digest: 1 }),
+                *disk.records.entry(token).or_insert(Holding { revision, rows: 1, beginnings: 1, digest: 1 }),
             ));
         }
         disk.held |= holdings.iter().map(|&(token, _)| token).collect();

@@ -24,11 +24,7 @@ pub async fn load(State(app): State<App>, request: Request) -> Result<Json<Loade
     // A client that hangs up does not stop the writing, so it must not give back the room either.
     let writing = tokio::spawn(async move { (app.site.load(batch).await, room).0 });
     let loaded = writing.await.expect("loading neither panics nor is cancelled")?;
-    Ok(Json(Loaded {
-        stored: loaded.stored,
-        unchanged: loaded.unchanged,
-        suppressed: loaded.suppressed,
-    }))
+    Ok(Json(Loaded { stored: loaded.stored, unchanged: loaded.unchanged, suppressed: loaded.suppressed }))
 }
 
 /// Find patients' shards and slices at this site

@@ -125,7 +125,7 @@ impl Hospital {
             Errand::Govern(Decree::Invite(Ticket(key(2)).invitation(ORIGIN, &key(1), [0; 32], 0))),
             Errand::Query(Query::Version(Digest::default())),
             Errand::Erase(vec![PATIENT]),
-            Errand::Confirm(vec![(PATIENT, Holding { revision: 1, rows: 1, digest: 1 })]),
+            Errand::Confirm(vec![(PATIENT, Holding { revision: 1, rows: 1, beginnings: 1, digest: 1 })]),
             Errand::Admit(vec![PATIENT]),
         ];
         Self { rules, errands, now: 0 }

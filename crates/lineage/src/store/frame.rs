@@ -1,7 +1,8 @@
 //! One patient's records as they lie in a segment file.
 //!
 //! ```text
-//! magic 4 | body length 4 | token 16 | sequence 8 | revision 4 | rows 4 | fingerprint 16 | check 16 | body
+//! magic 4 | body length 4 | token 16 | sequence 8 | revision 4 | rows 4 | beginnings 4
+//!   | fingerprint 16 | check 16 | body
 //! ```
 //!
 //! The check covers the header and the fingerprint covers the body. Both are keyed, so a client cannot
@@ -17,7 +18,7 @@ use crate::keys::Secret;
 /// Frames start at multiples of this, which is how a scan finds the next one after damage.
 pub(super) const ALIGNMENT_BYTES: usize = 16;
 const MAGIC: [u8; 4] = *b"TRF1";
-const CHECKED_BYTES: usize = 56;
+const CHECKED_BYTES: usize = 60;
 
 /// What the index keeps of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,12 +26,14 @@ pub(crate) struct Summary {
     /// A keyed hash of the token and all the records.
     pub fingerprint: u128,
     pub rows: u32,
+    pub beginnings: u32,
     pub revision: u32,
 }
 
 impl Summary {
     pub fn holding(&self) -> Holding {
-        Holding { revision: self.revision, rows: self.rows, digest: self.fingerprint as u64 }
+        let Self { fingerprint, rows, beginnings, revision } = *self;
+        Holding { revision, rows, beginnings, digest: fingerprint as u64 }
     }
 }
 
@@ -51,6 +54,10 @@ impl Frame {
         let summary = Summary {
             fingerprint: fingerprint(secret, token, &body),
             rows: chart.rows() as u32,
+            beginnings: chart
+                .stays
+                .iter()
+                .fold(0, |bits, (&encounter, rows)| bits | secret.beginning(encounter, rows)),
             revision: 0,
         };
         Self { token, sequence, summary, body: body.into() }
@@ -73,6 +80,7 @@ impl Frame {
         out.extend(self.sequence.to_le_bytes());
         out.extend(self.summary.revision.to_le_bytes());
         out.extend(self.summary.rows.to_le_bytes());
+        out.extend(self.summary.beginnings.to_le_bytes());
         out.extend(self.summary.fingerprint.to_le_bytes());
         out.extend(secret.short_hash("frame", &[&out[start..]]).to_le_bytes());
         out.extend_from_slice(&self.body);
@@ -87,7 +95,9 @@ impl Frame {
         let sequence = u64::from_le_bytes(take(&mut rest)?);
         let revision = u32::from_le_bytes(take(&mut rest)?);
         let rows = u32::from_le_bytes(take(&mut rest)?);
-        let summary = Summary { fingerprint: u128::from_le_bytes(take(&mut rest)?), rows, revision };
+        let beginnings = u32::from_le_bytes(take(&mut rest)?);
+        let summary =
+            Summary { fingerprint: u128::from_le_bytes(take(&mut rest)?), rows, beginnings, revision };
         let check = u128::from_le_bytes(take(&mut rest)?);
         let body = rest.get(..length)?;
         let intact = check == secret.short_hash("frame", &[&bytes[..CHECKED_BYTES]])

@@ -1,8 +1,10 @@
 //! What a load stores and says.
 
 use std::fs;
+use std::ops::Range;
 
 use tamsin_protocol::Holding;
+use tamsin_records::{Row, Stay};
 
 use super::rig::{Rig, Setup};
 use super::toy::{patient, rows, token};
@@ -51,6 +53,28 @@ fn a_holding_covers_what_was_confirmed_only_once_it_is_all_back() {
     let emptied = Rig::holding(&setup, []);
     assert!(!send(&emptied, 2, &[0], Some(confirmed)).covers(&confirmed));
     assert!(send(&emptied, 2, &[0, 1, 2], Some(confirmed)).covers(&confirmed));
+}
+
+#[test]
+fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
+    let setup = Setup::amended(1, 1);
+    let send = |rig: &Rig, stays: &[(&str, Range<u32>)], confirmed| -> Holding {
+        let all = patient(2, 0);
+        let stay = |(encounter, hours): &(&str, Range<u32>)| Stay {
+            encounter: encounter.to_string(),
+            rows: hours.clone().map(Row::empty).collect(),
+            ..all.stays[0].clone()
+        };
+        let stays = stays.iter().map(stay).collect();
+        rig.workshop.load(vec![Patient { stays, confirmed, ..all }]).unwrap().holdings[0].1
+    };
+    let confirmed = send(&Rig::holding(&setup, []), &[("first", 0..3), ("second", 0..2)], None);
+
+    let emptied = Rig::holding(&setup, []);
+    for later in [("second", 2..9), ("second", 0..9), ("third", 0..9)] {
+        assert!(!send(&emptied, &[later], Some(confirmed)).covers(&confirmed));
+    }
+    assert!(send(&emptied, &[("first", 0..3), ("second", 0..12)], Some(confirmed)).covers(&confirmed));
 }
 
 #[test]
