@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 use std::thread::available_parallelism;
 
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tamsin_hub::Hub;
 use tamsin_node::Node;
 use tamsin_site::Site;
@@ -17,9 +18,16 @@ const HUB_THREADS_MAX: usize = 16;
 pub struct Args {
     /// The node's folder, such as DIR/site-1
     node: PathBuf,
+    /// Stop when this process, the node's parent, ends
+    #[arg(long, hide = true)]
+    parent: Option<i32>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(parent) = args.parent {
+        set_parent_process_death_signal(Some(Signal::TERM))?;
+        anyhow::ensure!(Pid::as_raw(getppid()) == parent, "the process that started this node has ended");
+    }
     let node = Node::open(&args.node)?;
     let threads_max = if matches!(node, Node::Hub(_)) { HUB_THREADS_MAX } else { SITE_THREADS_MAX };
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -73,6 +73,7 @@ fn start(folder: &Path) -> Result<Child> {
     Ok(command
         .arg("run")
         .arg(folder)
+        .arg(format!("--parent={}", std::process::id()))
         .stdin(Stdio::null())
         .stderr(Stdio::piped())
         .kill_on_drop(true)

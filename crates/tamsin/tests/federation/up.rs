@@ -20,12 +20,17 @@ impl Drop for Group {
     }
 }
 
+fn up(cluster: &Cluster, log: impl Into<Stdio>) -> Result<Group> {
+    let mut command = cluster.command();
+    command.arg("up").arg(cluster.dir()).process_group(0).stdout(Stdio::piped()).stderr(log);
+    Ok(Group(command.spawn()?))
+}
+
 #[tokio::test]
 async fn one_death_is_reported_and_a_signal_stops_the_rest() -> Result<()> {
     let cluster = Cluster::init(TAMSIN, Spec::new(2))?;
-    let (mut command, log) = (cluster.command(), cluster.scratch().join("up.log"));
-    command.arg("up").arg(cluster.dir()).process_group(0).stdout(Stdio::piped()).stderr(File::create(&log)?);
-    let mut up = Group(command.spawn()?);
+    let log = cluster.scratch().join("up.log");
+    let mut up = up(&cluster, File::create(&log)?)?;
     let announcements = BufReader::new(up.0.stdout.take().context("no output")?).lines().take(3);
     let pid = |line: String| Pid::from_raw(line.rsplit(' ').next()?.parse().ok()?);
     let nodes: Vec<Pid> = announcements.map(|line| pid(line.unwrap()).unwrap()).collect();
@@ -43,4 +48,18 @@ async fn one_death_is_reported_and_a_signal_stops_the_rest() -> Result<()> {
     assert!(up.0.wait()?.success());
     assert!([hub, first].into_iter().all(|node| test_kill_process(node).is_err()));
     Ok(())
+}
+
+#[tokio::test]
+async fn killing_it_leaves_no_node_behind() -> Result<()> {
+    let cluster = Cluster::init(TAMSIN, Spec::new(1))?;
+    let mut up = up(&cluster, Stdio::null())?;
+    eventually("the site", PATIENCE, || async { Ok(cluster.site(1).status().await?) }).await?;
+
+    up.0.kill()?;
+    eventually("its end", PATIENCE, || async {
+        ensure!(cluster.site(1).status().await.is_err());
+        Ok(())
+    })
+    .await
 }
