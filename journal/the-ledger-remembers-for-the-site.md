@@ -52,3 +52,8 @@ A hub that starts cold cannot know that its ledger is current, so it acts on not
 shown its head, or for one lease. Waiting for every site without limit would let one dead hospital stop the
 rest after any restart. What is left is stated in [docs/guarantees.md](../docs/guarantees.md): if *every*
 site that saw the lost entries is down, the rollback is noticed only when one returns.
+
+That wait showed up where nobody had looked. With one hospital down, hub 1 was restarted and the leader was
+paused straight after. Hub 1 had the first turn to take over, was cold, and waited out a lease: 58 of 290
+predictions were refused and an erasure took 6.1 s (32-core Xeon VM, busy with other work). Cold hubs now
+take their turns after all the others. If every surviving hub has just started, the wait remains.

@@ -24,6 +24,17 @@ fn recipe() -> Recipe {
     Recipe { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() }
 }
 
+fn hub(index: u8, hubs: u8) -> Hub {
+    let charter = Charter {
+        origin: "test".into(),
+        sites: vec![key(1).verifying_key(), key(2).verifying_key()],
+        course: Course { recipe: recipe(), layout: Layout { shards: 1, slices: 1 } },
+        lease_ms: LEASE_MS,
+    };
+    let state = State::new(&charter);
+    Hub::new(Settings { index, hubs, run: 0, charter, signer: Box::new(key(99)) }, state, 0)
+}
+
 /// A leader with two sites. Site 1 holds the patient. Link numbers are site numbers.
 struct Script {
     hub: Hub,
@@ -33,15 +44,7 @@ struct Script {
 
 impl Script {
     fn new() -> Self {
-        let charter = Charter {
-            origin: "test".into(),
-            sites: vec![key(1).verifying_key(), key(2).verifying_key()],
-            course: Course { recipe: recipe(), layout: Layout { shards: 1, slices: 1 } },
-            lease_ms: LEASE_MS,
-        };
-        let state = State::new(&charter);
-        let settings = Settings { index: 1, hubs: 1, run: 0, charter, signer: Box::new(key(99)) };
-        let mut script = Self { hub: Hub::new(settings, state, 0), now: 0, said: Vec::new() };
+        let mut script = Self { hub: hub(1, 1), now: 0, said: Vec::new() };
         script.hub.observe(0, &[], 0);
         script.write_all();
         script.hello(HOLDER, 0, None);
@@ -253,4 +256,14 @@ fn a_head_that_the_ledger_lacks_stops_all_leases() {
             .iter()
             .any(|(_, message)| matches!(message, ToSite::Grant { .. } | ToSite::Version { .. }))
     );
+}
+
+#[test]
+fn a_hub_that_has_watched_the_leader_takes_over_before_one_that_has_just_started() {
+    let claims_at = |index, pulses| {
+        let mut hub = hub(index, 3);
+        (0..pulses).for_each(|pulse| hub.observe(0, &[], pulse));
+        (0..LEASE_MS).find(|&now| hub.draft(now, now).is_some()).unwrap()
+    };
+    assert!(claims_at(3, 20) < claims_at(1, 2));
 }

@@ -227,7 +227,9 @@ impl Hub {
         let events = match &mut self.role {
             Role::Following { quiet_since, pulse } => {
                 let Settings { index, hubs, .. } = self.settings;
-                let wait_ms = if hubs == 1 { 0 } else { GRACE_MS + STAGGER_MS * Millis::from(index - 1) };
+                // A cold hub goes last: with any site down it would canvass until all leases had run out.
+                let turn = index - 1 + if self.witnessed { 0 } else { hubs };
+                let wait_ms = if hubs == 1 { 0 } else { GRACE_MS + STAGGER_MS * Millis::from(turn) };
                 if pulse.is_none() || now < *quiet_since + wait_ms {
                     return None;
                 }
