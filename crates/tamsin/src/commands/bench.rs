@@ -66,7 +66,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-struct Federation {
+pub(super) struct Federation {
     /// 1, 3 or 5
     #[arg(long, default_value_t = 1)]
     hubs: usize,
@@ -91,7 +91,7 @@ struct Federation {
 }
 
 impl Federation {
-    fn spec(self, sites: usize) -> Spec {
+    pub(super) fn spec(self, sites: usize) -> Spec {
         let Self { hubs, lease, learner, shards, slices, checkpoints, settings } = self;
         let given =
             [("learner", learner), ("shards", shards), ("slices", slices), ("checkpoints", checkpoints)];
@@ -114,11 +114,15 @@ impl Observer for Narrator {
     }
 }
 
-#[tokio::main(worker_threads = 4)]
-pub async fn run(args: Args) -> Result<()> {
-    // Hundreds of sites take thousands of connections.
+/// Hundreds of sites take thousands of connections.
+pub(super) fn allow_many_connections() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+#[tokio::main(worker_threads = 4)]
+pub async fn run(args: Args) -> Result<()> {
+    allow_many_connections();
 
     let population = args.population.settings();
     let cluster;

@@ -3,6 +3,7 @@
 
 mod audit;
 mod bench;
+mod chaos;
 mod completions;
 mod demo;
 mod erase;
@@ -69,6 +70,7 @@ commands! {
     Recover => recover,
     Synth => synth,
     Bench => bench,
+    Chaos => chaos,
     Simulate => simulate,
     TasteParquet => taste_parquet,
     Completions => completions,

@@ -4,6 +4,7 @@
 mod audits;
 mod certificates;
 mod changeover;
+mod chaos;
 mod command_line;
 mod erasure;
 mod exactness;

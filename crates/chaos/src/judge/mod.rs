@@ -1,0 +1,136 @@
+//! The promises, and whether a record keeps them. Pure: no clock, no I/O.
+//!
+//! A client knows only that something happened *between* its request and the reply. So every rule orders two
+//! calls only if one's reply came before the other was sent, and a violation is never an accident of timing.
+
+mod cost;
+mod erasures;
+mod history;
+mod models;
+mod records;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use self::cost::Cost;
+use self::history::History;
+use crate::record::Event;
+
+const EXAMPLES_MAX: usize = 5;
+
+/// What clients may rely on. `docs/guarantees.md` uses the same names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Promise {
+    /// An acknowledged request is known at every site from then on.
+    Durable,
+    /// An erasure's state never goes back, whichever site is asked.
+    Forward,
+    /// One patient has one id, and one id one patient.
+    SameId,
+    /// No prediction that starts after `fenced` owes anything to the patient.
+    Fenced,
+    /// The same records give the same checkpoint.
+    Exact,
+    /// One version is one function, bit for bit, and gives probabilities.
+    OneFunction,
+    /// Every version served can be traced to its checkpoints.
+    Traceable,
+    /// Nothing completes while a holder is down.
+    NeverEarly,
+    /// After `complete`, no site holds the patient.
+    Gone,
+    /// An erased patient's records are never stored again.
+    Suppressed,
+    /// Confirmed records are kept, or the site says that they are missing.
+    RecordsKept,
+    /// A complete erasure has a valid certificate, which names exactly its holders.
+    Certified,
+    /// A well-formed request succeeds, gets 503, or gets no reply.
+    Documented,
+    /// Once faults end, every erasure completes and every site serves.
+    Recovers,
+    /// The final model is that of a twin which never held the erased patients.
+    Twin,
+}
+
+/// How one promise fared.
+#[derive(Debug, Default, Serialize)]
+pub struct Tally {
+    /// How often the record put it to the test.
+    pub checked: u64,
+    /// How often it was broken.
+    pub violations: u64,
+    /// The first few.
+    pub examples: Vec<String>,
+}
+
+/// What a record shows.
+#[derive(Debug, Default, Serialize)]
+pub struct Verdict {
+    /// Requests sent.
+    pub calls: usize,
+    /// Patients whose erasure was asked for.
+    pub erasures: usize,
+    /// Faults that the record tells of.
+    pub faults: usize,
+    /// Every promise.
+    pub promises: BTreeMap<Promise, Tally>,
+    /// What clients suffered, by kind of fault.
+    pub costs: BTreeMap<String, Cost>,
+}
+
+impl Verdict {
+    /// How many times a promise was broken.
+    pub fn violations(&self) -> u64 {
+        self.promises.values().map(|tally| tally.violations).sum()
+    }
+
+    fn check(&mut self, promise: Promise, kept: bool, example: impl FnOnce() -> String) {
+        let tally = self.promises.entry(promise).or_default();
+        tally.checked += 1;
+        tally.violations += u64::from(!kept);
+        if !kept && tally.examples.len() < EXAMPLES_MAX {
+            tally.examples.push(example());
+        }
+    }
+}
+
+/// Judges a record against every promise.
+pub fn judge(events: &[Event]) -> Verdict {
+    let history = History::of(events);
+    let promises = <Promise as clap::ValueEnum>::value_variants().iter();
+    let mut verdict = Verdict {
+        calls: history.calls.len(),
+        erasures: history.requested.len(),
+        faults: history.outages.len(),
+        promises: promises.map(|&promise| (promise, Tally::default())).collect(),
+        costs: cost::by_fault(&history),
+    };
+    for (site, span, exchange) in &history.calls {
+        let oddity = history::oddity(exchange);
+        verdict.check(Promise::Documented, oddity.is_none(), || format!("site-{site}, {span:?}: {oddity:?}"));
+    }
+    erasures::check(&history, &mut verdict);
+    records::check(&history, &mut verdict);
+    models::check(&history, &mut verdict);
+    verdict
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} requests, {} erasures, {} faults\n", self.calls, self.erasures, self.faults)?;
+        writeln!(f, "{:<14}{:>10}{:>12}", "promise", "checked", "violations")?;
+        for (promise, tally) in &self.promises {
+            let name = clap::ValueEnum::to_possible_value(promise).ok_or(fmt::Error)?;
+            writeln!(f, "{:<14}{:>10}{:>12}", name.get_name(), tally.checked, tally.violations)?;
+            tally.examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
+        }
+        write!(f, "\n{:<22}{}", "fault", cost::HEADINGS)?;
+        self.costs.iter().try_for_each(|(kind, cost)| write!(f, "\n{kind:<22}{cost}"))
+    }
+}

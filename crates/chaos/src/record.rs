@@ -1,0 +1,176 @@
+//! Everything that clients sent and got back, and the faults meanwhile: a file of one JSON [`Event`] a line.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tamsin_client::shapes::{Contribution, Loaded, Placement, Receipt, State, Status, Version};
+use tamsin_protocol::{Digest, Token};
+
+pub(crate) const FORMAT: u32 = 1;
+
+/// Microseconds since 1970, counted from the run's start on one clock that never jumps.
+pub type Micros = u64;
+
+/// A site's number, counted from 1.
+pub type Site = usize;
+
+/// From just before a request was sent until just after its reply came, or the length of a fault.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Span(pub Micros, pub Micros);
+
+/// A synthetic patient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Patient {
+    /// Loaded and trained on before the record began.
+    Enrolled(u32),
+    /// Admitted during the run.
+    Arrival(u32),
+    /// Known to no hospital.
+    Stranger(u32),
+}
+
+/// One line of the record. Their order means nothing, so faults injected from outside can be appended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// The version of this file's format.
+    Format(u32),
+    /// What a site held when all had settled, before any fault.
+    Census(Census),
+    /// A request to a site, and its reply.
+    Call(Site, Span, Exchange),
+    /// A fault.
+    Outage(Outage),
+    /// From this moment on, nothing is broken, and the federation has had its time to recover.
+    Healed(Micros),
+    /// What a copy that never held the erased patients answered to each question, as a batch.
+    Twin(Vec<Answer>),
+}
+
+/// What a site held at the start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Census {
+    /// Which site.
+    pub site: Site,
+    /// How many patients.
+    pub patients: u64,
+    /// Where it keeps those whom the run may erase.
+    pub placed: Vec<(Patient, Placement)>,
+}
+
+/// A fault, as whoever injected it knows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outage {
+    /// The heading under which its cost is reported.
+    pub kind: String,
+    /// It was in force for at least this long.
+    pub span: Span,
+    /// The sites that were stopped, frozen or cut off throughout.
+    pub down: Vec<Site>,
+    /// What those sites' disks came back as.
+    #[serde(default)]
+    pub disk: Disk,
+}
+
+/// What a fault did to a site's records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    /// Whatever was synced is still there.
+    #[default]
+    Intact,
+    /// Replaced by a copy that was made since the census.
+    OldCopy,
+    /// All is gone.
+    Emptied,
+}
+
+/// A request and its reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exchange {
+    /// One of a fixed list of stays, asked about singly or as a batch.
+    Predict(usize, Reply<Answer>),
+    /// Records.
+    Load(Delivery, Reply<Loaded>),
+    /// Patients to erase, and the state to wait for.
+    Erase(Vec<Patient>, State, Reply<Vec<Receipt>>),
+    /// The states of erasures, by either route. `None` is an unknown id.
+    Lookup(Vec<Token>, Reply<Vec<Option<State>>>),
+    /// An erasure's certificate, or why `tamsin verify` would refuse it.
+    Certificate(Token, Reply<Result<Certified, String>>),
+    /// Whether the site holds each of these patients.
+    Placements(Vec<Patient>, Reply<Vec<bool>>),
+    /// The site's view of itself.
+    Status(Reply<Status>),
+    /// What a version was merged from.
+    Version(Digest, Reply<Version>),
+    /// The checkpoints behind a contribution.
+    Contribution(Digest, Reply<Contribution>),
+}
+
+/// How a request ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply<T> {
+    /// It succeeded.
+    Ok(T),
+    /// With this HTTP status and problem type.
+    Refused(u16, String),
+    /// No whole reply came, so it may or may not have been carried out.
+    Silence,
+    /// The reply had the wrong shape.
+    Garbled(String),
+}
+
+/// A prediction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The version that it carried.
+    pub version: Digest,
+    /// For the stay's last hours: one, or all of them.
+    pub risks: Vec<f64>,
+}
+
+/// Why records were sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Delivery {
+    /// A stay that is new, or has new values.
+    Fresh(Patient),
+    /// A stay exactly as this site last confirmed it.
+    Repeat(Patient),
+    /// A stay of a patient whose erasure was acknowledged.
+    Erased(Patient),
+    /// Many stays again, because the site said that it lacked some.
+    Resend,
+}
+
+/// What a valid certificate says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Certified {
+    /// The erasure.
+    pub id: Token,
+    /// The sites that attested.
+    pub holders: Vec<Site>,
+    /// The checkpoints that they deleted.
+    pub retired: Vec<Digest>,
+}
+
+/// Reads a whole record.
+pub fn read(path: &Path) -> Result<Vec<Event>> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let parse = |(index, line): (usize, std::io::Result<String>)| {
+        let place = || format!("line {} of {} is not an event", index + 1, path.display());
+        let event = serde_json::from_str(&line?).with_context(place)?;
+        if let Event::Format(format) = event {
+            ensure!(format == FORMAT, "{} has format {format}; this release reads {FORMAT}", path.display());
+        }
+        Ok(event)
+    };
+    BufReader::new(file).lines().enumerate().map(parse).collect()
+}

@@ -1,0 +1,169 @@
+//! One run: fill a federation, break it under load, heal it, and write down all that clients saw.
+
+mod clients;
+mod faults;
+mod inquest;
+mod patients;
+mod recorder;
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tamsin_client::retry;
+use tamsin_client::shapes::MAX_IDS;
+use tamsin_testbed::synth::{self, Population};
+use tamsin_testbed::{Cluster, Dice, PATIENCE, load_population, settle};
+
+use self::clients::{Clients, STORM_EVERY};
+pub use self::faults::Fault;
+use self::patients::Patients;
+use self::recorder::Recorder;
+use crate::record::{Census, Event, Patient};
+
+/// The keys that decide where a patient is placed, and what a site makes of its records.
+const MODEL_KEYS: [&str; 2] = ["token.key", "secret.key"];
+
+/// How hard to press.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The records. Its seed also decides the requests and the faults.
+    pub population: synth::Settings,
+    /// How long load and faults go on.
+    pub duration: Duration,
+    /// Across all sites. More than zero.
+    pub predictions_a_second: u32,
+    /// Single erasures, across all sites. More than zero.
+    pub erasures_a_second: u32,
+    /// How many erasures are sent at once, every five seconds.
+    pub storm: usize,
+    /// How long the federation may take to settle, at the start and after the faults.
+    pub patience: Duration,
+}
+
+/// The federation under test.
+#[derive(Clone, Copy)]
+pub enum Subject<'a> {
+    /// A running, empty one on this machine, and the faults to inject.
+    Local(&'a Cluster, &'a [Fault]),
+    /// The folder that `tamsin init` made for a running, empty one, which something else breaks and heals.
+    Remote(&'a Path),
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Writes a record to `path`. `twin` has the subject's sites and recipe, and has never run.
+pub async fn run(
+    subject: Subject<'_>,
+    twin: &Cluster,
+    settings: Settings,
+    path: &Path,
+    say: impl Fn(&str),
+) -> Result<()> {
+    let dir = match subject {
+        Subject::Local(cluster, _) => cluster.dir(),
+        Subject::Remote(dir) => dir,
+    };
+    let population = Arc::new(Population::new(settings.population));
+    let recorder = Recorder::create(path, dir, Patients::new(population.clone()))?;
+    let sites = recorder.sites();
+    ensure!(
+        sites.len() == twin.sites().len(),
+        "the federation has {} sites; say so with --sites",
+        sites.len()
+    );
+    for key in sites.iter().flat_map(|site| MODEL_KEYS.map(|key| Path::new(site.name()).join(key))) {
+        fs::copy(dir.join(&key), twin.dir().join(&key)).with_context(|| format!("cannot copy {key:?}"))?;
+    }
+
+    say("Loading the records.");
+    load_population(sites, &population, |_| {}).await?;
+    settle(sites, settings.patience).await?;
+    let victims = take_census(&recorder, settings).await?;
+
+    say("Under load.");
+    let clients = Clients::new(recorder, settings, victims);
+    let tasks = clients.start();
+    match subject {
+        Subject::Local(cluster, faults) if !faults.is_empty() => {
+            cluster.watching(torment(cluster, faults, &clients.recorder, settings, &say)).await?;
+        }
+        _ => tokio::time::sleep(settings.duration).await,
+    }
+
+    say("Waiting for the federation to recover.");
+    clients.stopping.store(true, Ordering::Relaxed);
+    _ = tokio::time::timeout(settings.patience, tasks.join_all()).await;
+    // Whether it did is for the judge to say.
+    if let Err(error) = inquest::recover(&clients, settings.patience).await {
+        say(&format!("{error:#}"));
+    }
+    clients.recorder.write(&Event::Healed(clients.recorder.now()));
+    inquest::question(&clients).await;
+    inquest::trace(&clients.recorder).await;
+
+    say("Training the twin.");
+    if let Subject::Local(cluster, _) = subject {
+        cluster.kill_all();
+    }
+    clients.recorder.write(&inquest::raise_twin(&clients, twin, settings.patience).await?);
+    clients.recorder.flush()
+}
+
+/// Chooses whom the run may erase, at most half of all patients, and records where each is kept.
+async fn take_census(recorder: &Recorder, settings: Settings) -> Result<Vec<Patient>> {
+    let population = &recorder.patients.population;
+    let a_second = f64::from(settings.erasures_a_second) + settings.storm as f64 / STORM_EVERY.as_secs_f64();
+    let mut victims: Vec<_> = (0..population.patients()).collect();
+    Dice::new(&[settings.population.seed]).shuffle(&mut victims);
+    let wanted = a_second * (settings.duration + 4 * STORM_EVERY).as_secs_f64();
+    victims.truncate((victims.len() / 2).min(wanted as usize));
+
+    let mut held = vec![Vec::new(); recorder.sites().len()];
+    for &victim in &victims {
+        population.hospitals_of(victim).iter().for_each(|&at| held[at].push(Patient::Enrolled(victim)));
+    }
+    for (hospital, (site, held)) in recorder.sites().iter().zip(held).enumerate() {
+        let mut placed = Vec::new();
+        for patients in held.chunks(MAX_IDS) {
+            let ids = recorder.patients.ids(patients);
+            for (&patient, places) in patients.iter().zip(retry(PATIENCE, || site.placements(&ids)).await?) {
+                ensure!(!places.is_empty(), "{} lacks {patient:?}; was the federation empty?", site.name());
+                placed.extend(places.into_iter().map(|place| (patient, place)));
+            }
+        }
+        let patients = population.patients_at(hospital).count() as u64;
+        recorder.write(&Event::Census(Census { site: hospital + 1, patients, placed }));
+    }
+    Ok(victims.into_iter().map(Patient::Enrolled).collect())
+}
+
+/// Deals the faults like cards, so that every kind has its turn before any has another. One often strikes
+/// before the federation has got over the last.
+async fn torment(
+    cluster: &Cluster,
+    faults: &[Fault],
+    recorder: &Recorder,
+    settings: Settings,
+    say: impl Fn(&str),
+) -> Result<()> {
+    let (began, mut dice, mut deck) =
+        (Instant::now(), Dice::new(&[settings.population.seed, 7]), faults.to_vec());
+    // Something must have been served before the first fault, or nothing can be known to be stale after it.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    loop {
+        dice.shuffle(&mut deck);
+        for fault in &deck {
+            if began.elapsed() >= settings.duration {
+                return Ok(());
+            }
+            say(&format!("{:>5.0?} {fault:?}", began.elapsed()));
+            fault.strike(cluster, recorder, &mut dice).await?;
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Clients of every site that write down each request and its reply.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde::Deserialize;
+use tamsin_client::shapes::{Loaded, Receipt, State, Status, Version};
+use tamsin_client::{Client, Error};
+use tamsin_node::Trust;
+use tamsin_protocol::{Digest, Token};
+use tamsin_records::{Format, Stay};
+
+use super::lock;
+use super::patients::Patients;
+use crate::record::*;
+
+/// Longer than a pause, so that we hear what a site says as it wakes.
+const TIMEOUT: Duration = Duration::from_secs(40);
+
+/// Each call returns `None` unless it succeeded. The record has the rest.
+pub(super) struct Recorder {
+    pub patients: Patients,
+    /// Every version that has answered a prediction.
+    pub versions: Mutex<HashSet<Digest>>,
+    sites: Vec<Client>,
+    trust: Trust,
+    began: (Instant, Micros),
+    /// The first failure to write takes the file's place, and is reported at the end.
+    file: Mutex<std::io::Result<BufWriter<File>>>,
+}
+
+impl Recorder {
+    pub(super) fn create(path: &Path, federation: &Path, patients: Patients) -> Result<Self> {
+        let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let recorder = Self {
+            patients,
+            versions: Mutex::default(),
+            sites: Client::sites(federation)?.iter().map(|site| site.with_timeout(TIMEOUT)).collect(),
+            trust: Trust::read(&federation.join("trust.json"))?,
+            began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros),
+            file: Mutex::new(Ok(BufWriter::new(file))),
+        };
+        recorder.write(&Event::Format(FORMAT));
+        Ok(recorder)
+    }
+
+    pub(super) fn sites(&self) -> &[Client] {
+        &self.sites
+    }
+
+    pub(super) fn now(&self) -> Micros {
+        self.began.1 + self.began.0.elapsed().as_micros() as Micros
+    }
+
+    pub(super) fn write(&self, event: &Event) {
+        let line =
+            serde_json::to_string(event).expect("an event has no map, and so no key that JSON refuses");
+        let mut file = lock(&self.file);
+        if let Ok(Err(error)) = file.as_mut().map(|file| writeln!(file, "{line}")) {
+            *file = Err(error);
+        }
+    }
+
+    pub(super) fn flush(&self) -> Result<()> {
+        let mut file = lock(&self.file);
+        Ok(file.as_mut().map_err(|error| anyhow::anyhow!("cannot write the record: {error}"))?.flush()?)
+    }
+
+    async fn call<'a, T: Clone, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        site: Site,
+        request: impl FnOnce(&'a Client) -> F,
+        exchange: impl FnOnce(Reply<T>) -> Exchange,
+    ) -> Option<T> {
+        let sent = self.now();
+        let outcome = request(&self.sites[site - 1]).await;
+        let span = Span(sent, self.now());
+        let value = outcome.as_ref().ok().cloned();
+        let reply = match outcome {
+            Ok(value) => Reply::Ok(value),
+            Err(Error::Refused { problem, .. }) => Reply::Refused(problem.status, problem.kind),
+            Err(Error::Unreachable { .. }) => Reply::Silence,
+            Err(error) => Reply::Garbled(error.to_string()),
+        };
+        self.write(&Event::Call(site, span, exchange(reply)));
+        value
+    }
+
+    pub(super) async fn predict(&self, site: Site, question: usize, as_batch: bool) -> Option<Answer> {
+        let request = |client| self.patients.ask(client, question, as_batch);
+        let answer = self.call(site, request, |reply| Exchange::Predict(question, reply)).await?;
+        lock(&self.versions).insert(answer.version);
+        Some(answer)
+    }
+
+    pub(super) async fn load(&self, site: Site, delivery: Delivery, stays: &[Stay]) -> Option<Loaded> {
+        let body = Bytes::from(tamsin_records::to_csv(stays));
+        self.call(site, |client| client.load(Format::Csv, body), |reply| Exchange::Load(delivery, reply))
+            .await
+    }
+
+    pub(super) async fn erase(&self, site: Site, patients: &[Patient], wait: State) -> Option<Vec<Receipt>> {
+        let ids = self.patients.ids(patients);
+        let exchange = |reply| Exchange::Erase(patients.to_vec(), wait, reply);
+        self.call(site, |client| client.erase(&ids, wait), exchange).await
+    }
+
+    pub(super) async fn lookup(&self, site: Site, ids: &[Token]) -> Option<Vec<Option<State>>> {
+        let request = async |client: &Client| {
+            let erasures = match ids {
+                [id] => match client.erasure(*id).await {
+                    Err(error) if error.status() == Some(404) => vec![None],
+                    other => vec![Some(other?)],
+                },
+                _ => client.lookup(ids).await?,
+            };
+            Ok(erasures.into_iter().map(|erasure| Some(erasure?.state)).collect())
+        };
+        self.call(site, request, |reply| Exchange::Lookup(ids.to_vec(), reply)).await
+    }
+
+    pub(super) async fn certificate(&self, site: Site, id: Token) {
+        let request = |client| async move { Ok(self.verify(&Client::certificate(client, id).await?)) };
+        self.call(site, request, |reply| Exchange::Certificate(id, reply)).await;
+    }
+
+    fn verify(&self, file: &[u8]) -> Result<Certified, String> {
+        tamsin_proof::verify(file, &self.trust).map_err(|reason| reason.to_string())?;
+        read_certificate(file).map_err(|error| error.to_string())
+    }
+
+    pub(super) async fn placements(&self, site: Site, patients: &[Patient]) {
+        let ids = &self.patients.ids(patients);
+        let request = |client| async move {
+            Ok(Client::placements(client, ids).await?.iter().map(|places| !places.is_empty()).collect())
+        };
+        self.call(site, request, |reply| Exchange::Placements(patients.to_vec(), reply)).await;
+    }
+
+    pub(super) async fn status(&self, site: Site) -> Option<Status> {
+        self.call(site, Client::status, Exchange::Status).await
+    }
+
+    pub(super) async fn version(&self, site: Site, name: Digest) -> Option<Version> {
+        self.call(site, |client| client.version(name), |reply| Exchange::Version(name, reply)).await
+    }
+
+    pub(super) async fn contribution(&self, site: Site, name: Digest) -> Option<()> {
+        let exchange = |reply| Exchange::Contribution(name, reply);
+        self.call(site, |client| client.contribution(name), exchange).await.map(drop)
+    }
+}
+
+/// Reads it as an outsider would, as plain JSON.
+fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
+    #[derive(Deserialize)]
+    struct Evidence {
+        id: Token,
+        holders: Vec<Holder>,
+    }
+    #[derive(Deserialize)]
+    struct Holder {
+        site: Site,
+        retirements: Vec<Retirement>,
+    }
+    #[derive(Deserialize)]
+    struct Retirement {
+        retired: Vec<Retired>,
+    }
+    #[derive(Deserialize)]
+    struct Retired {
+        checkpoint: Digest,
+    }
+    let document: serde_json::Value = serde_json::from_slice(file)?;
+    let Evidence { id, holders } = Evidence::deserialize(&document["content"]["evidence"])?;
+    let retirements = holders.iter().flat_map(|holder| &holder.retirements);
+    let retired = retirements.flat_map(|it| &it.retired).map(|it| it.checkpoint).collect();
+    Ok(Certified { id, holders: holders.iter().map(|holder| holder.site).collect(), retired })
+}
