@@ -80,6 +80,13 @@ impl Shard {
             || self.pending.as_ref().is_some_and(|job| !job.void && !job.erased.is_empty())
     }
 
+    /// Whether the head, as it is before the pending job, has any records of a patient whom the store held.
+    fn has_seen(&self, token: Token) -> bool {
+        let mut edits = self.pending.iter().flat_map(|job| &job.edits);
+        let old = edits.find(|edit| edit.token == token).map(|edit| &edit.old);
+        old.or_else(|| self.behind.get(&token)).is_none_or(Option::is_some)
+    }
+
     fn urgency(&self, now: Instant) -> Option<Urgency> {
         if !self.erased.is_empty() || (self.whole && !self.tickets.is_empty()) {
             Some(Urgency::Retraction)
@@ -214,9 +221,12 @@ impl Trainer for Amend {
     }
 
     fn erase(&mut self, number: u32, changes: &[Change], ticket: Option<Ticket>) -> Vec<ShardHead> {
-        let head = self.shards[number as usize].head.as_ref().map(|head| head.checkpoint.head());
         let held: Vec<_> =
             changes.iter().filter(|change| !matches!(change.before, Before::Nothing)).collect();
+        // A head that saw none of them is not theirs to retire, and its digest may rightly serve again.
+        let shard = &self.shards[number as usize];
+        let saw_one = held.iter().any(|change| shard.has_seen(change.token));
+        let head = shard.head.as_ref().filter(|_| saw_one).map(|head| head.checkpoint.head());
         let subtractable = held.iter().all(|change| self.fall_behind(change));
         let shard = &mut self.shards[number as usize];
         shard.tickets.extend(ticket);
