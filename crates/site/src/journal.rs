@@ -20,6 +20,8 @@ const FORMAT: u8 = 1;
 const MEMBERSHIP: &str = "journal/membership";
 const CHECKSUM_BYTES: usize = 8;
 const REQUEST_BYTES: usize = 36;
+/// Requests that nobody waits for are synced once there are this many bytes of them.
+const UNSYNCED_BYTES_MAX: usize = 64 << 10;
 /// A block each, so that a torn write of one slot cannot touch another.
 const SLOT_BYTES: usize = 4_096;
 /// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
@@ -29,8 +31,12 @@ pub(crate) struct Journal {
     heads: File,
     requests: File,
     requests_path: PathBuf,
+    /// How much of the file is durable.
     requests_end: u64,
-    requests_unsynced: bool,
+    /// The records after that. A failed sync may drop them from the cache, so they are then written again.
+    unsynced: Vec<u8>,
+    /// How much of `unsynced` has been written.
+    written_bytes: usize,
     /// Counts heads written. Sizes cannot order them, because a recovery makes the ledger shorter.
     sequence: u64,
     durable_slot: u64,
@@ -58,7 +64,8 @@ impl Journal {
         let newest = slots.iter().flatten().max_by_key(|(sequence, _)| *sequence);
         let journal = Self {
             requests_end: requests.metadata()?.len().next_multiple_of(REQUEST_BYTES as u64),
-            requests_unsynced: false,
+            unsynced: Vec::new(),
+            written_bytes: 0,
             sequence: newest.map_or(0, |&(sequence, _)| sequence),
             durable_slot: u64::from(sequence_in(1) > sequence_in(0)),
             heads,
@@ -68,22 +75,21 @@ impl Journal {
         Ok((journal, newest.map(|&(_, head)| head)))
     }
 
-    /// Writes, and if `durable` also waits for the disk. After a failure the same may be saved again.
+    /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests after the
+    /// saved head, so no head is written until those of every earlier call are, even of one that failed.
     pub(crate) fn save(&mut self, head: SignedHead, requests: &[Request], durable: bool) -> io::Result<()> {
-        if !requests.is_empty() {
-            let records: Vec<u8> =
-                requests.iter().flat_map(|request| encode(request, REQUEST_BYTES)).collect();
-            self.requests.write_all_at(&records, self.requests_end)?;
-            self.requests_end += records.len() as u64;
-            self.requests_unsynced = true;
+        self.unsynced.extend(requests.iter().flat_map(|request| encode(request, REQUEST_BYTES)));
+        let start = std::mem::take(&mut self.written_bytes);
+        self.requests.write_all_at(&self.unsynced[start..], self.requests_end + start as u64)?;
+        if self.unsynced.len() > if durable { 0 } else { UNSYNCED_BYTES_MAX } {
+            self.requests.sync_data()?;
+            self.requests_end += std::mem::take(&mut self.unsynced).len() as u64;
         }
+        self.written_bytes = self.unsynced.len();
         self.sequence += 1;
         let slot = if durable { 1 - self.durable_slot } else { LAZY_SLOT };
         self.heads.write_all_at(&encode(&(self.sequence, head), SLOT_BYTES), slot * SLOT_BYTES as u64)?;
         if durable {
-            if std::mem::take(&mut self.requests_unsynced) {
-                self.requests.sync_data()?;
-            }
             self.heads.sync_data()?;
             self.durable_slot = slot;
         }
@@ -174,6 +180,22 @@ mod tests {
         assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(3)));
         flip(&dir.path().join("journal/heads"), LAZY_SLOT as usize * SLOT_BYTES + 5);
         assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(9)));
+    }
+
+    #[test]
+    fn no_head_is_kept_without_the_requests_that_a_failed_write_or_sync_lost() {
+        // The first refuses writes. The second swallows them, and refuses to sync.
+        for broken in [File::open("/dev/null"), File::create("/dev/null")] {
+            let dir = tempfile::tempdir().unwrap();
+            let (mut journal, _) = Journal::open(dir.path()).unwrap();
+            let sound = std::mem::replace(&mut journal.requests, broken.unwrap());
+            _ = journal.save(head(1), &[request(1)], false);
+            assert!(journal.save(head(2), &[request(2)], true).is_err());
+
+            journal.requests = sound;
+            journal.save(head(3), &[], true).unwrap();
+            assert_eq!(read_requests(journal.requests_path()).unwrap(), [request(1), request(2)]);
+        }
     }
 
     #[test]
