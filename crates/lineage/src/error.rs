@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 /// Why the workshop could not do as asked. The text never holds an id or a measurement.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -40,5 +42,11 @@ impl Error {
     /// Wraps the error of a file call.
     pub(crate) fn disk(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |source| Self::Disk { action, path: path.to_owned(), source }
+    }
+
+    /// Whether the device failed, or a checksum of the file system's did, and not just this process.
+    pub(crate) fn is_from_device(&self) -> bool {
+        let Self::Disk { source, .. } = self else { return false };
+        matches!(Errno::from_io_error(source), Some(Errno::IO | Errno::BADMSG))
     }
 }

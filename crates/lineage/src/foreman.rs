@@ -75,10 +75,13 @@ impl Foreman {
                 index.discard(entry.place);
                 continue;
             }
+            let was_damaged = index.damaged.contains(&change.token);
             let old = index.insert(change.token, entry).map(|old| old.summary.fingerprint);
             drop(index);
             change.before = match (old, change.before) {
                 (None, _) => Before::Nothing,
+                // Training may have gone on without them, even if the very same records are back.
+                _ if was_damaged => Before::Unknown,
                 (Some(old), _) if old == entry.summary.fingerprint => continue,
                 (Some(_), records @ Before::Records(_)) => records,
                 (Some(_), _) => Before::Unknown,
@@ -170,7 +173,7 @@ impl Shift {
     fn drop_damaged(&mut self) {
         let index = &self.foreman.tools.store.index;
         let damaged = index.read().damaged.clone();
-        for token in damaged {
+        for &token in &damaged {
             let entry = index.write().remove(token);
             entry.into_iter().for_each(|entry| index.write().discard(entry.place));
             self.lost.insert(token);
@@ -178,6 +181,9 @@ impl Shift {
                 let shard = Placement::of(token, lineage.course.layout).shard;
                 lineage.trainer.erase(shard, &[Change { token, before: Before::Unknown }], None);
             }
+        }
+        if !damaged.is_empty() {
+            (self.foreman.report)(Report::Damaged(damaged.into_iter().collect()));
         }
     }
 

@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 
 use tamsin_protocol::{Digest, Purge};
 
-use crate::Error;
 use crate::disk::Disk;
+use crate::{Error, salvage};
 
 const FILE_NAME: &str = "v1";
 const DRAFT_NAME: &str = "v1-draft";
@@ -27,7 +27,7 @@ impl Journal {
     /// Also returns the notes of earlier processes. They stay in the file until its next rewrite.
     pub fn open(disk: Arc<dyn Disk>, folder: &Path) -> Result<(Self, Vec<Purge>), Error> {
         disk.create_folder(folder)?;
-        let bytes = disk.read_all(&folder.join(FILE_NAME))?;
+        let bytes = salvage::read_all(&*disk, &folder.join(FILE_NAME))?;
         let (mut recovered, mut rest) = (Vec::new(), &bytes[..]);
         while let Some((note, after)) = decode(rest) {
             recovered.push(note);

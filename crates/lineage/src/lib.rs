@@ -29,6 +29,7 @@ mod pacing;
 mod placement;
 mod replay;
 mod retry;
+mod salvage;
 mod schedule;
 mod status;
 mod store;

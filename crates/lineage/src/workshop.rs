@@ -61,6 +61,8 @@ pub enum Report {
     },
     /// These patients are durably gone from all files, and every lineage has been retrained without them.
     Purged(Vec<Purge>),
+    /// No copy of these patients' records is intact, so they are held no longer.
+    Damaged(Vec<Token>),
 }
 
 /// A site's records, checkpoints and training threads. Dropping it waits for the slices under way.

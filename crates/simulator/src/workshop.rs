@@ -39,8 +39,8 @@ impl site::Disk for Disk {
         self.records.iter().map(|(&token, &holding)| (token, holding)).collect()
     }
 
-    fn holds(&self, token: Token) -> bool {
-        self.held.has(token)
+    fn holding(&self, token: Token) -> Option<Holding> {
+        self.records.get(&token).copied()
     }
 
     /// Simulated sites forget removals, as a site with a wiped disk does.

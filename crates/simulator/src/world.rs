@@ -204,10 +204,8 @@ impl<'t> World<'t> {
         let oracle = &self.env.oracle;
         for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
             let lost = oracle.confirmed[site] - disk.held - oracle.promised.accepted;
-            let patients = disk.held.0.count_ones().into();
-            let admits = |process: &mut SiteProcess| {
-                !process.site.is_connected() || process.site.records_missing(patients)
-            };
+            let admits =
+                |process: &mut SiteProcess| !process.site.is_connected() || process.site.records_missing();
             if !lost.is_empty() && !oracle.rolled_back && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }

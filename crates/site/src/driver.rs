@@ -72,8 +72,8 @@ impl Disk for Shelves {
         self.workshop.holdings()
     }
 
-    fn holds(&self, token: Token) -> bool {
-        self.workshop.holding(token).is_some()
+    fn holding(&self, token: Token) -> Option<Holding> {
+        self.workshop.holding(token)
     }
 
     fn requests(&self) -> Vec<Request> {
@@ -184,6 +184,7 @@ impl Driver {
                 self.rules.contributed(order, contribution)
             }
             Input::Report(Report::Purged(purges)) => self.rules.purged(purges),
+            Input::Report(Report::Damaged(tokens)) => self.rules.damaged(tokens),
             Input::Released(position) => self.rules.released(position),
             Input::Layout(layout) => {
                 self.layout = layout;

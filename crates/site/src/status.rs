@@ -45,7 +45,7 @@ impl Site {
                 version: installed.map(|installed| installed.name),
                 settled: settled_at.is_some() && settled_at == rules.settled_at(),
                 leader: rules.is_connected().then(|| leader.load(Ordering::Relaxed)),
-                records_missing: rules.records_missing(workshop.patients),
+                records_missing: rules.records_missing(),
                 hubs_voting: rules.hubs_voting(),
                 trouble: rules.trouble().cloned(),
                 workshop,

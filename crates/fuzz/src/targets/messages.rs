@@ -37,8 +37,8 @@ impl Disk for EmptyDisk {
         Vec::new()
     }
 
-    fn holds(&self, _: Token) -> bool {
-        false
+    fn holding(&self, _: Token) -> Option<Holding> {
+        None
     }
 
     fn membership(&self) -> Membership {

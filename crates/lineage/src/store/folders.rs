@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::frame::{ALIGNMENT_BYTES, Frame};
-use crate::Error;
 use crate::disk::Disk;
 use crate::keys::Secret;
+use crate::{Error, salvage};
 
 const FORMAT: &str = "v1";
 
@@ -58,7 +58,7 @@ impl Folders {
             let id = name.strip_prefix(&self.prefix).and_then(|id| SegmentId::from_str_radix(id, 16).ok());
             id.ok_or_else(|| Error::Foreign(folder.join(name)))
         };
-        self.disk.list(folder)?.iter().map(parse).collect()
+        self.disk.list(folder)?.iter().filter(|name| *name != salvage::PROBE_NAME).map(parse).collect()
     }
 
     /// Makes the making and removing of segments durable.
@@ -68,7 +68,7 @@ impl Folders {
 
     /// The frame at `place` in one copy of its segment, if it is intact.
     pub fn read(&self, file: &Path, place: Place) -> Result<Option<Frame>, Error> {
-        let bytes = self.disk.read(file, place.offset.into(), place.length as usize)?;
+        let bytes = salvage::read(&*self.disk, file, place.offset.into()..place.end())?;
         Ok(bytes.and_then(|bytes| Frame::parse(&self.secret, &bytes)))
     }
 
@@ -79,7 +79,7 @@ impl Folders {
         segment: SegmentId,
         mut visit: impl FnMut(Place, Option<Frame>),
     ) -> Result<(), Error> {
-        let bytes = self.disk.read_all(&self.file(folder, segment))?;
+        let bytes = salvage::read_all(&*self.disk, &self.file(folder, segment))?;
         let place =
             |start: usize, end: usize| Place { segment, offset: start as u32, length: (end - start) as u32 };
         let mut remains: Option<Place> = None;

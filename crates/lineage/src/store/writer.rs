@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use super::folders::{Folders, Place, SegmentId};
 use super::frame::Frame;
-use crate::Error;
+use crate::{Error, salvage};
 
 /// A segment takes no more frames once it is this long. Compacting one holds up purges.
 const SEGMENT_BYTES: u64 = 4 << 20;
@@ -110,8 +110,7 @@ impl Writer {
             // An old copy of a segment may be shorter than its twin, or missing.
             let length = disk.length(duty.key())?;
             for place in duty.get().iter().filter(|place| u64::from(place.offset) < length) {
-                let zeros = vec![0; (place.end().min(length) - u64::from(place.offset)) as usize];
-                disk.write(duty.key(), place.offset.into(), &zeros)?;
+                salvage::zero(&**disk, duty.key(), place.offset.into()..place.end().min(length), length)?;
             }
             disk.sync(duty.key())?;
             duty.remove();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::memory_disk::MemoryDisk;
+use super::memory_disk::{BLOCK_BYTES, MemoryDisk};
 use super::rig::{Rig, Setup, both_ways, each};
 use super::toy::{Person, marked, patient, rows, token};
 use crate::Error;
@@ -133,10 +133,67 @@ fn damaged_records_are_dropped_purged_and_taken_again() {
             rig.erase(&[0]);
             assert_eq!(rig.settle(), setup.twin_of(2..20));
             assert_eq!(rig.workshop.holding(token(1)), None);
+            assert!(restart || rig.log.lock().damaged == [token(1)]);
             rig.load([1], 0).unwrap();
             assert_eq!(rig.settle(), setup.twin_of(1..20));
         });
     }
+}
+
+#[test]
+fn a_patient_who_is_sent_again_while_a_replay_goes_without_them_is_trained() {
+    let setup = Setup::replayed(1, 1);
+    let rig = Rig::holding(&setup, 0..20);
+    damage(&rig.disk, "/data/records", 1);
+    setup.toy.stop_at(&[2]);
+    rig.load([20], 0).unwrap();
+    rig.until("the slice has been read", || setup.toy.has_stopped_at(2));
+    rig.load([1], 0).unwrap();
+    setup.toy.stop_at(&[]);
+    assert_eq!(rig.settle(), setup.twin_of(0..21));
+}
+
+/// Makes the second block of the first segment unreadable, and names someone whose records are in it.
+fn spoil_a_block(disk: &MemoryDisk) -> Person {
+    let segment = disk.paths("/data/records").remove(0);
+    let person = marked(&disk.read_all(&segment).unwrap()[BLOCK_BYTES..]).next().unwrap();
+    disk.0.lock().bad_blocks.insert((segment, 1));
+    person
+}
+
+#[test]
+fn an_unreadable_block_costs_only_its_patients_and_holds_up_no_erasure() {
+    for (restart, mirrored) in [(false, false), (false, true), (true, false), (true, true)] {
+        both_ways(1, 1, |setup| {
+            let setup = if mirrored { setup.mirrored() } else { setup };
+            let mut rig = Rig::holding(&setup, 0..100);
+            let erased = spoil_a_block(&rig.disk);
+            if restart {
+                rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
+            }
+            rig.erase(&[erased]);
+            let outcome = rig.settle();
+            let held =
+                Vec::from_iter((0..100).filter(|&person| rig.workshop.holding(token(person)).is_some()));
+            assert!(if mirrored { held.len() == 99 } else { (75..99).contains(&held.len()) });
+            assert_eq!(outcome, setup.twin_of(held));
+            rig.load(0..100, 0).unwrap();
+            assert_eq!(rig.settle(), setup.twin_of((0..100).filter(|&person| person != erased)));
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_is_away_for_a_while_costs_no_records() {
+    both_ways(1, 1, |setup| {
+        let rig = Rig::holding(&setup, 0..20);
+        rig.disk.0.lock().offline = true;
+        assert!(rig.load(0..20, 0).is_err());
+        rig.erase(&[0]);
+        rig.until("there is trouble", || rig.workshop.status().trouble.is_some());
+        rig.disk.0.lock().offline = false;
+        assert_eq!(rig.settle(), setup.twin_of(1..20));
+    });
 }
 
 #[test]

@@ -1,18 +1,20 @@
 //! A disk in memory that keeps only what was synced, and fails on request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tamsin_protocol::Digest;
 
 use crate::Error;
 use crate::disk::Disk;
 
 const SECTOR_BYTES: usize = 512;
+pub const BLOCK_BYTES: usize = 4096;
 
 #[derive(Clone, Default)]
 struct File {
@@ -30,6 +32,10 @@ pub struct State {
     pub calls: u64,
     /// Which of them fail. A failed write is torn, and a failed sync forgets what was dirty, as on Linux.
     pub failing: Range<u64>,
+    /// Blocks, by file and number, that cannot be read or partly written until they are written whole.
+    pub bad_blocks: BTreeSet<(PathBuf, usize)>,
+    /// No read or write succeeds, as when a cable is loose.
+    pub offline: bool,
     /// No file can grow.
     pub full: bool,
     /// No sync succeeds.
@@ -52,6 +58,20 @@ impl State {
         self.calls += 1;
         if self.failing.contains(&(self.calls - 1)) { Err(failure(path, ErrorKind::Other)) } else { Ok(()) }
     }
+
+    fn reach(&self, path: &Path, bytes: Range<usize>) -> Result<(), Error> {
+        let mut blocks = bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES);
+        let fails = self.offline || blocks.any(|block| self.bad_blocks.contains(&(path.to_owned(), block)));
+        if fails { Err(Error::disk("use", path)(Errno::IO.into())) } else { Ok(()) }
+    }
+
+    fn heal(&mut self, path: &Path, written: Range<usize>) {
+        let (length, offline) = (self.file(path).map_or(0, |file| file.cached.len()), self.offline);
+        let is_whole = |block: usize| {
+            written.start <= block * BLOCK_BYTES && length.min((block + 1) * BLOCK_BYTES) <= written.end
+        };
+        self.bad_blocks.retain(|(file, block)| offline || file != path || !is_whole(*block));
+    }
 }
 
 fn failure(path: &Path, kind: ErrorKind) -> Error {
@@ -61,11 +81,12 @@ fn failure(path: &Path, kind: ErrorKind) -> Error {
 impl MemoryDisk {
     /// The disk as a process finds it after this one was killed.
     pub fn after_kill(&self) -> Arc<Self> {
-        let State { files, names, durable_names, .. } = self.0.lock().clone();
+        let State { files, names, durable_names, bad_blocks, .. } = self.0.lock().clone();
         Arc::new(Self(Mutex::new(State {
             files,
             names,
             durable_names,
+            bad_blocks,
             calls: self.0.lock().calls,
             ..State::default()
         })))
@@ -143,6 +164,7 @@ impl Disk for MemoryDisk {
     fn read(&self, path: &Path, offset: u64, length: usize) -> Result<Option<Vec<u8>>, Error> {
         let mut state = self.0.lock();
         state.call(path)?;
+        state.reach(path, offset as usize..offset as usize + length)?;
         Ok(state
             .file(path)
             .and_then(|file| Some(file.cached.get(offset as usize..)?.get(..length)?.to_vec())))
@@ -150,6 +172,8 @@ impl Disk for MemoryDisk {
 
     fn write(&self, path: &Path, offset: u64, bytes: &[u8]) -> Result<(), Error> {
         let (mut state, offset) = (self.0.lock(), offset as usize);
+        state.heal(path, offset..offset + bytes.len());
+        state.reach(path, offset..offset + bytes.len())?;
         let mut result = state.call(path);
         let (new, full) = (state.calls, state.full);
         let id = *state.names.entry(path.to_owned()).or_insert(new);
@@ -198,7 +222,7 @@ impl Disk for MemoryDisk {
         let State { files, names, durable_names, .. } = state;
         durable_names.retain(|name, _| name.parent() != Some(path));
         durable_names.extend(names.clone().into_iter().filter(|(name, _)| name.parent() == Some(path)));
-        let linked: std::collections::BTreeSet<_> = names.values().chain(durable_names.values()).collect();
+        let linked: BTreeSet<_> = names.values().chain(durable_names.values()).collect();
         files.retain(|id, _| linked.contains(id));
         Ok(())
     }

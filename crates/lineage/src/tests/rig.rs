@@ -105,6 +105,7 @@ pub struct Log {
     people: BTreeMap<Token, Person>,
     pub contributions: Vec<(u64, Arc<Contribution>)>,
     pub purges: BTreeMap<Person, Purge>,
+    pub damaged: Vec<Token>,
     broken_promises: Vec<String>,
 }
 
@@ -119,6 +120,7 @@ impl Log {
                     .extend(tainted.map(|person| format!("contribution {order} has seen {person}")));
                 self.contributions.push((order, contribution));
             }
+            Report::Damaged(tokens) => self.damaged.extend(tokens),
             Report::Purged(purges) => {
                 let on_disk: BTreeSet<Person> =
                     disk.contents().iter().flat_map(|file| marked(file)).collect();

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_transparency::{Hash, Roster};
 
+use super::Disk;
 use crate::{Holding, Listing, Seal, SiteId, Token};
 
 /// Built afresh from each welcome, because the disk may have been swapped since the last.
@@ -15,8 +16,9 @@ pub(super) struct Holdings {
     /// Duties whose attestation is not in the ledger yet.
     owed: BTreeSet<Token>,
     confirmed: BTreeMap<Token, Holding>,
-    /// Patients of whom the disk has less than was confirmed.
-    missing: BTreeSet<Token>,
+    /// Patients of whom the disk may have less than was confirmed. Only the disk can clear one, because
+    /// news of loads and of damage arrives in any order.
+    doubted: BTreeSet<Token>,
     /// Patients on the disk but not on the roster, which only a rolled-back ledger can cause.
     strays: BTreeMap<Token, Holding>,
 }
@@ -44,8 +46,8 @@ impl Holdings {
         let mut disk: BTreeMap<Token, Holding> = disk.into_iter().collect();
         let mut roster = Roster::new(site.0);
         roster.extend(&listings.iter().map(|(token, _)| token.0).collect::<Vec<_>>());
-        let (erased, owed, confirmed, missing, strays) = Default::default();
-        let mut this = Self { secret, roster, erased, owed, confirmed, missing, strays };
+        let (erased, owed, confirmed, doubted, strays) = Default::default();
+        let mut this = Self { secret, roster, erased, owed, confirmed, doubted, strays };
         let mut arrears = Arrears::default();
         for &(token, listing) in listings {
             let held = disk.remove(&token);
@@ -53,7 +55,7 @@ impl Holdings {
                 let confirmed = seal.map(|seal| seal.open(&secret));
                 this.confirmed.extend(confirmed.map(|confirmed| (token, confirmed)));
                 if confirmed.is_some_and(|confirmed| !held.is_some_and(|held| held.covers(&confirmed))) {
-                    this.missing.insert(token);
+                    this.doubted.insert(token);
                 }
                 arrears.unconfirmed.extend(held.map(|held| (token, held)));
                 continue;
@@ -120,9 +122,7 @@ impl Holdings {
         let mut seals = Vec::new();
         for &(token, holding) in holdings.iter().filter(|(token, _)| !self.erased.contains(token)) {
             let confirmed = self.confirmed.get(&token).copied().unwrap_or_default();
-            if holding.covers(&confirmed) {
-                self.missing.remove(&token);
-            }
+            self.doubted.insert(token);
             if holding.revision > confirmed.revision {
                 self.confirmed.insert(token, holding);
                 seals.push((token, holding.seal(&self.secret)));
@@ -135,7 +135,6 @@ impl Holdings {
         self.erased.insert(token);
         self.owed.insert(token);
         self.confirmed.remove(&token);
-        self.missing.remove(&token);
     }
 
     pub(super) fn is_owed(&self, token: Token) -> bool {
@@ -150,8 +149,19 @@ impl Holdings {
         self.owed.is_empty()
     }
 
-    /// `patients` is how many the disk has now; fewer than were confirmed means damage since the welcome.
-    pub(super) fn lacks_records(&self, patients: u64) -> bool {
-        !self.missing.is_empty() || patients < self.confirmed.len() as u64
+    pub(super) fn doubt(&mut self, tokens: Vec<Token>) {
+        self.doubted.extend(tokens);
+    }
+
+    /// Clears doubts up to the first that is founded, so that asking often costs little.
+    pub(super) fn lacks_records(&mut self, disk: &dyn Disk) -> bool {
+        while let Some(&token) = self.doubted.first() {
+            let is_covered = |confirmed| disk.holding(token).is_some_and(|held| held.covers(confirmed));
+            if !self.confirmed.get(&token).is_none_or(is_covered) {
+                return true;
+            }
+            self.doubted.pop_first();
+        }
+        false
     }
 }

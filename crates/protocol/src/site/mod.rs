@@ -43,8 +43,8 @@ pub struct Settings {
 pub trait Disk {
     /// Every patient whose records are intact.
     fn holdings(&self) -> Vec<(Token, Holding)>;
-    /// Whether one patient is among them.
-    fn holds(&self, token: Token) -> bool;
+    /// One patient's entry among them.
+    fn holding(&self, token: Token) -> Option<Holding>;
     /// Every request ever handed to [`Output::Save`], even if that save has not finished.
     fn requests(&self) -> Vec<Request>;
     /// What was saved with [`Output::Remember`].
@@ -217,6 +217,14 @@ impl Site {
         }
     }
 
+    /// These patients' records were found damaged. Without a session, the next one finds that out itself.
+    pub fn damaged(&mut self, tokens: Vec<Token>) {
+        self.core.records_missing = true;
+        if let Link::Open(session) = &mut self.link {
+            session.holdings.doubt(tokens);
+        }
+    }
+
     /// No prediction can answer from the version installed at `position` any more.
     pub fn released(&mut self, position: Position) {
         self.core.serving.release(position);
@@ -276,11 +284,8 @@ impl Site {
         self.core.hubs_voting
     }
 
-    /// Whether the disk, which has `patients` patients, lacks records that were once confirmed.
-    pub fn records_missing(&mut self, patients: u64) -> bool {
-        if let Link::Open(session) = &self.link {
-            self.core.records_missing = session.holdings.lacks_records(patients);
-        }
+    /// Whether the disk lacks records that were once confirmed, as of the last session.
+    pub fn records_missing(&self) -> bool {
         self.core.records_missing
     }
 

@@ -87,6 +87,7 @@ impl Session {
         core.outputs.extend([Output::Follow(courses), Output::Forget(arrears.attested)]);
         session.order(core, last_duty, arrears.to_erase);
         session.confirm(core, &arrears.unconfirmed);
+        core.records_missing = session.holdings.lacks_records(disk);
         if halted {
             core.serving.withdraw(&mut core.outputs);
             session.call(core, Call::Reinstate(disk.membership()));
@@ -155,7 +156,7 @@ impl Session {
 
     /// Returns whether the site may ask for a lease.
     pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> Verdict<bool> {
-        while self.lingering.pop_if(|token| !disk.holds(*token)).is_some() {}
+        while self.lingering.pop_if(|token| disk.holding(*token).is_none()).is_some() {}
         core.caught_up |= self.lingering.is_empty();
         self.send_enrolment(core);
         let all_enrolled = self.holdings.strays().len() == 0;
@@ -167,6 +168,7 @@ impl Session {
             return Ok(false);
         }
         self.send_errands(core)?;
+        core.records_missing = self.holdings.lacks_records(disk);
         if core.caught_up && all_enrolled {
             self.send_offer(core);
             self.send_attestations(core);

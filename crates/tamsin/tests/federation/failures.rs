@@ -1,12 +1,16 @@
 //! Hubs and sites that are lost, or that come back with an empty or an old disk and are not told so.
 
+use std::os::unix::fs::FileExt;
+
 use anyhow::{Result, ensure};
 use tamsin_client::Client;
 use tamsin_client::shapes::{State, Status};
-use tamsin_records::{PatientId, Stay};
+use tamsin_records::{PatientId, Row, Stay};
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually, load};
 
 use crate::support::Region;
+
+const MARK: [f32; 3] = [173.4321, 61.98765, 41.23457];
 
 async fn with_hubs(hubs: usize) -> Result<Region> {
     Region::launch(Spec { hubs, ..Spec::new(3) }).await
@@ -174,6 +178,35 @@ async fn a_wiped_site_says_so_and_takes_a_resend_without_the_erased() -> Result<
     suppressed += load(site, second_half).await?.suppressed;
     assert!(suppressed > 0 && !site.status().await?.records_missing);
     assert_eq!(region.settle().await?, expected);
+    Ok(())
+}
+
+/// A new patient's first two hours, which have a mark to find them by, and the hour after.
+fn stay_in_two_parts(region: &Region) -> [Stay; 2] {
+    let stay = region.population.arrival(0).1;
+    let mut values = stay.rows[0].values;
+    values[..MARK.len()].copy_from_slice(&MARK);
+    let rows: Vec<Row> = (1..=3).map(|hour| Row { hour, values, label: Some(false) }).collect();
+    [&rows[..2], &rows[2..]].map(|part| Stay { rows: part.to_vec(), ..stay.clone() })
+}
+
+#[tokio::test]
+async fn damage_that_a_load_finds_is_reported_until_the_records_are_back() -> Result<()> {
+    let region = with_hubs(1).await?;
+    let (site, [lost, later]) = (region.site(1), stay_in_two_parts(&region));
+    load(site, std::slice::from_ref(&lost)).await?;
+    region.settle().await?;
+    for segment in std::fs::read_dir(region.data("site-1").join("records"))? {
+        let path = segment?.path();
+        if let Some(at) = memchr::memmem::find(&std::fs::read(&path)?, &MARK.map(f32::to_le_bytes).concat()) {
+            std::fs::File::options().write(true).open(path)?.write_all_at(&[0; 4], at as u64)?;
+        }
+    }
+
+    load(site, &[later]).await?;
+    assert!(site.status().await?.records_missing);
+    load(site, &[lost]).await?;
+    assert!(!site.status().await?.records_missing);
     Ok(())
 }
 
