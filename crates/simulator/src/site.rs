@@ -269,7 +269,7 @@ impl SiteProcess {
                 }
             }
             Output::Forget(_) | Output::Remember(_) => {}
-            Output::Install { version, until } => {
+            Output::Install { version, until, .. } => {
                 self.retire(env);
                 let (position, model) = (version.position, Patients::in_model(&version.parts));
                 env.note(format_args!("{:?} installs version {position}, of {model:?}", self.process.node));

@@ -218,11 +218,11 @@ impl Driver {
                 }
                 Output::Erase { order, tokens } => self.disk.workshop.erase(order, tokens),
                 Output::Forget(tokens) => self.disk.workshop.attested(&tokens),
-                Output::Install { version, until } => {
+                Output::Install { version, floor, until } => {
                     let learner = self.learners.get(&version.recipe).cloned();
                     self.installed_recipe = version.recipe;
                     self.forget_learners();
-                    self.installer.install(version, learner, until);
+                    self.installer.install(version, learner, floor, until);
                 }
                 Output::Extend { floor, until } => self.installer.extend(floor, until),
                 Output::Withdraw => self.installer.withdraw(),

@@ -23,8 +23,8 @@ use std::time::Duration;
 use driver::{Driver, Input};
 pub use error::{Error, StartError};
 use journal::Journal;
-pub use serving::Served;
 use serving::Serving;
+pub use serving::{Impatience, Served};
 pub use status::Status;
 use tamsin_learn::Model;
 use tamsin_lineage::{Patient, Placement, Workshop};
@@ -103,9 +103,18 @@ impl Site {
         &self.workshop
     }
 
-    /// Runs `ask` on the model. This is the only way to one, and yields nothing without a live lease.
+    /// Runs `ask` on the model. It yields nothing without a live lease.
     pub fn predict<T>(&self, ask: impl Fn(&dyn Model) -> T) -> Result<Served<T>, Error> {
         self.serving.predict(ask)
+    }
+
+    /// The same for work that may take long. `ask` should often consult its second argument, and if an
+    /// erasure is waiting return nothing. It is then run again, on the newer model.
+    pub fn predict_batch<T>(
+        &self,
+        ask: impl Fn(&dyn Model, Impatience) -> Option<T>,
+    ) -> Result<Served<T>, Error> {
+        self.serving.predict_batch(ask)
     }
 
     /// Stores records, and returns once they and the ledger's note of them are durable.

@@ -1,7 +1,8 @@
 //! The model, and the lease that is the only way to it.
 //!
 //! A prediction holds on to the version that it started with. The site signs that it has left a
-//! version only when the last such holder lets go, so a fence needs no lock and restarts no prediction.
+//! version only when the last such holder lets go, so a fence needs no lock. Only a long batch is
+//! asked to let go early, and start again on the new version.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +16,14 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::Error;
 use crate::driver::Input;
+
+/// A batch may hold up a fence until it has run for this long.
+const BRIEF_MS: Millis = 200;
+/// After giving way for this long a batch runs to its end, so that a stream of erasures cannot starve it.
+const PATIENCE_MS: Millis = 10_000;
+
+/// Tells a batch whether an erasure is waiting for it to give up.
+pub type Impatience<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// A prediction, with the version that made it.
 #[derive(Clone, Debug)]
@@ -66,21 +75,45 @@ pub(crate) struct Installed {
 
 pub(crate) struct Serving {
     current: ArcSwapOption<Leased>,
+    /// The floor that came with `current`, stored after it.
+    floor: AtomicU64,
     min_share: f64,
 }
 
 impl Serving {
     pub(crate) fn new(min_share: f64) -> Self {
-        Self { current: ArcSwapOption::empty(), min_share }
+        Self { current: ArcSwapOption::empty(), floor: AtomicU64::new(0), min_share }
     }
 
     pub(crate) fn predict<T>(&self, ask: impl Fn(&dyn Model) -> T) -> Result<Served<T>, Error> {
+        self.answer(|model, _| ask(model))
+    }
+
+    pub(crate) fn predict_batch<T>(
+        &self,
+        ask: impl Fn(&dyn Model, Impatience) -> Option<T>,
+    ) -> Result<Served<T>, Error> {
+        let began = clock::now();
+        loop {
+            let Served { value, version, shards_serving, shards_total } =
+                self.answer(|model, position| {
+                    let is_waited_for = || position < self.floor.load(Ordering::SeqCst);
+                    let (since, may_give_way) = (clock::now(), clock::now() < began + PATIENCE_MS);
+                    ask(model, &|| may_give_way && is_waited_for() && clock::now() >= since + BRIEF_MS)
+                })?;
+            if let Some(value) = value {
+                return Ok(Served { value, version, shards_serving, shards_total });
+            }
+        }
+    }
+
+    fn answer<T>(&self, ask: impl Fn(&dyn Model, Position) -> T) -> Result<Served<T>, Error> {
         // A long batch can outlast the lease of a version that was fenced meanwhile, so it gets a second go.
         for _ in 0..2 {
             let Some(current) = self.current.load_full().filter(|current| current.lease.is_live()) else {
                 break;
             };
-            let value = ask(&**current.model.as_ref().map_err(Error::clone)?);
+            let value = ask(&**current.model.as_ref().map_err(Error::clone)?, current.version.position);
             if current.lease.is_live() {
                 let Version { name, shards_serving, shards_total, .. } = current.version;
                 return Ok(Served { value, version: name, shards_serving, shards_total });
@@ -121,6 +154,7 @@ impl Serving {
 struct Delivery {
     version: Version,
     learner: Option<Arc<dyn Learner>>,
+    floor: Position,
     lease: Arc<Lease>,
 }
 
@@ -138,24 +172,32 @@ impl Installer {
         std::thread::Builder::new().name("installer".into()).spawn(move || {
             while let Ok(first) = queue.recv() {
                 let newest = queue.try_iter().fold(first, |_, later| later);
-                serving.current.store(newest.map(|Delivery { version, learner, lease }| {
+                let floor = newest.as_ref().map_or(0, |delivery| delivery.floor);
+                serving.current.store(newest.map(|Delivery { version, learner, lease, .. }| {
                     Arc::new(Leased {
                         model: serving.read_model(&version, learner.as_deref()),
                         version,
                         lease,
                     })
                 }));
+                serving.floor.store(floor, Ordering::SeqCst);
             }
         })?;
         Ok(Self { deliveries, leases: Vec::new(), inputs })
     }
 
-    pub(crate) fn install(&mut self, version: Version, learner: Option<Arc<dyn Learner>>, until: Millis) {
+    pub(crate) fn install(
+        &mut self,
+        version: Version,
+        learner: Option<Arc<dyn Learner>>,
+        floor: Position,
+        until: Millis,
+    ) {
         let position = version.position;
         let lease = Arc::new(Lease { position, until: until.into(), inputs: self.inputs.clone() });
         self.leases.retain(|(_, lease)| lease.strong_count() > 0);
         self.leases.push((position, Arc::downgrade(&lease)));
-        _ = self.deliveries.send(Some(Delivery { version, learner, lease }));
+        _ = self.deliveries.send(Some(Delivery { version, learner, floor, lease }));
     }
 
     pub(crate) fn extend(&self, floor: Position, until: Millis) {
@@ -169,5 +211,48 @@ impl Installer {
         self.extend(0, 0);
         self.leases.clear();
         _ = self.deliveries.send(None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_records::Row;
+
+    use super::*;
+
+    struct Blank;
+
+    impl Model for Blank {
+        fn risk(&self, _: &[Row]) -> f64 {
+            0.0
+        }
+
+        fn risks(&self, _: &[Row]) -> Vec<f64> {
+            Vec::new()
+        }
+    }
+
+    fn serve(serving: &Serving, inputs: &UnboundedSender<Input>, position: Position, floor: Position) {
+        let (name, recipe) = (Digest([position as u8; 32]), Digest::default());
+        let (shards_serving, shards_total, rows_serving, rows_held, parts) = Default::default();
+        let version =
+            Version { position, name, recipe, shards_serving, shards_total, rows_serving, rows_held, parts };
+        let lease = Arc::new(Lease { position, until: Millis::MAX.into(), inputs: inputs.clone() });
+        serving.current.store(Some(Arc::new(Leased { model: Ok(Arc::new(Blank)), version, lease })));
+        serving.floor.store(floor, Ordering::SeqCst);
+    }
+
+    #[test]
+    fn a_long_batch_starts_again_only_for_an_erasure() {
+        for (floor, answered_by) in [(1, 1), (2, 2)] {
+            let (serving, (inputs, _inbox)) = (Serving::new(0.0), tokio::sync::mpsc::unbounded_channel());
+            serve(&serving, &inputs, 1, 1);
+            let served = serving.predict_batch(|_, must_give_way| {
+                serve(&serving, &inputs, 2, floor);
+                std::thread::sleep(std::time::Duration::from_millis(BRIEF_MS));
+                (!must_give_way()).then_some(())
+            });
+            assert_eq!(served.unwrap().version, Digest([answered_by; 32]));
+        }
     }
 }

@@ -68,8 +68,9 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
     let (batch, room) = table(request, Labels::Optional).await?;
     workers::bulk(move || {
         let _room = room;
-        let served =
-            app.site.predict(|model| batch.stays.par_iter().map(|stay| model.risks(&stay.rows)).collect())?;
+        let served = app.site.predict_batch(|model, must_give_way| {
+            batch.stays.par_iter().map(|stay| (!must_give_way()).then(|| model.risks(&stay.rows))).collect()
+        })?;
         let by_stay: Vec<Vec<f64>> = served.value;
         let risks =
             batch.places.iter().map(|place| by_stay[place.stay as usize][place.row as usize]).collect();

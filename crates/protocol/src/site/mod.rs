@@ -72,8 +72,8 @@ pub enum Output {
     /// The purges of these patients need not be remembered any more.
     Forget(Vec<Token>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it
-    /// any more, the driver calls [`Site::released`].
-    Install { version: Version, until: Millis },
+    /// any more, the driver calls [`Site::released`]. A fence waits for those before `floor`.
+    Install { version: Version, floor: Position, until: Millis },
     /// Extends the lease of every installed version from `floor` on.
     Extend { floor: Position, until: Millis },
     /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.

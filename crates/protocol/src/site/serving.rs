@@ -21,7 +21,7 @@ impl Serving {
         if version.position >= floor && self.newest < Some(version.position) {
             self.newest = Some(version.position);
             self.in_use.push(version.position);
-            outputs.push(Output::Install { version, until: self.leased_until });
+            outputs.push(Output::Install { version, floor, until: self.leased_until });
         }
     }
 
