@@ -2,7 +2,7 @@
 
     target/venv/bin/python scripts/worker-overhead.py target/release/tamsin [--slices 50]
 
-A site with one training thread retrains from nothing, and so does the loop, on slices of the same sizes.
+A site with one training thread retrains from nothing, and so does the loop, on the very same slices.
 The site's time has everything in it: reading records, features, Arrow, restoring, saving, exporting and the disk.
 Starting the worker and importing PyTorch are left out on both sides.
 """
@@ -13,12 +13,12 @@ import subprocess
 import sys
 import tempfile
 import time
-import tomllib
 from pathlib import Path
 
 import numpy as np
 import pandas
 import tamsin
+from tamsin.worker import read_slice, receive
 
 EXAMPLES = Path(__file__).resolve().parent.parent / "python/examples"
 SHARDS, ROWS_A_SHARD, ROUNDS = 4, 15_000, 3
@@ -47,21 +47,15 @@ def in_site(site, group, propose):
     return np.array([wall, cpu]) / rows
 
 
-def in_loop(shards, width):
-    def made_up(rows):
-        random = np.random.default_rng(rows)
-        labels = np.float32(random.random(rows) < 0.02)
-        return tamsin.Slice(
-            random.standard_normal((rows, width), np.float32), labels, np.zeros(rows, np.uint32)
-        )
-
-    data = [[made_up(rows) for rows in sizes] for sizes in shards]
+def in_loop(requests):
+    slices = [(request, *read_slice(arrow)) for request, _, arrow in requests]
     started = np.array([time.monotonic(), time.process_time()])
-    for slices in data:
-        learner = SepsisNet(["input"] * width, seed=0)
-        for seed, one in enumerate(slices):
-            learner.train(one, seed)
-    return (np.array([time.monotonic(), time.process_time()]) - started) / sum(map(sum, shards))
+    for request, inputs, data in slices:
+        if request["origin"] == "seed":
+            learner = SepsisNet(inputs, request["start_seed"])
+        learner.train(data, request["seed"])
+    rows = sum(len(data.labels) for *_, data in slices)
+    return (np.array([time.monotonic(), time.process_time()]) - started) / rows
 
 
 def main(folder):
@@ -90,18 +84,21 @@ def main(folder):
         site, records = tamsin.Client.from_cluster(folder / "net"), pandas.read_parquet(folder / "records")
         site.load(records)
         site.settle()
-        sizes = records.groupby("patient_id").size()
-        slices = sizes.groupby([list(numbers) for numbers in zip(*site.placements(sizes.index))]).sum()
-        shards = [list(sizes) for _, sizes in slices.groupby(level=0)]
-        features = tomllib.loads((folder / "net/hub-1/features.toml").read_text())
-        width = sum(len(signal.get("summaries", [])) for signal in features["signal"])
-        in_loop(shards[:1], width)
 
-        print(f"{slices.mean():.0f} rows a slice; microseconds a row in the site and in the loop")
+        # One more training, overheard, gives the loop its slices.
+        run("learner", "install", f"sh -c 'tee requests | {worker}'", "net/site-1")
+        run("model", "propose", "net", "--seed", 0)
+        run("model", "switch", "net", "--wait")
+        run("learner", "install", worker, "net/site-1")
+        with open(folder / "requests", "rb") as overheard:
+            requests = list(iter(lambda: receive(overheard), None))
+        in_loop(requests[:2])
+
+        print(f"{len(records) // len(requests)} rows a slice; microseconds a row in the site and in the loop")
         for seed in range(2, 2 + ROUNDS):
             ours = in_site(site, node.pid, lambda: run("model", "propose", "net", "--seed", seed))
             run("model", "abandon", "net")
-            plain = in_loop(shards, width)
+            plain = in_loop(requests)
             for clock, a, b in zip(("wall", "CPU"), ours * 1e6, plain * 1e6):
                 print(f"  {clock} {a:5.1f} / {b:5.1f} = {a / b - 1:+.0%}", end="")
             print()

@@ -49,6 +49,7 @@ def test_the_client(federation):
         site.load(frame.rename(columns={"HR": "Pulse"}))
     assert tamsin.Client.from_cluster(net.folder, "site-2").load(frame[3:]).stored == 3
     net.settle()
+    assert [place is None for place in site.placements(["a", "b"])] == [False, True]
 
     assert (
         site.predict(frame[["hour", "HR"]][:3].to_dict("records")).risk == site.predict_frame(frame).risks[2]
