@@ -153,7 +153,10 @@ impl Vault {
         let (Layout { shards, slices }, name, digest) = (layout, checkpoint.ancestry.name, checkpoint.digest);
         let path = self.folder.join(format!("{FORMAT}-{shards}-{slices}-{name}-{digest}-{serial}"));
         let stored = self.track(VaultFile { path, length_bytes: state.len() as u64 });
-        self.disk.write(&stored.file.path, 0, &state)?;
+        // Someone short of room may have deleted the whole folder, and the next try would fail as well.
+        self.disk
+            .write(&stored.file.path, 0, &state)
+            .inspect_err(|_| _ = self.disk.create_folder(&self.folder))?;
         Ok(Checkpoint { body: Body::Disk(stored), ..*checkpoint })
     }
 

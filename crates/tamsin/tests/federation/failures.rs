@@ -269,3 +269,14 @@ async fn a_wiped_site_relearns_its_requests_in_time_for_the_ledger_to_be_lost_to
     assert!(region.command().arg("recover").arg(region.dir()).output()?.status.success());
     complete(site, &[id]).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_running_site_outlives_the_deletion_of_its_checkpoints_folder() -> Result<()> {
+    let region = Region::launch(Spec::new(1)).await?;
+    let [stay] = stays_of_first_site(&region);
+    std::fs::remove_dir_all(region.data("site-1").join("checkpoints"))?;
+    erase_fully(region.site(1), &stay.patient).await?;
+    let version = region.settle().await?;
+    assert_eq!(version, region.twin_without(&[stay.patient]).await?.settle().await?);
+    Ok(())
+}
