@@ -3,7 +3,7 @@
     cargo build --release --bins --examples
     python scripts/accuracy/boosted_trees.py DATA
 
-DATA has icu-a.parquet and icu-b.parquet. This takes some ten minutes on eight cores.
+DATA has icu-a.parquet and icu-b.parquet. This takes some twenty minutes on eight cores.
 """
 
 import argparse
@@ -36,7 +36,7 @@ COMMON = dict(
 GRID = [
     dict(num_leaves=leaves, feature_fraction=share, min_data_in_leaf=least, lambda_l2=ridge)
     for leaves in (16, 48)
-    for share in (0.1, 0.25)
+    for share in (0.25, 0.5)
     for least, ridge in ((300, 100), (600, 400))
 ]
 
