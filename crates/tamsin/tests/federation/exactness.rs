@@ -1,8 +1,13 @@
 //! After erasures, a federation is its twin that never held the patients, to the byte.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs;
+use std::time::Instant;
+
+use anyhow::{Result, bail, ensure};
 use tamsin_records::{PatientId, Stay};
-use tamsin_testbed::{Cluster, Spec, complete, erase, load};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, load};
 
 use crate::support::{MLP, REPLAYING, Region, SMALL_LAYOUT, SUBTRACTING, checkpoints, fenced};
 
@@ -29,7 +34,7 @@ async fn check(training: [&str; 2]) -> Result<()> {
     region.fill().await?;
     let tainted = region.settle().await?;
 
-    let patients = awkward_patients(&region).await?;
+    let mut patients = awkward_patients(&region).await?;
     let (calm, interrupted) = patients.split_at(3);
     for patient in calm.chunks(1) {
         complete(region.site(3), &erase(region.site(3), patient).await?).await?;
@@ -41,6 +46,7 @@ async fn check(training: [&str; 2]) -> Result<()> {
     region.kill("site-2");
     region.start("site-2")?;
     complete(region.site(3), &ids).await?;
+    kill_in_mid_retrain(&region, training != SUBTRACTING, &mut patients).await?;
 
     twin.start_all().await?;
     for site in (1..=3).rev() {
@@ -59,13 +65,53 @@ async fn check(training: [&str; 2]) -> Result<()> {
 
     let (erased, never_held) = (region.settle().await?, twin.settle().await?);
     assert_ne!(erased, tainted);
-    assert_eq!(erased, never_held);
+    assert_eq!(erased, never_held, "the model differs from the twin's");
     assert_eq!(region.answers(region.site(1)).await?, region.answers(twin.site(2)).await?);
     for site in ["site-1", "site-2", "site-3"] {
         let (erased, never_held) = (checkpoints(&region, site), checkpoints(&twin, site));
         assert!(!erased.is_empty() && erased == never_held, "the checkpoints of {site} differ");
     }
     Ok(())
+}
+
+/// Kills site-1 between a replay's first checkpoint and its last, or between the deletion of a head and the
+/// writing of the amended one.
+///
+/// The moment is short, so only the dead site's files can tell whether a kill met it. Until one has, more
+/// patients are erased, and added to `erased`.
+async fn kill_in_mid_retrain(region: &Region, replays: bool, erased: &mut Vec<PatientId>) -> Result<()> {
+    let folder = region.data("site-1").join("checkpoints");
+    let list = || -> Result<BTreeSet<OsString>> {
+        fs::read_dir(&folder)?.map(|file| Ok(file?.file_name())).collect()
+    };
+    let mut locals = region.held_by(&[1]);
+    locals.retain(|patient| !erased.contains(patient));
+    let places = region.site(1).placements(&locals).await?;
+    for (patient, _) in locals.into_iter().zip(places).filter(|(_, places)| places[0].slice == 0) {
+        region.settle().await?;
+        let before = list()?;
+        let written = |now: &BTreeSet<_>| now.difference(&before).count();
+        let has_begun = |now| if replays { written(&now) > 0 } else { now != before };
+        // A patient of the first slice costs a replay all three checkpoints, and a subtraction one.
+        let is_unfinished = |now| written(&now) < if replays { 3 } else { 1 };
+        let kill = async {
+            let deadline = Instant::now() + PATIENCE;
+            while !has_begun(list()?) {
+                ensure!(Instant::now() < deadline, "site-1 never began to retrain");
+                tokio::task::yield_now().await;
+            }
+            region.kill("site-1");
+            Ok(is_unfinished(list()?))
+        };
+        let (ids, met) = tokio::try_join!(erase(region.site(3), std::slice::from_ref(&patient)), kill)?;
+        region.start("site-1")?;
+        complete(region.site(3), &ids).await?;
+        erased.push(patient);
+        if met {
+            return Ok(());
+        }
+    }
+    bail!("no kill met a retrain")
 }
 
 fn set_threads(cluster: &Cluster, threads: usize) -> Result<()> {
