@@ -199,6 +199,22 @@ mod tests {
     }
 
     #[test]
+    fn a_save_is_not_durable_unless_both_files_are_synced() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Journal::open(dir.path()).unwrap().0;
+        // This file takes every write and fails every sync.
+        let null = || File::options().write(true).open("/dev/null").unwrap();
+        let journals = [
+            ("requests", Journal { requests: null(), ..open() }),
+            ("heads", Journal { heads: null(), ..open() }),
+        ];
+        for (file, mut journal) in journals {
+            journal.save(head(1), &[request(1)], false).unwrap();
+            assert!(journal.save(head(2), &[], true).is_err(), "saved without syncing the {file}");
+        }
+    }
+
+    #[test]
     fn damage_and_a_torn_tail_cost_only_the_requests_hit() {
         let dir = tempfile::tempdir().unwrap();
         let (mut journal, _) = Journal::open(dir.path()).unwrap();

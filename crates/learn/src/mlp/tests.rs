@@ -36,6 +36,18 @@ fn golden_digests_pin_the_arithmetic() {
 }
 
 #[test]
+fn training_resumes_from_a_checkpoint_as_if_it_had_never_stopped() {
+    let settings = Settings::parse(SETTINGS).unwrap();
+    let mut unbroken = State::new(vec![0.5; 3]);
+    unbroken.step(&mut [1.0, -2.0, 3.0], &settings);
+    let mut resumed = State::decode(&unbroken.encode(), 3).unwrap();
+    for state in [&mut unbroken, &mut resumed] {
+        state.step(&mut [-0.5, 1.0, 0.25], &settings);
+    }
+    assert_eq!(resumed.weights, unbroken.weights, "the checkpoint lost some of the optimizer's state");
+}
+
+#[test]
 fn learns_a_signal_that_is_not_linear() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let stays: Vec<_> = (0..20).map(stay).collect();

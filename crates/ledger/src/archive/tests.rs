@@ -105,3 +105,13 @@ fn a_cut_archive_grows_again_from_where_it_was_cut() {
         assert_eq!(read_all(&archive).unwrap().len(), 200);
     }
 }
+
+#[test]
+fn an_entry_that_cannot_be_synced_is_not_appended() {
+    let (dir, _) = written(1);
+    let archive = Archive::open(dir.path(), Role::Original).unwrap();
+    // This file takes every write and fails every sync.
+    *locked(&archive.writer) = File::options().write(true).open("/dev/null").unwrap();
+    assert!(archive.append(archive.tip(), &entry(2)).is_err(), "appended without a sync");
+    assert_eq!(archive.tip().length, 1);
+}

@@ -135,7 +135,8 @@ fn replay_costs_the_later_slices_and_subtraction_only_the_patient() {
     let (person, later) = (setup.people_in(0, 2)[0], [setup.people_in(0, 2), setup.people_in(0, 3)].concat());
     assert_eq!(
         cost(setup),
-        later.into_iter().filter(|&other| other < 200 && other != person).map(rows).sum::<u64>()
+        later.into_iter().filter(|&other| other < 200 && other != person).map(rows).sum::<u64>(),
+        "a replay starts from the last clean checkpoint"
     );
     assert_eq!(cost(Setup::amended(2, 4)), rows(person));
 }
