@@ -53,7 +53,7 @@ With 1,600 septic patients, more terms add as much variance as signal.
 Knots a minute or two after admission gained 0.05 in a sketch and were in `1c2f857`. They describe how one source wrote its timestamps,
 which no reference range would tell us, so I took them out.
 
-The test patients were first scored after `a4cf3f8`, and the learner has not changed since: 83.5, against 83.4 for LightGBM (best of 12 settings
+The test patients were first scored after `a4cf3f8`, and the model has not changed since: 83.5, against 83.4 for LightGBM (best of 12 settings
 on a validation split, in two runs of the script). The two estimates of its lead, 0.5 and -0.1, are both within the target of one point.
 
 ## From a score to a probability
@@ -65,11 +65,11 @@ real patients and 0.87 on synthetic ones. Six hand-tuned variants improved the r
 
 ## Arithmetic
 
-Terms are whole numbers up to 127, held in floats. Sums of 256 products stay exact, so the fused multiply-add of any processor
-gives the same bits, and `pulp` picks the widest with no `unsafe`. The solve is not exact, so its order is fixed. Splitting each dot product
+Terms are whole numbers up to 127, so their sums are exact on any processor. They were first held in floats, where sums of 256
+products stay exact; `b5fe95a` later moved to 16-bit integers and kept the golden digests. The solve is not exact, so its order is fixed. Splitting each dot product
 over eight lanes took 14.7 ms a merge (`1c2f857`); giving each of 32 rows its own lane took 3.3 ms (`a4cf3f8`, both at 591 terms).
 
-| at 662 terms | |
+| at 662 terms (`a4cf3f8`) | |
 |---|---|
 | training | 7.3 us a record |
 | taking out or adding a stay of 40 records | 0.28 ms |
