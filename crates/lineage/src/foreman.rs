@@ -14,12 +14,10 @@ use crate::inbox::{Bulletin, Commit, Inbox, Orders, Requests};
 use crate::lineage::Lineage;
 use crate::lineages::Lineages;
 use crate::pacing::{Pacing, Situation};
+use crate::priority::give_way;
 use crate::sweep::Sweeper;
 use crate::trainer::{Before, Change, Job, Outlook, Tools, Urgency};
 use crate::{Keep, Placement, Report, Status};
-
-/// How far bulk training gives way to predictions, as the system's niceness.
-const BULK_NICENESS: i32 = 10;
 
 /// What the foreman starts with.
 pub(crate) struct Foreman {
@@ -270,21 +268,4 @@ impl Shift {
         let backlog_bytes = lineages.active.iter().map(|lineage| lineage.trainer.backlog_bytes()).sum();
         inbox.publish(Bulletin { status, course: Some(contributing.course.clone()), backlog_bytes });
     }
-}
-
-/// Lowers the priority of the calling thread.
-#[allow(unsafe_code, reason = "a trial")]
-fn give_way() {
-    const SCHED_IDLE: i32 = 5;
-    unsafe extern "C" {
-        fn sched_setscheduler(thread: i32, policy: i32, priority: *const i32) -> i32;
-    }
-    match std::env::var("TAMSIN_GIVE_WAY").as_deref() {
-        // SAFETY: the pointer is to a live `sched_param`, which is one integer.
-        Ok("idle") if unsafe { sched_setscheduler(0, SCHED_IDLE, &0) } == 0 => return,
-        Ok("never") => return,
-        _ => {}
-    }
-    // It fails only if the thread is nicer already.
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BULK_NICENESS);
 }

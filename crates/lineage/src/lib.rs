@@ -27,6 +27,7 @@ mod lineages;
 mod load;
 mod pacing;
 mod placement;
+mod priority;
 mod replay;
 mod retry;
 mod salvage;
