@@ -14,10 +14,12 @@ use crate::inbox::{Bulletin, Commit, Inbox, Orders, Requests};
 use crate::lineage::Lineage;
 use crate::lineages::Lineages;
 use crate::pacing::{Pacing, Situation};
-use crate::priority::give_way;
 use crate::sweep::Sweeper;
 use crate::trainer::{Before, Change, Job, Outlook, Tools, Urgency};
 use crate::{Keep, Placement, Report, Status};
+
+/// How far bulk training gives way to predictions, as the system's niceness.
+const BULK_NICENESS: i32 = 10;
 
 /// What the foreman starts with.
 pub(crate) struct Foreman {
@@ -268,4 +270,10 @@ impl Shift {
         let backlog_bytes = lineages.active.iter().map(|lineage| lineage.trainer.backlog_bytes()).sum();
         inbox.publish(Bulletin { status, course: Some(contributing.course.clone()), backlog_bytes });
     }
+}
+
+/// Lowers the priority of the calling thread.
+fn give_way() {
+    // It fails only if the thread is nicer already.
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BULK_NICENESS);
 }

@@ -27,7 +27,6 @@ mod lineages;
 mod load;
 mod pacing;
 mod placement;
-mod priority;
 mod replay;
 mod retry;
 mod salvage;
