@@ -30,6 +30,9 @@ and the 13 seeds passed without them, which proved nothing. So I added a scenari
 1 with the sixth, and none of 60,000 with the seventh. It now takes one seed in sixteen. The sixth fix is in the daemon, which the simulator only imitates: the simulator shows that the idea is right, not the code.
 Applied one by one to 0f086d7, the fourth, fifth and sixth fixes cure exactly 3, 2 and 8 of the original 13.
 
+**The second million (seeds 0 to 999,999 at 7d0054f) had no failure:** 5,970 simulated hours, 3.8 billion steps, 27.7M faults, 3.6M takeovers, 662,000 recoveries and
+14.8M erasures, in 84 minutes of CPU.
+
 ## Where I was wrong
 
 - I expected the check "no fenced patient is served" to catch the canvass bugs. It did not in 40,000 seeds, because too much else has to line up. They appeared
