@@ -16,12 +16,16 @@ use tamsin_node::access::{Caller, Gate, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::problem::{Refusal, Result};
+use crate::workers;
 
 /// Bodies up to this size are bounded by their number alone.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 
 /// What the larger bodies of one lane may add up to: one of the largest, and room beside it.
 const ROOM_BYTES: usize = 96 << 20;
+
+/// A room of this size passes to the next request only once its memory has gone back to the system.
+const TRIMMED_BYTES: usize = 16 << 20;
 
 /// How long a large body waits for room before it is refused.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -47,6 +51,28 @@ impl Room {
     pub fn bytes(&self) -> usize {
         SMALL_BODY_BYTES + self.0.iter().map(OwnedSemaphorePermit::num_permits).sum::<usize>()
     }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        if self.bytes() >= TRIMMED_BYTES {
+            let shares = std::mem::take(&mut self.0);
+            workers::detached(move || {
+                return_freed_memory();
+                drop(shares);
+            });
+        }
+    }
+}
+
+/// glibc keeps what a thread has freed for that thread, and tables are read on one thread after another.
+#[allow(unsafe_code, reason = "the allocator has no other interface")]
+fn return_freed_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes a number, locks what it touches, and leaves all memory in use alone.
+    unsafe {
+        libc::malloc_trim(0)
+    };
 }
 
 impl Lane {

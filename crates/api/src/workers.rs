@@ -30,6 +30,11 @@ pub async fn bulk<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     result.await.expect("a panic in the pool ends the process")
 }
 
+/// The same, for work that nobody waits for.
+pub fn detached(work: impl FnOnce() + Send + 'static) {
+    POOL.spawn(work);
+}
+
 /// Runs work that must not queue behind tables, such as reading a storm's ids.
 pub async fn urgent<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("the work neither panics nor is cancelled")

@@ -1,6 +1,6 @@
 //! An auditor's view of a site's files, which trusts no index, no checkpoint and no running process.
 //!
-//! It only reads, so it can be taken from another process while the site runs. What the site writes meanwhile
+//! It changes no record, so it can be taken from another process while the site runs. What the site writes meanwhile
 //! may show in part, as a missing patient or as stray bytes; telling that from a fault is up to the caller.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -83,6 +83,8 @@ impl BatchBuilder {
         let entry = self.stays_by_key.entry((patient, record.encounter.to_owned()));
         Ok(*entry.or_insert_with_key(|(patient, encounter)| {
             self.key_bytes += 2 * (size_of::<Stay>() + record.patient.len() + encounter.len());
+            // Stays mostly come one after another, so the last has no use for its spare room.
+            stays.last_mut().into_iter().for_each(|last| last.rows.shrink_to_fit());
             stays.push(Stay {
                 patient: patient.clone(),
                 encounter: encounter.clone(),
