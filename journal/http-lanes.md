@@ -39,5 +39,5 @@ a second a core at 5a6b234, TLS and JSON included, against a target of 10,000.
 - The first version weighed a body by its bytes alone. But 200,000 rows fit in a few kilobytes of Parquet, which passed
   as a small body and needed no room. Since 5a6b234 parsing stops where the room ends, and asks for more.
 
-**What it costs.** A batch holds its version until it ends, so it can delay a fence by its own length, one lease at
+**What it cost,** until [a second reading](a-second-reading.md). A batch holds its version until it ends, so it can delay a fence by its own length, one lease at
 most. A site that takes the largest bodies peaks well above the 256 MB that it otherwise keeps to.

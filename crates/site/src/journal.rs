@@ -6,11 +6,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Membership, Request, SignedHead};
 
 use crate::StartError;
@@ -26,6 +27,14 @@ const UNSYNCED_BYTES_MAX: usize = 64 << 10;
 const SLOT_BYTES: usize = 4_096;
 /// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
 const LAZY_SLOT: u64 = 2;
+
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    sequence: u64,
+    head: SignedHead,
+    /// The bytes of requests that were not durable yet. The head counts only if they turned out to be.
+    unsynced: Range<u64>,
+}
 
 pub(crate) struct Journal {
     heads: File,
@@ -50,7 +59,8 @@ impl Journal {
 
     fn open_in(dir: &Path) -> io::Result<(Self, Option<SignedHead>)> {
         fs::create_dir_all(dir)?;
-        let open = |path: &Path| File::options().write(true).create(true).truncate(false).open(path);
+        let open =
+            |path: &Path| File::options().read(true).write(true).create(true).truncate(false).open(path);
         let (heads_path, requests_path) = (dir.join("heads"), dir.join("requests"));
         let (heads, requests) = (open(&heads_path)?, open(&requests_path)?);
         // What an earlier run wrote and did not sync is about to be relied on.
@@ -58,21 +68,28 @@ impl Journal {
         requests.sync_all()?;
         dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())?;
 
-        let slots: Vec<Option<(u64, SignedHead)>> =
+        let slots: Vec<Option<Slot>> =
             fs::read(&heads_path)?.chunks(SLOT_BYTES).map(decode).collect::<io::Result<_>>()?;
-        let sequence_in = |slot: usize| slots.get(slot).copied().flatten().map(|(sequence, _)| sequence);
-        let newest = slots.iter().flatten().max_by_key(|(sequence, _)| *sequence);
+        let sequence_in = |slot: usize| Some(slots.get(slot)?.as_ref()?.sequence);
+        let is_intact = |offset| {
+            let mut record = [0; REQUEST_BYTES];
+            requests.read_exact_at(&mut record, offset).is_ok()
+                && matches!(decode::<Request>(&record), Ok(Some(_)))
+        };
+        let whole =
+            slots.iter().flatten().filter(|slot| slot.unsynced.clone().step_by(REQUEST_BYTES).all(is_intact));
+        let head = whole.max_by_key(|slot| slot.sequence).map(|slot| slot.head);
         let journal = Self {
             requests_end: requests.metadata()?.len().next_multiple_of(REQUEST_BYTES as u64),
             unsynced: Vec::new(),
             written_bytes: 0,
-            sequence: newest.map_or(0, |&(sequence, _)| sequence),
+            sequence: (0..slots.len()).filter_map(sequence_in).max().unwrap_or(0),
             durable_slot: u64::from(sequence_in(1) > sequence_in(0)),
             heads,
             requests,
             requests_path,
         };
-        Ok((journal, newest.map(|&(_, head)| head)))
+        Ok((journal, head))
     }
 
     /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests after the
@@ -88,7 +105,9 @@ impl Journal {
         self.written_bytes = self.unsynced.len();
         self.sequence += 1;
         let slot = if durable { 1 - self.durable_slot } else { LAZY_SLOT };
-        self.heads.write_all_at(&encode(&(self.sequence, head), SLOT_BYTES), slot * SLOT_BYTES as u64)?;
+        let unsynced = self.requests_end..self.requests_end + self.unsynced.len() as u64;
+        let record = encode(&Slot { sequence: self.sequence, head, unsynced }, SLOT_BYTES);
+        self.heads.write_all_at(&record, slot * SLOT_BYTES as u64)?;
         if durable {
             self.heads.sync_data()?;
             self.durable_slot = slot;
@@ -212,6 +231,17 @@ mod tests {
             journal.save(head(1), &[request(1)], false).unwrap();
             assert!(journal.save(head(2), &[], true).is_err(), "saved without syncing the {file}");
         }
+    }
+
+    #[test]
+    fn a_head_that_outran_its_requests_in_a_power_cut_gives_way_to_the_one_before() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut journal, _) = Journal::open(dir.path()).unwrap();
+        journal.save(head(1), &[request(1)], true).unwrap();
+        journal.save(head(2), &[request(2)], false).unwrap();
+        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(2)));
+        journal.requests.set_len(REQUEST_BYTES as u64).unwrap();
+        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(1)));
     }
 
     #[test]
