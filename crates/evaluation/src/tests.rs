@@ -1,3 +1,5 @@
+//! The measures against cases worked by hand, and how their intervals behave.
+
 use tamsin_records::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Row, Stay};
 
 use super::*;

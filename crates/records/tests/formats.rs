@@ -1,5 +1,5 @@
 //! What the readers accept, what they refuse, and in which words.
-#![allow(clippy::unwrap_used)]
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 use proptest::prelude::*;
 use tamsin_records::*;

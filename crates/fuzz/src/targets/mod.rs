@@ -1,3 +1,5 @@
+//! The table of targets, by name.
+
 mod folders;
 mod messages;
 mod models;

@@ -1,3 +1,5 @@
+//! That `curvature` gives the same bits by every route, and refuses what training could not have made.
+
 use proptest::prelude::*;
 use tamsin_protocol::Manifest;
 

@@ -1,3 +1,5 @@
+//! What the features make of a stay, and of a file with mistakes.
+
 use tamsin_records::{MEASUREMENT_COUNT, MEASUREMENTS};
 
 use super::*;

@@ -1,3 +1,5 @@
+//! That `mlp` learns, and gives the same bits however it is stopped and resumed.
+
 use tamsin_protocol::{Manifest, ShardHead};
 
 use super::*;

@@ -1,3 +1,5 @@
+//! The archive under reopening, torn writes and flipped bits.
+
 use tempfile::TempDir;
 
 use super::*;

@@ -1,3 +1,5 @@
+//! Access tokens, and changing them while a site runs.
+
 use std::{fs, thread};
 
 use tamsin_node::access::{self, Role};

@@ -1,3 +1,5 @@
+//! What founding a federation puts in each folder, and what it keeps out.
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;

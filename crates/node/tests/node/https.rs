@@ -1,3 +1,5 @@
+//! The certificates that a node shows its HTTP clients.
+
 use std::fs;
 use std::sync::Arc;
 

@@ -1,3 +1,5 @@
+//! Links between sites and hubs, and who can open one.
+
 use tamsin_node::SiteConfig;
 use tamsin_node::link::{self, Listener};
 use tokio::net::TcpStream;

@@ -1,3 +1,5 @@
+//! What an audit report shows, and that a forged one is refused.
+
 use serde_json::{to_value, to_vec};
 use tamsin_protocol::Wanted;
 

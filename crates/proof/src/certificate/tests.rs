@@ -1,3 +1,5 @@
+//! What a certificate shows, and that a forged one is refused.
+
 use serde_json::{from_value, to_value, to_vec};
 use tamsin_protocol::Event;
 use tamsin_transparency::Roster;

@@ -1,3 +1,5 @@
+//! Whom an invitation admits, and what a hub cannot do with one.
+
 use super::*;
 use crate::{Charter, Course, Entry, Layout, Recipe};
 

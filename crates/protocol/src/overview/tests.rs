@@ -1,3 +1,5 @@
+//! Pages, counts and feeds of erasures.
+
 use ed25519_dalek::{Signature, SigningKey};
 use tamsin_transparency::Hash;
 

@@ -1,3 +1,5 @@
+//! `tamsin run`: one node, in the foreground.
+
 use std::path::PathBuf;
 use std::thread::available_parallelism;
 
