@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::files::{self, Draft};
-use crate::init::{Charter, Seat};
+use crate::init::{Charter, Newcomer};
 use crate::tls::authority::Authority;
 use crate::wire::{self, Inbox};
 use crate::{Directory, Error, Host, NodeRole, SiteConfig, Trust, clock, keys, link, settings};
@@ -114,7 +114,7 @@ pub async fn join(
         Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
     };
 
-    let seat = Seat { identity, ..Seat::new("site", admitted.site.0, host, port) };
+    let newcomer = Newcomer { identity, ..Newcomer::new("site", admitted.site.0, host, port) };
     let charter = Charter {
         trust_json: invitation.trust.to_json(),
         token_key: ticket.mask(admitted.masked_token_key),
@@ -123,8 +123,8 @@ pub async fn join(
         checkpoints: None,
     };
     let mut draft = Draft::default();
-    draft.nest(&seat.name, charter.site(&seat, &root)?);
-    let directory = charter.publish(&mut draft, root, vec![seat.listing(NodeRole::Site)]);
+    draft.nest(&newcomer.name, charter.site(&newcomer, &root)?);
+    let directory = charter.publish(&mut draft, root, vec![newcomer.listing(NodeRole::Site)]);
     draft.add_to(dir)?;
     forget_pending()?;
     Ok(directory)

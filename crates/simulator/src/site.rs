@@ -128,8 +128,8 @@ impl SiteProcess {
             Input::Submit(errand) => self.submit(env, errand),
             Input::Recover => self.site.recover(Vec::new()),
             Input::Saved => self.save(env, disk, 1),
-            Input::Load(admitted) => {
-                let holdings = self.workshop.load(disk, admitted);
+            Input::Load(enrolled) => {
+                let holdings = self.workshop.load(disk, enrolled);
                 env.note(format_args!("{:?} now holds {:?}", self.process.node, disk.held));
                 self.submit(env, Errand::Confirm(holdings));
             }
@@ -225,7 +225,7 @@ impl SiteProcess {
     fn finish(&mut self, env: &mut Env, disk: &Disk, id: CallId, outcome: Outcome) {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
-            (_, Outcome::Admitted(admitted)) => self.soon(env, env.scenario.chore_ms, Input::Load(admitted)),
+            (_, Outcome::Enrolled(enrolled)) => self.soon(env, env.scenario.chore_ms, Input::Load(enrolled)),
             (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
                 env.oracle.confirmed[self.index] |= patients;
             }
@@ -268,7 +268,7 @@ impl SiteProcess {
                     self.soon(env, chore_ms, Input::RollBack);
                 }
             }
-            Output::Forget(_) | Output::Remember(_) => {}
+            Output::Attested(_) | Output::Remember(_) => {}
             Output::Install { version, until, .. } => {
                 self.retire(env);
                 let (position, model) = (version.position, Patients::in_model(&version.parts));

@@ -94,10 +94,10 @@ impl Workshop {
     pub fn load(
         &mut self,
         disk: &mut Disk,
-        admitted: Vec<(Token, Option<Holding>)>,
+        enrolled: Vec<(Token, Option<Holding>)>,
     ) -> Vec<(Token, Holding)> {
         let mut holdings = Vec::new();
-        for (token, confirmed) in admitted.into_iter().filter(|(token, _)| !self.suppressed.has(*token)) {
+        for (token, confirmed) in enrolled.into_iter().filter(|(token, _)| !self.suppressed.has(*token)) {
             let revision = confirmed.map_or(0, |confirmed| confirmed.revision) + 1;
             holdings.push((
                 token,

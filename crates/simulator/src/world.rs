@@ -118,7 +118,7 @@ impl<'t> World<'t> {
         let one = Patients(1 << dice.within(0..=scenario.patients - 1));
         let few = (one | Patients(dice.bits() & dice.bits() & dice.bits())) & everyone;
         let errand = match dice.within(0..=19) {
-            0..=7 => Errand::Admit(few.tokens().collect()),
+            0..=7 => Errand::Enrol(few.tokens().collect()),
             8..=11 => Errand::Erase(one.tokens().collect()),
             12 => Errand::Erase(few.tokens().collect()),
             13 | 14 if scenario.governed => Errand::Govern(match dice.within(0..=9) {

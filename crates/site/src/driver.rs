@@ -46,7 +46,8 @@ struct Save {
     _unwritten: Arc<()>,
 }
 
-struct Shelves {
+/// What the rules read from the disk: the workshop's holdings, and the journal.
+struct SiteDisk {
     workshop: Arc<Workshop>,
     requests_path: PathBuf,
     /// Shared with every [`Save`] that has not reached the journal yet.
@@ -55,7 +56,7 @@ struct Shelves {
     membership: Membership,
 }
 
-impl Shelves {
+impl SiteDisk {
     /// This waits for the disk on the driver's thread, but only when a hospital has joined or left.
     fn remember(&mut self, membership: Membership) {
         if membership.changes() > self.membership.changes() {
@@ -67,7 +68,7 @@ impl Shelves {
     }
 }
 
-impl Disk for Shelves {
+impl Disk for SiteDisk {
     fn holdings(&self) -> Vec<(Token, Holding)> {
         self.workshop.holdings()
     }
@@ -92,7 +93,7 @@ impl Disk for Shelves {
 
 pub(crate) struct Driver {
     rules: Site,
-    disk: Shelves,
+    disk: SiteDisk,
     installer: Installer,
     saves: std::sync::mpsc::Sender<Save>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
@@ -120,7 +121,7 @@ impl Driver {
         let (saves, queue) = std::sync::mpsc::channel();
         let driver = Self {
             rules,
-            disk: Shelves {
+            disk: SiteDisk {
                 workshop: Arc::clone(&site.workshop),
                 requests_path: journal.requests_path().into(),
                 unwritten: Arc::default(),
@@ -217,7 +218,7 @@ impl Driver {
                     self.follow();
                 }
                 Output::Erase { order, tokens } => self.disk.workshop.erase(order, tokens),
-                Output::Forget(tokens) => self.disk.workshop.attested(&tokens),
+                Output::Attested(tokens) => self.disk.workshop.attested(&tokens),
                 Output::Install { version, floor, until } => {
                     let learner = self.learners.get(&version.recipe).cloned();
                     self.installed_recipe = version.recipe;

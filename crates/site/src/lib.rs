@@ -129,11 +129,11 @@ impl Site {
         let (mut stored, mut held) = (0, 0);
         while !patients.is_empty() {
             let tokens: Vec<Token> = patients.keys().copied().take(CALL_TOKENS_MAX).collect();
-            let admitted = match self.run(Errand::Admit(tokens.clone())).await? {
-                Outcome::Admitted(admitted) => admitted,
+            let enrolled = match self.run(Errand::Enrol(tokens.clone())).await? {
+                Outcome::Enrolled(enrolled) => enrolled,
                 Outcome::Reply(reply) => return Err(reply.into()),
             };
-            let admitted: Vec<Patient> = (admitted.into_iter())
+            let enrolled: Vec<Patient> = (enrolled.into_iter())
                 .filter_map(|(token, confirmed)| {
                     Some(Patient { token, stays: patients.remove(&token)?, confirmed })
                 })
@@ -144,7 +144,7 @@ impl Site {
             let (workshop, entered) = (Arc::clone(&self.workshop), self.loads.enter().await);
             let loaded = tokio::task::spawn_blocking(move || {
                 let _entered = entered;
-                workshop.load(admitted)
+                workshop.load(enrolled)
             })
             .await
             .map_err(|_| Error::stopping())??;
@@ -247,7 +247,7 @@ impl Site {
     async fn call(&self, errand: Errand) -> Result<Reply, Error> {
         match self.run(errand).await? {
             Outcome::Reply(reply) => Ok(reply),
-            Outcome::Admitted(_) => unreachable!("only `load` asks for admission"),
+            Outcome::Enrolled(_) => unreachable!("only `load` enrols patients"),
         }
     }
 

@@ -126,7 +126,7 @@ impl Hospital {
             Errand::Query(Query::Version(Digest::default())),
             Errand::Erase(vec![PATIENT]),
             Errand::Confirm(vec![(PATIENT, Holding { revision: 1, rows: 1, beginnings: 1, digest: 1 })]),
-            Errand::Admit(vec![PATIENT]),
+            Errand::Enrol(vec![PATIENT]),
         ];
         Self { rules, errands, now: 0 }
     }

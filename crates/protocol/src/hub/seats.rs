@@ -55,7 +55,7 @@ enum Verdict<'a> {
     Wait,
 }
 
-enum Stage {
+enum Step {
     Merging,
     Merged,
     Writing,
@@ -64,7 +64,7 @@ enum Stage {
 /// A version on its way to the ledger.
 struct Next {
     id: Position,
-    stage: Stage,
+    step: Step,
     changes: Vec<SeatChange>,
     version: Version,
     attestations: Vec<Event>,
@@ -202,7 +202,7 @@ impl Seats {
         unseated.retain(|&site| self.bench(site).offer.take().is_some());
         let id = state.position();
         let attestations = self.take_attestations();
-        self.next = Some(Next { id, stage: Stage::Merging, changes, version, attestations });
+        self.next = Some(Next { id, step: Step::Merging, changes, version, attestations });
         self.planned_at = now;
         Some((Merge { id, recipe: recipe.clone(), contributions }, unseated))
     }
@@ -250,17 +250,17 @@ impl Seats {
     }
 
     pub(super) fn merged(&mut self, id: Position, parts: Vec<Part>) {
-        if let Some(next @ Next { stage: Stage::Merging, .. }) = &mut self.next
+        if let Some(next @ Next { step: Step::Merging, .. }) = &mut self.next
             && next.id == id
         {
-            (next.version.parts, next.stage) = (parts, Stage::Merged);
+            (next.version.parts, next.step) = (parts, Step::Merged);
         }
     }
 
     /// The merged version, if there is one to write.
     pub(super) fn publication(&mut self) -> Option<Event> {
-        let next = self.next.as_mut().filter(|next| matches!(next.stage, Stage::Merged))?;
-        next.stage = Stage::Writing;
+        let next = self.next.as_mut().filter(|next| matches!(next.step, Step::Merged))?;
+        next.step = Step::Writing;
         self.released.append(&mut next.attestations);
         Some(Event::Publish(Publication {
             name: next.version.name,

@@ -15,7 +15,7 @@ const ERRANDS_MAX: usize = 4_096;
 #[derive(Clone, Debug)]
 pub enum Errand {
     /// Before a load: puts patients on the roster, and finds out who is erased.
-    Admit(Vec<Token>),
+    Enrol(Vec<Token>),
     /// After a load: records what the disk now holds.
     Confirm(Vec<(Token, Holding)>),
     /// Erases patients.
@@ -30,7 +30,7 @@ pub enum Errand {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
     /// The patients whose records may be written, each with what was last confirmed. The rest are erased.
-    Admitted(Vec<(Token, Option<Holding>)>),
+    Enrolled(Vec<(Token, Option<Holding>)>),
     /// What the hub replied, or why it did not.
     Reply(Reply),
 }
@@ -94,7 +94,7 @@ impl Session {
         let mut calls = Vec::new();
         for (&id, pending) in core.errands.range(self.errands_sent + 1..) {
             calls.push(match &pending.errand {
-                Errand::Admit(_) => continue,
+                Errand::Enrol(_) => continue,
                 // The ledger was recovered in mid-load. The next welcome finds these patients as strays.
                 Errand::Confirm(holdings)
                     if holdings.iter().any(|&(token, _)| self.holdings.is_unknown(token)) =>
@@ -121,7 +121,7 @@ impl Session {
         let mut tokens: Vec<Token> = self.holdings.strays().take(CALL_TOKENS_MAX).collect();
         let mut errands = Vec::new();
         for (&id, pending) in &core.errands {
-            if let Errand::Admit(wanted) = &pending.errand
+            if let Errand::Enrol(wanted) = &pending.errand
                 && !self.halted
                 && tokens.len() + wanted.len() <= CALL_TOKENS_MAX
             {
@@ -179,10 +179,10 @@ impl Session {
                 let strays = self.holdings.enrol(&enrolment.tokens);
                 self.confirm(core, &strays);
                 for id in enrolment.errands {
-                    if let Some(Pending { errand: Errand::Admit(tokens), .. }) = core.errands.get(&id) {
-                        let admitted = self.holdings.admitted(tokens);
-                        core.loading.extend(admitted.iter().map(|&(token, _)| token));
-                        core.finish(id, Outcome::Admitted(admitted));
+                    if let Some(Pending { errand: Errand::Enrol(tokens), .. }) = core.errands.get(&id) {
+                        let enrolled = self.holdings.enrolled(tokens);
+                        core.loading.extend(enrolled.iter().map(|&(token, _)| token));
+                        core.finish(id, Outcome::Enrolled(enrolled));
                     }
                 }
             }

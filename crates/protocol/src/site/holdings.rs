@@ -111,7 +111,7 @@ impl Holdings {
     }
 
     /// Those of `tokens` whose records may be written, each with what was last confirmed.
-    pub(super) fn admitted(&self, tokens: &[Token]) -> Vec<(Token, Option<Holding>)> {
+    pub(super) fn enrolled(&self, tokens: &[Token]) -> Vec<(Token, Option<Holding>)> {
         let allowed =
             tokens.iter().filter(|token| self.roster.contains(&token.0) && !self.erased.contains(token));
         allowed.map(|&token| (token, self.confirmed.get(&token).copied())).collect()

@@ -70,7 +70,7 @@ pub enum Output {
     /// Erases patients. Each order is answered by [`Site::contributed`], and each token by [`Site::purged`].
     Erase { order: u64, tokens: Vec<Token> },
     /// The purges of these patients need not be remembered any more.
-    Forget(Vec<Token>),
+    Attested(Vec<Token>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it
     /// any more, the driver calls [`Site::released`]. A fence waits for those before `floor`.
     Install { version: Version, floor: Position, until: Millis },
@@ -115,7 +115,7 @@ struct Core {
     head: Option<SignedHead>,
     serving: Serving,
     errands: BTreeMap<CallId, Pending>,
-    /// Patients admitted for a load that may yet write them. All were once on the roster, which bounds it.
+    /// Patients enrolled for a load that may yet write them. All were once on the roster, which bounds it.
     loading: BTreeSet<Token>,
     last_call: CallId,
     last_order: u64,

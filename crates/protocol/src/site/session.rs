@@ -84,7 +84,7 @@ impl Session {
         session.accept(core, head);
         session.save(core, requests);
         core.trouble = halted.then_some(Trouble::Halted);
-        core.outputs.extend([Output::Follow(courses), Output::Forget(arrears.attested)]);
+        core.outputs.extend([Output::Follow(courses), Output::Attested(arrears.attested)]);
         session.order(core, last_duty, arrears.to_erase);
         session.confirm(core, &arrears.unconfirmed);
         core.records_missing = session.holdings.lacks_records(disk);
@@ -117,7 +117,7 @@ impl Session {
             }
             ToSite::Attested(tokens) => {
                 tokens.iter().for_each(|&token| self.holdings.discharge(token));
-                core.outputs.push(Output::Forget(tokens));
+                core.outputs.push(Output::Attested(tokens));
             }
             ToSite::Version { version, yours } => {
                 self.seated = yours;
@@ -260,7 +260,7 @@ impl Session {
         for Purge { tokens, retirements } in std::mem::take(&mut self.unsent_purges) {
             let (owed, unowed): (Vec<Token>, Vec<Token>) =
                 tokens.iter().partition(|&&token| self.holdings.is_owed(token));
-            core.outputs.extend((!unowed.is_empty()).then_some(Output::Forget(unowed)));
+            core.outputs.extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
             let chunks = owed.chunks(CALL_TOKENS_MAX / ATTESTATION_PURGES_MAX);
             purges.extend(
                 chunks.map(|tokens| Purge { tokens: tokens.to_vec(), retirements: retirements.clone() }),

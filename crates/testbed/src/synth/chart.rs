@@ -5,7 +5,7 @@
 use tamsin_records::Row;
 
 use self::Panel::*;
-use super::course::{Course, SYSTEMS, Strain};
+use super::illness::{Illness, SYSTEMS, Strain};
 use crate::Dice;
 
 /// Measurements that are taken together.
@@ -119,15 +119,15 @@ impl Measure {
 }
 
 /// The records of one stay.
-pub(super) fn write(course: &Course, dice: &mut Dice) -> Vec<Row> {
+pub(super) fn write(illness: &Illness, dice: &mut Dice) -> Vec<Row> {
     // Where this patient's values lie when they are well.
     let mut habits = MEASURES.map(|_| dice.normal());
     habits[DBP] = 0.7 * (habits[DBP] + habits[SBP]);
-    let admission = admission(course, dice);
+    let admission = admission(illness, dice);
     let hour = |hour| {
-        let strain = course.strain_at(hour);
-        let ordered = orders(course, hour, &strain, dice);
-        let mut row = Row { label: Some(course.label_at(hour)), ..Row::empty(hour.into()) };
+        let strain = illness.strain_at(hour);
+        let ordered = orders(illness, hour, &strain, dice);
+        let mut row = Row { label: Some(illness.label_at(hour)), ..Row::empty(hour.into()) };
         row.values[MEASURES.len()..].copy_from_slice(&admission);
         // Backwards, so that the terms of each formula come first; only MAP needs one from before it.
         for at in (0..MEASURES.len()).rev().filter(|&at| at != MAP).chain([MAP]) {
@@ -142,21 +142,21 @@ pub(super) fn write(course: &Course, dice: &mut Dice) -> Vec<Row> {
         }
         row
     };
-    (1..=course.hours).map(hour).collect()
+    (1..=illness.hours).map(hour).collect()
 }
 
 /// Age, Gender, Unit1, Unit2 and HospAdmTime.
-fn admission(course: &Course, dice: &mut Dice) -> [f32; 5] {
-    let surgical = if dice.chance(0.65) { f32::from(course.surgical) } else { f32::NAN };
+fn admission(illness: &Illness, dice: &mut Dice) -> [f32; 5] {
+    let surgical = if dice.chance(0.65) { f32::from(illness.surgical) } else { f32::NAN };
     let ward_hours = libm::expf(1.8 + 1.7 * dice.normal()).ceil();
     let medical = if surgical.is_nan() { surgical } else { 1.0 - surgical };
-    [course.person.age, course.person.male.into(), medical, surgical, -ward_hours]
+    [illness.person.age, illness.person.male.into(), medical, surgical, -ward_hours]
 }
 
 /// Which panels are taken in this hour. Worried clinicians test more, so a test is itself a sign.
-fn orders(course: &Course, hour: u16, strain: &Strain, dice: &mut Dice) -> [bool; ORDERS.len()] {
+fn orders(illness: &Illness, hour: u16, strain: &Strain, dice: &mut Dice) -> [bool; ORDERS.len()] {
     let worry = strain.iter().map(|part| part.abs()).sum::<f32>() / 3.0 + if hour <= 2 { 2.0 } else { 0.0 };
-    let mut chances = ORDERS.map(|(calm, worried)| calm + worried * worry * course.hospital.testing);
-    chances[Ventilator as usize] = if course.ventilated { 0.25 } else { 0.0 };
+    let mut chances = ORDERS.map(|(calm, worried)| calm + worried * worry * illness.hospital.testing);
+    chances[Ventilator as usize] = if illness.ventilated { 0.25 } else { 0.0 };
     chances.map(|chance| dice.chance(chance))
 }

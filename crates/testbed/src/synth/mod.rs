@@ -4,11 +4,11 @@
 //! the seed and that entry, made when asked for, so any hospital can be streamed alone and in any order.
 
 mod chart;
-mod course;
+mod illness;
 
 use tamsin_records::{PatientId, Stay};
 
-use self::course::{Course, Person};
+use self::illness::{Illness, Person};
 use crate::Dice;
 use crate::dice::cumulative;
 
@@ -96,7 +96,7 @@ impl Population {
         while left > 0 {
             let patient = population.patients;
             for (ordinal, hospital) in (0..).zip(population.itinerary(patient)) {
-                let hours = population.course(Cohort::Enrolled, patient, ordinal, hospital).hours;
+                let hours = population.illness(Cohort::Enrolled, patient, ordinal, hospital).hours;
                 let hours = u64::from(hours).min(left) as u16;
                 population.visits[hospital].extend((hours > 0).then_some(Visit { patient, ordinal, hours }));
                 left -= u64::from(hours);
@@ -183,18 +183,18 @@ impl Population {
         hospitals
     }
 
-    fn course(&self, cohort: Cohort, patient: u32, ordinal: u8, hospital: usize) -> Course {
+    fn illness(&self, cohort: Cohort, patient: u32, ordinal: u8, hospital: usize) -> Illness {
         let person = Person::draw(&mut self.dice(cohort, patient, Purpose::Person));
-        Course::draw(
+        Illness::draw(
             person,
             self.hospitals[hospital],
-            &mut self.dice(cohort, patient, Purpose::Course(ordinal)),
+            &mut self.dice(cohort, patient, Purpose::Illness(ordinal)),
         )
     }
 
     fn stay(&self, cohort: Cohort, patient: u32, ordinal: u8, hospital: usize) -> Stay {
-        let course = self.course(cohort, patient, ordinal, hospital);
-        let rows = chart::write(&course, &mut self.dice(cohort, patient, Purpose::Chart(ordinal)));
+        let illness = self.illness(cohort, patient, ordinal, hospital);
+        let rows = chart::write(&illness, &mut self.dice(cohort, patient, Purpose::Chart(ordinal)));
         Stay { patient: self.id_in(cohort, patient), encounter: format!("stay-{}", ordinal + 1), rows }
     }
 
@@ -207,7 +207,7 @@ impl Population {
         let (kind, ordinal) = match purpose {
             Purpose::Travel => (0, 0),
             Purpose::Person => (1, 0),
-            Purpose::Course(ordinal) => (2, ordinal),
+            Purpose::Illness(ordinal) => (2, ordinal),
             Purpose::Chart(ordinal) => (3, ordinal),
         };
         Dice::new(&[self.settings.seed, cohort as u64, patient.into(), kind, ordinal.into()])
@@ -219,7 +219,7 @@ impl Population {
 enum Purpose {
     Travel,
     Person,
-    Course(u8),
+    Illness(u8),
     Chart(u8),
 }
 

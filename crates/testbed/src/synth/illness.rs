@@ -61,7 +61,7 @@ impl Episode {
 }
 
 /// One stay.
-pub(super) struct Course {
+pub(super) struct Illness {
     pub person: Person,
     pub hospital: Hospital,
     pub hours: u16,
@@ -72,7 +72,7 @@ pub(super) struct Course {
     episodes: Vec<Episode>,
 }
 
-impl Course {
+impl Illness {
     pub(super) fn draw(person: Person, hospital: Hospital, dice: &mut Dice) -> Self {
         let severity = person.frailty + hospital.acuity + 0.7 * dice.normal();
         let surgical = dice.chance(hospital.surgical_share);
