@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 pub use tamsin_protocol::overview::DEADLINE_MS;
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Digest, Stage, Token};
 use utoipa::ToSchema;
 
 pub use crate::export::*;
@@ -104,6 +104,27 @@ pub enum State {
     Fenced,
     /// Also purged and retrained at every hospital that held the patient.
     Complete,
+}
+
+// On the wire a `Stage` is called a state. Inside, that word is taken by the ledger's.
+impl From<Stage> for State {
+    fn from(stage: Stage) -> Self {
+        match stage {
+            Stage::Accepted => Self::Accepted,
+            Stage::Fenced => Self::Fenced,
+            Stage::Complete => Self::Complete,
+        }
+    }
+}
+
+impl From<State> for Stage {
+    fn from(state: State) -> Self {
+        match state {
+            State::Accepted => Self::Accepted,
+            State::Fenced => Self::Fenced,
+            State::Complete => Self::Complete,
+        }
+    }
 }
 
 impl fmt::Display for State {

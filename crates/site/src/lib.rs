@@ -221,7 +221,8 @@ impl Site {
         result.await.map_err(|_| Error::stopping())
     }
 
-    fn tokens(&self, ids: &[PatientId]) -> Vec<Token> {
+    /// The tokens of patients, which are also the ids of their erasures.
+    pub fn tokens(&self, ids: &[PatientId]) -> Vec<Token> {
         ids.iter().map(|id| self.config.token_key.token(id)).collect()
     }
 

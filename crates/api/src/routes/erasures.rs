@@ -12,8 +12,7 @@ use tamsin_client::shapes::{
     Receipts, Timestamp,
 };
 use tamsin_protocol::overview::PAGE_MAX;
-use tamsin_protocol::{Answer, ErasureStatus, Query, Stage, Token};
-use tamsin_records::PatientId;
+use tamsin_protocol::{Answer, ErasureStatus, Query, Token};
 use utoipa::IntoParams;
 
 use super::records;
@@ -53,19 +52,15 @@ pub async fn erase(
 ) -> Result<(StatusCode, Response)> {
     // Logged before the outcome is known: a request whose sender hangs up may still take effect.
     for some in ids.chunks(IDS_PER_LOG_LINE) {
-        let erasures: Vec<String> = tokens_of(&app, some).iter().map(Token::to_string).collect();
+        let erasures: Vec<String> = app.site.tokens(some).iter().map(Token::to_string).collect();
         tracing::info!(who = caller.name, erasures = erasures.join(" "), "erasure requested");
         if some.len() == IDS_PER_LOG_LINE {
             tokio::task::yield_now().await;
         }
     }
-    let wait = options.wait.map(|state| match state {
-        shapes::State::Accepted => (Stage::Accepted, MAX_WAIT),
-        shapes::State::Fenced => (Stage::Fenced, MAX_WAIT),
-        shapes::State::Complete => (Stage::Complete, MAX_WAIT),
-    });
+    let wait = options.wait.map(|state| (state.into(), MAX_WAIT));
     let statuses = app.site.erase(&ids, wait).await?;
-    let receipt = |status: &ErasureStatus| Receipt { id: status.token, state: state_of(status.stage) };
+    let receipt = |status: &ErasureStatus| Receipt { id: status.token, state: status.stage.into() };
     let reply = reply(statuses.len(), move || Receipts { erasures: statuses.iter().map(receipt).collect() });
     Ok((StatusCode::ACCEPTED, reply.await))
 }
@@ -113,7 +108,7 @@ pub async fn preview(
     Patients(ids, _room): Patients,
 ) -> Result<Response> {
     tracing::info!(who = caller.name, patients = ids.len(), "erasures previewed");
-    let tokens = tokens_of(&app, &ids);
+    let tokens = app.site.tokens(&ids);
     let erasures = app.site.lookup(tokens.clone()).await?;
     let gather = move || {
         let workshop = app.site.workshop();
@@ -158,28 +153,16 @@ pub async fn list(State(app): State<App>, Params(window): Params<Window>) -> Res
     }
 }
 
-fn tokens_of(app: &App, ids: &[PatientId]) -> Vec<Token> {
-    ids.iter().map(|id| app.site.config().token_key.token(id)).collect()
-}
-
 async fn reply<T: Serialize>(count: usize, body: impl FnOnce() -> T + Send + 'static) -> Response {
     let write = move || Json(body()).into_response();
     if count > MANY { workers::urgent(write).await } else { write() }
-}
-
-fn state_of(stage: Stage) -> shapes::State {
-    match stage {
-        Stage::Accepted => shapes::State::Accepted,
-        Stage::Fenced => shapes::State::Fenced,
-        Stage::Complete => shapes::State::Complete,
-    }
 }
 
 pub fn shown(status: &ErasureStatus) -> Erasure {
     let removed: Vec<String> = status.removed.iter().map(ToString::to_string).collect();
     Erasure {
         id: status.token,
-        state: state_of(status.stage),
+        state: status.stage.into(),
         waiting_for: status.waiting_for.iter().map(ToString::to_string).collect(),
         reason: (!removed.is_empty())
             .then(|| format!("removed from the federation, and yet to attest: {}", removed.join(", "))),
