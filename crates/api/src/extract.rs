@@ -13,9 +13,9 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use serde::de::DeserializeOwned;
-use tamsin_client::shapes::{MAX_BODY_BYTES, MAX_IDS, PatientIds};
+use tamsin_client::shapes::{BODY_BYTES_MAX, IDS_MAX, PatientIds};
 use tamsin_node::access::Caller;
-use tamsin_records::{Batch, Format, Labels, MAX_ROWS, PatientId, parse_within};
+use tamsin_records::{Batch, Format, Labels, PatientId, ROWS_MAX, parse_within};
 
 use crate::lane::{Admitted, Room, SMALL_BODY_BYTES};
 use crate::problem::{Refusal, Result};
@@ -28,7 +28,7 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 const PARQUET_WEIGHT: usize = 6;
 
 /// No row of CSV is shorter, so a table's rows are bounded by its room whatever its format.
-const MIN_ROW_BYTES: usize = 6;
+const ROW_BYTES_MIN: usize = 6;
 
 fn admitted(extensions: &Extensions) -> Result<&Admitted> {
     extensions.get().ok_or(Refusal::Unauthenticated)
@@ -80,19 +80,19 @@ impl Upload {
         let (parts, mut body) = request.into_parts();
         let lane = &admitted(&parts.extensions)?.lane;
         let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
-        if declared.is_some_and(|length| length > MAX_BODY_BYTES) {
+        if declared.is_some_and(|length| length > BODY_BYTES_MAX) {
             return Err(Refusal::TooLarge);
         }
         let mut room = Room::default();
         lane.widen(&mut room, declared.unwrap_or(0) * weight).await?;
         let mut bytes = Vec::with_capacity(declared.unwrap_or(0));
         while let Some(chunk) = next_chunk(&mut body).await? {
-            if bytes.len() + chunk.len() > MAX_BODY_BYTES {
+            if bytes.len() + chunk.len() > BODY_BYTES_MAX {
                 return Err(Refusal::TooLarge);
             }
             bytes.extend_from_slice(&chunk);
             if declared.is_none() && bytes.len() > SMALL_BODY_BYTES {
-                lane.widen(&mut room, MAX_BODY_BYTES).await?;
+                lane.widen(&mut room, BODY_BYTES_MAX).await?;
             }
         }
         Ok(Self { bytes: bytes.into(), room })
@@ -182,9 +182,9 @@ impl<S: Sync> FromRequest<S> for Patients {
 }
 
 pub fn limit_ids(count: usize) -> Result<()> {
-    if count > MAX_IDS {
+    if count > IDS_MAX {
         return Err(Refusal::Invalid(format!(
-            "a request may name at most {MAX_IDS} ids; send them in parts"
+            "a request may name at most {IDS_MAX} ids; send them in parts"
         )));
     }
     Ok(())
@@ -203,12 +203,12 @@ pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
     }
     loop {
         // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
-        let (bytes, max_rows) = (bytes.clone(), room.bytes() / MIN_ROW_BYTES);
+        let (bytes, max_rows) = (bytes.clone(), room.bytes() / ROW_BYTES_MIN);
         let parsed;
         (parsed, room) = workers::bulk(move || (parse_within(max_rows, format, bytes, labels), room)).await;
         match parsed {
-            Err(tamsin_records::Error::TooLarge) if max_rows < MAX_ROWS => {
-                lane.widen(&mut room, MAX_BODY_BYTES).await?
+            Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
+                lane.widen(&mut room, BODY_BYTES_MAX).await?
             }
             parsed => return Ok((parsed?, room)),
         }

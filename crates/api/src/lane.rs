@@ -11,7 +11,7 @@ use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use tamsin_client::shapes::MAX_BODY_BYTES;
+use tamsin_client::shapes::BODY_BYTES_MAX;
 use tamsin_node::access::{Caller, Gate, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -88,7 +88,7 @@ impl Lane {
 
     /// Waits its turn for `room` to grow to `bytes`, or to the size of the largest body.
     pub async fn widen(&self, room: &mut Room, bytes: usize) -> Result<()> {
-        let lacking = bytes.min(MAX_BODY_BYTES).saturating_sub(room.bytes());
+        let lacking = bytes.min(BODY_BYTES_MAX).saturating_sub(room.bytes());
         if lacking > 0 {
             let turn = tokio::time::timeout(PATIENCE, self.room.clone().acquire_many_owned(lacking as u32));
             room.0.push(turn.await.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)?);

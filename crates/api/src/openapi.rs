@@ -118,7 +118,7 @@ impl PartialSchema for Table {
     fn schema() -> RefOr<Schema> {
         let description = format!(
             "Records with the columns patient_id (1 to {} bytes), encounter_id, hour, SepsisLabel, and any of {}.",
-            PatientId::MAX_BYTES,
+            PatientId::BYTES_MAX,
             MEASUREMENTS.join(", ")
         );
         ObjectBuilder::new()

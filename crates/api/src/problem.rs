@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tamsin_client::shapes::{MAX_BODY_BYTES, Problem};
+use tamsin_client::shapes::{BODY_BYTES_MAX, Problem};
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -27,7 +27,7 @@ pub enum Refusal {
     TooSlow,
     #[error("{0}")]
     NotPrefetched(&'static str),
-    #[error("the body may have at most {} MiB; send it in parts", MAX_BODY_BYTES >> 20)]
+    #[error("the body may have at most {} MiB; send it in parts", BODY_BYTES_MAX >> 20)]
     TooLarge,
     #[error("the body must be {0}, and not compressed")]
     WrongMediaType(&'static str),

@@ -25,10 +25,10 @@ use tower_service::Service;
 use crate::Error;
 use crate::problem::Refusal;
 
-const MAX_CONNECTIONS: u64 = 16_384;
+const CONNECTIONS_MAX: u64 = 16_384;
 const BACKLOG: u32 = 4096;
-const MAX_STREAMS: u32 = 1024;
-const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
+const STREAMS_MAX: u32 = 1024;
+const READ_BUFFER_BYTES_MAX: usize = 128 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Longer than common clients keep an idle connection, so that they close first and no request is cut off.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
@@ -77,15 +77,15 @@ pub async fn serve(listener: TcpListener, tls: &ServerConfig, router: Router) ->
 fn connection_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    getrlimit(Resource::Nofile).current.map_or(MAX_CONNECTIONS, |files| MAX_CONNECTIONS.min(files / 2))
+    getrlimit(Resource::Nofile).current.map_or(CONNECTIONS_MAX, |files| CONNECTIONS_MAX.min(files / 2))
 }
 
 async fn converse(stream: TcpStream, acceptor: TlsAcceptor, router: Router) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     let stream = timeout(HANDSHAKE_LIMIT, acceptor.accept(stream)).await??;
     let mut http = auto::Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT).max_buf_size(MAX_READ_BUFFER_BYTES);
-    http.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_LIMIT).max_concurrent_streams(MAX_STREAMS);
+    http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT).max_buf_size(READ_BUFFER_BYTES_MAX);
+    http.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_LIMIT).max_concurrent_streams(STREAMS_MAX);
 
     let used = AtomicBool::new(false);
     let service = hyper::service::service_fn(|request: Request<Incoming>| {

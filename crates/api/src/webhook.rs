@@ -27,11 +27,11 @@ use crate::routes::erasures::shown;
 const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 const BOOKMARKS_FILE: &str = "webhook.json";
 const FORMAT: u32 = 1;
-const MIN_SECRET_BYTES: usize = 24;
+const SECRET_BYTES_MIN: usize = 24;
 const ERASURES_PER_NOTICE: u32 = 500;
 const REPLY_LIMIT: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_secs(60);
+const BACKOFF_MAX: Duration = Duration::from_secs(60);
 
 /// How far each list has been delivered.
 #[derive(Default, Serialize, Deserialize)]
@@ -86,7 +86,7 @@ impl Courier {
             pause = match failure {
                 Some(error) => {
                     tracing::warn!(%error, "a webhook was not taken, and will be sent again");
-                    (2 * pause).clamp(POLL, MAX_BACKOFF)
+                    (2 * pause).clamp(POLL, BACKOFF_MAX)
                 }
                 None if rounds.contains(&Ok(ERASURES_PER_NOTICE)) => Duration::ZERO,
                 None => POLL,
@@ -159,7 +159,7 @@ fn is_private_enough(url: &Url) -> bool {
 fn read_key(path: &Path) -> Result<Hmac<Sha256>, Error> {
     let text = read(path)?;
     let key = BASE64_STANDARD.decode(text.trim().trim_start_matches("whsec_")).ok();
-    key.filter(|key| key.len() >= MIN_SECRET_BYTES)
+    key.filter(|key| key.len() >= SECRET_BYTES_MIN)
         .and_then(|key| Hmac::new_from_slice(&key).ok())
         .ok_or_else(|| unusable(path, "expected what `openssl rand -base64 32` prints"))
 }

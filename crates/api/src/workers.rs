@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
-const MAX_THREADS: usize = 8;
+const THREADS_MAX: usize = 8;
 
 /// On a busy machine, the scheduler then prefers a prediction to a table.
 const NICENESS: i32 = 5;
@@ -15,7 +15,7 @@ const NICENESS: i32 = 5;
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     ThreadPoolBuilder::new()
-        .num_threads(cores.clamp(2, MAX_THREADS))
+        .num_threads(cores.clamp(2, THREADS_MAX))
         .thread_name(|index| format!("bulk-{index}"))
         // Only Linux gives each thread a niceness of its own.
         .start_handler(|_| _ = cfg!(target_os = "linux").then(|| rustix::process::nice(NICENESS)))

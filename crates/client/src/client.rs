@@ -148,7 +148,7 @@ impl Client {
         self.predict_batch(Format::Csv, to_csv(stays)).await
     }
 
-    /// Asks for up to [`MAX_IDS`] erasures. The site replies when all have reached `wait`, or after 30 s.
+    /// Asks for up to [`IDS_MAX`] erasures. The site replies when all have reached `wait`, or after 30 s.
     pub async fn erase(&self, patients: &[PatientId], wait: State) -> Result<Vec<Receipt>, Error> {
         let query = if wait == State::Accepted { String::new() } else { format!("?wait={wait}") };
         Ok(self.post::<Receipts>(&format!("/v1/erasures{query}"), &exposed(patients)).await?.erasures)
@@ -159,7 +159,7 @@ impl Client {
         self.get(&format!("/v1/erasures/{id}")).await
     }
 
-    /// The progress of up to [`MAX_IDS`] erasures, in order.
+    /// The progress of up to [`IDS_MAX`] erasures, in order.
     pub async fn lookup(&self, ids: &[Token]) -> Result<Vec<Option<Erasure>>, Error> {
         let lookup = Lookup { ids: ids.iter().map(Token::to_string).collect() };
         Ok(self.post::<Erasures>("/v1/erasures/lookup", &lookup).await?.erasures)
@@ -170,7 +170,7 @@ impl Client {
         self.get_bytes(&format!("/v1/erasures/{id}/certificate")).await
     }
 
-    /// Where this site keeps each of up to [`MAX_IDS`] patients.
+    /// Where this site keeps each of up to [`IDS_MAX`] patients.
     pub async fn placements(&self, patients: &[PatientId]) -> Result<Vec<Vec<Placement>>, Error> {
         Ok(self.post::<Placements>("/v1/placements", &exposed(patients)).await?.placements)
     }

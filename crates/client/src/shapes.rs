@@ -13,10 +13,10 @@ pub use crate::overview::*;
 pub use crate::timestamp::Timestamp;
 
 /// The largest request body.
-pub const MAX_BODY_BYTES: usize = 64 << 20;
+pub const BODY_BYTES_MAX: usize = 64 << 20;
 
 /// The most ids that one request may name.
-pub const MAX_IDS: usize = 50_000;
+pub const IDS_MAX: usize = 50_000;
 
 /// An error, as RFC 9457 describes it. It never holds a patient's id or a measurement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -23,7 +23,7 @@ const STRANGERS_MAX: usize = 64;
 const STRANGER_STAY: Duration = Duration::from_secs(10);
 const APPLICATION_BYTES_MAX: usize = 256;
 /// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for everyone.
-const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::MAX_ENTRY_BYTES / 2;
+const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::ENTRY_BYTES_MAX / 2;
 
 struct Link {
     id: LinkId,

@@ -11,7 +11,7 @@ use crate::{Error, Merger, Seed, Tally};
 pub const BASE_RATE: f64 = 0.02;
 
 /// No shard is this large, and the weights of any number of members add up safely below it.
-const MAX_ROWS: u64 = 1 << 40;
+const ROWS_MAX: u64 = 1 << 40;
 
 /// Makes a member's part, or `None` for a shard without rows, which has nothing to say.
 pub fn member(rows: u64, model: &[u8]) -> Option<Part> {
@@ -22,7 +22,7 @@ pub fn member(rows: u64, model: &[u8]) -> Option<Part> {
 pub fn read_member(part: &Part) -> Result<(u64, &[u8]), Error> {
     (part.bytes().split_first_chunk())
         .map(|(rows, model)| (u64::from_le_bytes(*rows), model))
-        .filter(|(rows, _)| (1..MAX_ROWS).contains(rows))
+        .filter(|(rows, _)| (1..ROWS_MAX).contains(rows))
         .ok_or_else(|| Error::Malformed("ensemble member: impossible number of rows".into()))
 }
 

@@ -13,7 +13,7 @@ pub enum Error {
     /// used: drop the ledger and open it again.
     #[error("the ledger was rolled back while this hub was running")]
     Rewound,
-    /// The entry is longer than [`MAX_ENTRY_BYTES`](crate::MAX_ENTRY_BYTES).
+    /// The entry is longer than [`ENTRY_BYTES_MAX`](crate::ENTRY_BYTES_MAX).
     #[error("an entry of {bytes} bytes is too large for the ledger")]
     TooLarge {
         /// The entry's length.

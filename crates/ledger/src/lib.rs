@@ -22,7 +22,7 @@ use etcd::Etcd;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
 
 /// The longest entry that a ledger accepts.
-pub const MAX_ENTRY_BYTES: usize = 32 << 20;
+pub const ENTRY_BYTES_MAX: usize = 32 << 20;
 
 /// A hash of a whole log. Two logs with the same one have the same entries.
 pub type Fingerprint = [u8; 32];
@@ -93,7 +93,7 @@ async fn blocking<T: Send + 'static>(
 }
 
 fn check_size(entry: &[u8]) -> Result<(), Error> {
-    if entry.len() > MAX_ENTRY_BYTES { Err(Error::TooLarge { bytes: entry.len() }) } else { Ok(()) }
+    if entry.len() > ENTRY_BYTES_MAX { Err(Error::TooLarge { bytes: entry.len() }) } else { Ok(()) }
 }
 
 /// The fewest of `hubs` that make a quorum.

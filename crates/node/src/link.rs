@@ -23,10 +23,10 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use crate::SiteConfig;
 
 /// The longest frame that either end accepts.
-pub const MAX_FRAME_BYTES: usize = 256 << 20;
+pub const FRAME_BYTES_MAX: usize = 256 << 20;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
-const MAX_PENDING_HANDSHAKES: usize = 2048;
+const PENDING_HANDSHAKES_MAX: usize = 2048;
 
 /// The receiving half of a link.
 pub struct FrameReader(FramedRead<ReadHalf<TlsStream<TcpStream>>, LengthDelimitedCodec>);
@@ -49,7 +49,7 @@ pub struct FrameWriter(BufWriter<WriteHalf<TlsStream<TcpStream>>>);
 impl FrameWriter {
     /// Queues a frame. It may not leave until [`flush`](Self::flush).
     pub async fn feed(&mut self, frame: &[u8]) -> io::Result<()> {
-        if frame.len() > MAX_FRAME_BYTES {
+        if frame.len() > FRAME_BYTES_MAX {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the frame is too long for a link"));
         }
         self.0.write_u32(frame.len() as u32).await?;
@@ -64,7 +64,7 @@ impl FrameWriter {
 
 fn frames(stream: TlsStream<TcpStream>) -> (FrameReader, FrameWriter) {
     let (reader, writer) = tokio::io::split(stream);
-    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
+    let codec = LengthDelimitedCodec::builder().max_frame_length(FRAME_BYTES_MAX).new_codec();
     (FrameReader(FramedRead::new(reader, codec)), FrameWriter(BufWriter::new(writer)))
 }
 
@@ -107,7 +107,7 @@ impl Listener {
         socket.bind(address)?;
         Ok(Self {
             // Every site dials at once when another hub fails, which would overflow the usual backlog.
-            socket: socket.listen(MAX_PENDING_HANDSHAKES as u32)?,
+            socket: socket.listen(PENDING_HANDSHAKES_MAX as u32)?,
             acceptor: handshake::server(identity).map_err(io::Error::other)?.into(),
             handshakes: JoinSet::new(),
         })
@@ -127,7 +127,7 @@ impl Listener {
                     Ok(link) => return link,
                     Err(error) => tracing::debug!(%error, "a link's handshake failed"),
                 },
-                accepted = self.socket.accept(), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => match accepted {
+                accepted = self.socket.accept(), if self.handshakes.len() < PENDING_HANDSHAKES_MAX => match accepted {
                     Ok((socket, _)) => drop(self.handshakes.spawn(greet(self.acceptor.clone(), socket))),
                     Err(error) => {
                         // Usually the process is out of descriptors, and trying again at once would spin.

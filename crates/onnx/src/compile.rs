@@ -10,11 +10,11 @@ use crate::step::{self, Binary, Row, Step};
 use crate::{Network, Refusal};
 
 /// Bounds both the file and, since a graph can use one weight many times, the numbers that reading it may make.
-const MAX_BYTES: usize = 16 << 20;
-const MAX_NUMBERS: usize = 2 * MAX_BYTES / size_of::<f32>();
+const BYTES_MAX: usize = 16 << 20;
+const NUMBERS_MAX: usize = 2 * BYTES_MAX / size_of::<f32>();
 
 /// No trained weight or constant is as large as this.
-const MAX_WEIGHT: f32 = 1e9;
+const WEIGHT_MAX: f32 = 1e9;
 
 type Outcome<T> = Result<T, Refusal>;
 
@@ -51,7 +51,7 @@ impl Constant {
         if values.is_empty() || count != Some(values.len()) {
             return refuse("a tensor's data does not fill its shape");
         }
-        if !values.iter().all(|value| value.abs() < MAX_WEIGHT) {
+        if !values.iter().all(|value| value.abs() < WEIGHT_MAX) {
             return refuse("a weight is not finite or absurdly large");
         }
         Ok(Value::Constant(Rc::new(Self { dims, values })))
@@ -72,8 +72,8 @@ impl Constant {
 }
 
 pub fn compile(bytes: &[u8], inputs: usize) -> Outcome<Network> {
-    if bytes.len() > MAX_BYTES {
-        return refuse(format!("the model is larger than {} MiB", MAX_BYTES >> 20));
+    if bytes.len() > BYTES_MAX {
+        return refuse(format!("the model is larger than {} MiB", BYTES_MAX >> 20));
     }
     let Ok(proto::Model { graph: Some(graph) }) = proto::Model::decode(bytes) else {
         return refuse("this is not an ONNX model");
@@ -227,7 +227,7 @@ impl Compiler<'_> {
 
     fn spend(&mut self, numbers: usize) -> Outcome<()> {
         self.numbers = self.numbers.saturating_add(numbers);
-        if self.numbers > MAX_NUMBERS { refuse("the model is too large to serve") } else { Ok(()) }
+        if self.numbers > NUMBERS_MAX { refuse("the model is too large to serve") } else { Ok(()) }
     }
 
     fn named(&self, name: &str) -> Outcome<Value> {

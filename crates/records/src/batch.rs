@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use crate::{Column, Error, Fault, MEASUREMENT_COUNT, PatientId, Record, Row, Stay};
 
 /// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds any number.
-pub const MAX_ROWS: usize = 8_000_000;
+pub const ROWS_MAX: usize = 8_000_000;
 
 /// The most memory that one request's stays may take besides their rows.
-const MAX_KEY_BYTES: usize = 512 << 20;
+const KEY_BYTES_MAX: usize = 512 << 20;
 
 /// The records of one request.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -60,7 +60,7 @@ impl BatchBuilder {
 
     /// Adds the next record.
     pub fn push(&mut self, record: Record) -> Result<(), Error> {
-        if self.max_rows.is_some_and(|max| self.batch.places.len() == max || self.key_bytes > MAX_KEY_BYTES) {
+        if self.max_rows.is_some_and(|max| self.batch.places.len() == max || self.key_bytes > KEY_BYTES_MAX) {
             return Err(Error::TooLarge);
         }
         let stay = self.stay_of(record)?;

@@ -61,7 +61,7 @@ impl Column {
     pub(crate) fn id(self, cell: &[u8]) -> Result<&str, Fault> {
         match cell.len() {
             0 => Err(Fault::Empty),
-            length if self == Self::Patient && length > PatientId::MAX_BYTES => Err(Fault::TooLong),
+            length if self == Self::Patient && length > PatientId::BYTES_MAX => Err(Fault::TooLong),
             _ => str::from_utf8(cell).map_err(|_| Fault::NotText),
         }
     }

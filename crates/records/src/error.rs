@@ -22,7 +22,7 @@ pub enum Error {
     MissingColumn(Column),
     #[error("the first line must name the columns, among them patient_id, encounter_id and hour")]
     NoHeader,
-    #[error("too much to take in one request; send at most {} rows at a time", crate::MAX_ROWS)]
+    #[error("too much to take in one request; send at most {} rows at a time", crate::ROWS_MAX)]
     TooLarge,
     #[error("not a readable Parquet file")]
     Parquet,
@@ -77,7 +77,7 @@ pub enum Fault {
     Empty,
     #[error("must be UTF-8 text")]
     NotText,
-    #[error("must be at most {} bytes", crate::PatientId::MAX_BYTES)]
+    #[error("must be at most {} bytes", crate::PatientId::BYTES_MAX)]
     TooLong,
     #[error("must be a number")]
     NotNumber,

@@ -15,7 +15,7 @@ mod record;
 
 use bytes::Bytes;
 
-pub use self::batch::{Batch, BatchBuilder, MAX_ROWS, Place};
+pub use self::batch::{Batch, BatchBuilder, Place, ROWS_MAX};
 pub use self::column::{Column, Labels};
 pub use self::delimited::{CsvWriter, to_csv};
 pub use self::error::{Error, Fault};
@@ -51,14 +51,14 @@ impl Format {
     }
 }
 
-/// Reads a whole request of at most [`MAX_ROWS`] rows, or refuses all of it.
+/// Reads a whole request of at most [`ROWS_MAX`] rows, or refuses all of it.
 pub fn parse(format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error> {
-    parse_within(MAX_ROWS, format, body, labels)
+    parse_within(ROWS_MAX, format, body, labels)
 }
 
 /// The same, for a caller who has room for only `max_rows`.
 pub fn parse_within(max_rows: usize, format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error> {
-    let mut batch = BatchBuilder::bounded(max_rows.min(MAX_ROWS));
+    let mut batch = BatchBuilder::bounded(max_rows.min(ROWS_MAX));
     let sink = &mut |record: Record| batch.push(record);
     match format {
         Format::Csv => delimited::scan_csv(&body[..], labels, sink)?,

@@ -74,12 +74,12 @@ pub struct PatientId(String);
 
 impl PatientId {
     /// The length of the longest id.
-    pub const MAX_BYTES: usize = 128;
+    pub const BYTES_MAX: usize = 128;
 
-    /// Accepts 1 to [`Self::MAX_BYTES`] bytes.
+    /// Accepts 1 to [`Self::BYTES_MAX`] bytes.
     pub fn new(id: impl Into<String>) -> Option<Self> {
         let id = id.into();
-        (1..=Self::MAX_BYTES).contains(&id.len()).then_some(Self(id))
+        (1..=Self::BYTES_MAX).contains(&id.len()).then_some(Self(id))
     }
 
     /// The id itself, for hashing it or for sending it to the hospital's own site.

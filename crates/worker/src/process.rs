@@ -17,7 +17,7 @@ use tamsin_learn::{Error, Seed};
 use crate::{Identity, Launch};
 
 const PROTOCOL: u32 = 1;
-const MAX_FIELD_BYTES: u64 = 1 << 30;
+const FIELD_BYTES_MAX: u64 = 1 << 30;
 
 /// Who reads what a worker prints.
 #[derive(Clone, Copy, PartialEq)]
@@ -146,7 +146,7 @@ impl Worker {
     fn field(&mut self) -> io::Result<Vec<u8>> {
         let mut length = [0; size_of::<u64>()];
         self.link.read_exact(&mut length)?;
-        let length = Some(u64::from_le_bytes(length)).filter(|length| *length <= MAX_FIELD_BYTES);
+        let length = Some(u64::from_le_bytes(length)).filter(|length| *length <= FIELD_BYTES_MAX);
         let mut field = vec![0; length.ok_or(ErrorKind::InvalidData)? as usize];
         self.link.read_exact(&mut field)?;
         Ok(field)

@@ -20,7 +20,7 @@ use crate::extract::{Named, Object, Params, Patients, Who, limit_ids};
 use crate::problem::{Refusal, Result};
 use crate::{App, workers};
 
-const MAX_WAIT: Duration = Duration::from_secs(30);
+const WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Journald cuts lines at 48 KiB.
 const IDS_PER_LOG_LINE: usize = 500;
@@ -58,7 +58,7 @@ pub async fn erase(
             tokio::task::yield_now().await;
         }
     }
-    let wait = options.wait.map(|state| (state.into(), MAX_WAIT));
+    let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
     let statuses = app.site.erase(&ids, wait).await?;
     let receipt = |status: &ErasureStatus| Receipt { id: status.token, state: status.stage.into() };
     let reply = reply(statuses.len(), move || Receipts { erasures: statuses.iter().map(receipt).collect() });

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tamsin_client::retry;
-use tamsin_client::shapes::MAX_IDS;
+use tamsin_client::shapes::IDS_MAX;
 use tamsin_testbed::synth::{self, Population};
 use tamsin_testbed::{Cluster, Dice, PATIENCE, load_population, settle};
 
@@ -130,7 +130,7 @@ async fn take_census(recorder: &Recorder, settings: Settings) -> Result<Vec<Pati
     }
     for (hospital, (site, held)) in recorder.sites().iter().zip(held).enumerate() {
         let mut placed = Vec::new();
-        for patients in held.chunks(MAX_IDS) {
+        for patients in held.chunks(IDS_MAX) {
             let ids = recorder.patients.ids(patients);
             for (&patient, places) in patients.iter().zip(retry(PATIENCE, || site.placements(&ids)).await?) {
                 ensure!(!places.is_empty(), "{} lacks {patient:?}; was the federation empty?", site.name());

@@ -16,7 +16,7 @@ use tamsin_protocol::{Contribution, Digest, Part, Recipe};
 use tamsin_records::Row;
 
 use self::network::{BLOCK, Input, Shape};
-use self::serving::{Ensemble, MAX_INPUTS};
+use self::serving::{Ensemble, INPUTS_MAX};
 use self::state::State;
 use crate::features::Features;
 use crate::{Error, Learner, Merger, Model, Seed, Tally, ensemble};
@@ -69,8 +69,8 @@ impl Mlp {
     pub fn new(recipe: &Recipe) -> Result<Self, Error> {
         let settings = Settings::parse(&recipe.settings)?;
         let features = Features::parse(&recipe.features)?;
-        if features.width() > MAX_INPUTS {
-            return Err(Error::Recipe(format!("mlp takes at most {MAX_INPUTS} inputs")));
+        if features.width() > INPUTS_MAX {
+            return Err(Error::Recipe(format!("mlp takes at most {INPUTS_MAX} inputs")));
         }
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&recipe.name().0]),

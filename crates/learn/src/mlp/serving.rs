@@ -11,7 +11,7 @@ use tamsin_records::Row;
 use wide::{i8x16, i16x16, i32x8};
 
 use super::network::{BLOCK, Shape, rectify, sigmoid};
-use super::state::MAX_WEIGHT;
+use super::state::WEIGHT_MAX;
 use crate::ensemble::{Vote, read_member};
 use crate::features::{Features, INPUT_LIMIT};
 use crate::{Error, Model};
@@ -20,7 +20,7 @@ use crate::{Error, Model};
 const INPUT_STEPS: f32 = 1024.0;
 
 /// With no more inputs than this, a unit's sum fits 32 bits.
-pub const MAX_INPUTS: usize = (i32::MAX / (128 * (INPUT_LIMIT * INPUT_STEPS) as i32)) as usize;
+pub const INPUTS_MAX: usize = (i32::MAX / (128 * (INPUT_LIMIT * INPUT_STEPS) as i32)) as usize;
 
 /// A unit's weights are padded with zeros to a multiple of this, which [`dot`] takes at once.
 const STRIDE: usize = 16;
@@ -81,7 +81,7 @@ fn dot(weights: &[u8], inputs: &[i16]) -> i32 {
 /// Refuses a part of the wrong size, or with a number that training could not have made.
 pub fn check(shape: Shape, part: &Part) -> Result<(), Error> {
     let numbers = Member::read(shape, part)?.numbers;
-    let sound = numbers.iter().all(|number| f32::from_le_bytes(*number).abs() <= MAX_WEIGHT);
+    let sound = numbers.iter().all(|number| f32::from_le_bytes(*number).abs() <= WEIGHT_MAX);
     sound
         .then_some(())
         .ok_or_else(|| Error::Malformed("network: a weight is not finite or absurdly large".into()))

@@ -9,7 +9,7 @@ const VARIANCE_DECAY: f32 = 0.999;
 const EPSILON: f32 = 1e-4;
 
 /// Far above any weight that training reaches. It is what makes every sum finite.
-pub const MAX_WEIGHT: f32 = 64.0;
+pub const WEIGHT_MAX: f32 = 64.0;
 
 pub struct State {
     /// Records trained on, each counted once.
@@ -42,7 +42,7 @@ impl State {
             *momentum = flush(MOMENTUM_DECAY * *momentum + (1.0 - MOMENTUM_DECAY) * slope);
             *variance = flush(VARIANCE_DECAY * *variance + (1.0 - VARIANCE_DECAY) * slope * slope);
             let moved = *weight - rate * *momentum / (variance.sqrt() + EPSILON);
-            *weight = flush(moved.clamp(-MAX_WEIGHT, MAX_WEIGHT));
+            *weight = flush(moved.clamp(-WEIGHT_MAX, WEIGHT_MAX));
         }
     }
 

@@ -20,7 +20,7 @@ const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// Long enough for two elections.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
-const MAX_REPLY_BYTES: usize = 128 << 20;
+const REPLY_BYTES_MAX: usize = 128 << 20;
 
 /// Connections to all the members of a cluster.
 #[derive(Clone)]
@@ -54,7 +54,7 @@ impl Client {
     /// Asks one member, once.
     pub async fn ask<C: Call>(&self, member: usize, request: C, limit: Duration) -> Result<C::Reply, Error> {
         let mut grpc = tonic::client::Grpc::new(self.channels[member].clone())
-            .max_decoding_message_size(MAX_REPLY_BYTES);
+            .max_decoding_message_size(REPLY_BYTES_MAX);
         let call = async {
             grpc.ready().await.map_err(|error| error.to_string())?;
             let (method, codec) = (PathAndQuery::from_static(C::METHOD), tonic_prost::ProstCodec::default());

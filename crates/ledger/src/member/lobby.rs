@@ -20,7 +20,7 @@ use crate::{Address, Error};
 
 const WAITING: &[u8] = b"tamsin-waiting/1";
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(1);
-const MAX_HANDSHAKES: usize = 64;
+const HANDSHAKES_MAX: usize = 64;
 
 /// What answers at a hub's client port.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl Lobby {
         let mut handshakes = JoinSet::new();
         loop {
             tokio::select! {
-                accepted = listener.accept(), if handshakes.len() < MAX_HANDSHAKES => match accepted {
+                accepted = listener.accept(), if handshakes.len() < HANDSHAKES_MAX => match accepted {
                     Ok((stream, _)) => drop(handshakes.spawn(timeout(HANDSHAKE_LIMIT, self.acceptor.accept(stream)))),
                     Err(_) => tokio::time::sleep(HANDSHAKE_LIMIT).await,
                 },

@@ -43,7 +43,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(15);
 const RENEW_STAMP_EVERY: Duration = Duration::from_secs(10);
 const CLAIM_LEAD_EVERY: Duration = Duration::from_secs(3);
 /// A member that fails this often in a row without ever voting has data that etcd cannot use.
-const MAX_FAILURES: u32 = 5;
+const FAILURES_MAX: u32 = 5;
 
 /// What the supervisor and the ledger tell each other.
 #[derive(Default)]
@@ -262,7 +262,7 @@ impl Supervisor {
         sleep(RETRY_AFTER).await;
         if exit.last_words.contains("Was the raft log corrupted, truncated, or lost?") {
             Some("it has forgotten entries that it acknowledged")
-        } else if failures >= MAX_FAILURES {
+        } else if failures >= FAILURES_MAX {
             Some("it keeps failing")
         } else {
             let seen = self.lobby.look(&self.settings.members).await;

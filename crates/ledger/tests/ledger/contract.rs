@@ -1,7 +1,7 @@
 //! What every ledger promises, checked against each of them.
 
 use bytes::Bytes;
-use tamsin_ledger::{Error, MAX_ENTRY_BYTES, Outcome};
+use tamsin_ledger::{ENTRY_BYTES_MAX, Error, Outcome};
 
 use crate::hubs::{Hubs, answered, entries, large_entry, until};
 
@@ -52,7 +52,7 @@ async fn keeps_entries_of_any_size_in_order(hubs: &Hubs, log: &mut Vec<Bytes>) {
         );
     }
     assert!(hubs.get(0).read(1).await.unwrap().entries.len() < log.len(), "a page is bounded");
-    let too_large = hubs.get(0).append(log.len() as u64 + 1, vec![0; MAX_ENTRY_BYTES + 1].into()).await;
+    let too_large = hubs.get(0).append(log.len() as u64 + 1, vec![0; ENTRY_BYTES_MAX + 1].into()).await;
     assert!(matches!(too_large, Err(Error::TooLarge { .. })));
 }
 

@@ -8,13 +8,13 @@ use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
 use crate::column::{KEY, resolve};
-use crate::{Column, Error, Fault, Labels, MAX_ROWS, Record, Row};
+use crate::{Column, Error, Fault, Labels, ROWS_MAX, Record, Row};
 
 /// Few enough that a run's rows stay in the cache while each column in turn is spread over them.
 const RUN_ROWS: usize = 1024;
 
 /// The most that a request may say that it inflates to.
-const MAX_INFLATED_BYTES: i64 = 2 << 30;
+const INFLATED_BYTES_MAX: i64 = 2 << 30;
 
 thread_local! {
     static DECODING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
@@ -42,7 +42,7 @@ pub(crate) fn scan_request(
     let chunks = file.metadata().row_groups().iter().flat_map(|group| group.columns());
     let inflated_bytes =
         chunks.fold(0_i64, |sum, chunk| sum.saturating_add(chunk.uncompressed_size().max(0)));
-    if file.metadata().file_metadata().num_rows() > MAX_ROWS as i64 || inflated_bytes > MAX_INFLATED_BYTES {
+    if file.metadata().file_metadata().num_rows() > ROWS_MAX as i64 || inflated_bytes > INFLATED_BYTES_MAX {
         return Err(Error::TooLarge);
     }
     scan(&file, labels, sink)
@@ -51,7 +51,7 @@ pub(crate) fn scan_request(
 /// Makes the library do all that [`parse`](crate::parse) would make it do, and keeps nothing. Some bodies end the
 /// process instead, by exhausting its memory or stack, so this is for a process that can be spared.
 pub fn rehearse_parquet(body: Bytes) {
-    let mut rows = 0..MAX_ROWS;
+    let mut rows = 0..ROWS_MAX;
     _ = scan_request(body, Labels::Optional, &mut |_| rows.next().map(drop).ok_or(Error::TooLarge));
 }
 

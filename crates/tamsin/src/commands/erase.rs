@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tamsin_client::shapes::{Erasure, MAX_IDS, State};
+use tamsin_client::shapes::{Erasure, IDS_MAX, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Token;
 use tamsin_records::PatientId;
@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let site = args.target.site().await?;
     let mut ids = Vec::new();
-    for some in patients.chunks(MAX_IDS) {
+    for some in patients.chunks(IDS_MAX) {
         let receipts = retry(PATIENCE, || site.erase(some, State::Accepted)).await;
         ids.extend(
             receipts.context("not all were accepted; run this again")?.iter().map(|receipt| receipt.id),
@@ -116,7 +116,7 @@ async fn watch(site: &Client, ids: &[Token], wanted: State, timeout: Duration) -
     let (started, bar) = (Instant::now(), progress::bar("erasures", Some(ids.len() as u64)));
     loop {
         let mut erasures = Vec::new();
-        for some in ids.chunks(MAX_IDS) {
+        for some in ids.chunks(IDS_MAX) {
             for erasure in retry(PATIENCE, || site.lookup(some)).await? {
                 erasures.push(erasure.context("the site no longer knows an erasure that it accepted")?);
             }

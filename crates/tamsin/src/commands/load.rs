@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use tamsin_client::shapes::{Loaded, MAX_BODY_BYTES};
+use tamsin_client::shapes::{BODY_BYTES_MAX, Loaded};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{Mapping, read_export};
 use tamsin_records::{CsvWriter, Format, Labels, Record, Stay, check_files, list_files, scan};
@@ -191,7 +191,7 @@ impl<'a> Upload<'a> {
     fn push(&mut self, record: Record) -> Result<()> {
         // A patient's records travel together if they can, so that the site trains on them once.
         let same_patient = record.patient == self.last_patient;
-        if self.body.output().len() > if same_patient { MAX_BODY_BYTES / 2 } else { REQUEST_BYTES } {
+        if self.body.output().len() > if same_patient { BODY_BYTES_MAX / 2 } else { REQUEST_BYTES } {
             self.send()?;
         }
         if !same_patient {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http_body_util::channel::Channel;
 use reqwest::{Body, RequestBuilder, Response};
 use serde_json::{Value, json};
-use tamsin_client::shapes::{MAX_BODY_BYTES, MAX_IDS, Problem, State};
+use tamsin_client::shapes::{BODY_BYTES_MAX, IDS_MAX, Problem, State};
 use tamsin_client::{Client, Method};
 use tamsin_node::access::{self, Role};
 use tamsin_records::{Format, ParquetWriter, PatientId, Row, Stay};
@@ -107,7 +107,7 @@ async fn every_refusal_is_a_problem_that_quotes_nothing() {
         (404, get(&format!("/v1/erasures/{}", "4711".repeat(8)))),
         (404, get(&format!("/v1/versions/{}", "4711".repeat(16)))),
         (405, get("/v1/records")),
-        (413, post(site, "/v1/records", CSV, vec![b'a'; MAX_BODY_BYTES + 1])),
+        (413, post(site, "/v1/records", CSV, vec![b'a'; BODY_BYTES_MAX + 1])),
         (415, post(site, "/v1/records", JSON, table)),
         (415, post(site, "/v1/records", CSV, table).header("content-encoding", "gzip")),
         (415, post(site, "/v1/predict", CSV, table)),
@@ -115,7 +115,7 @@ async fn every_refusal_is_a_problem_that_quotes_nothing() {
         (422, post(site, "/v1/predict", JSON, r#"{"hours": [{"hour": 1, "HR": "4711"}]}"#)),
         (422, erase(json!({"patient_ids": [4711]}))),
         (422, erase(json!({"patient_ids": ["MRN-4711", ""]}))),
-        (422, erase(json!({"patient_ids": vec!["MRN-4711"; MAX_IDS + 1]}))),
+        (422, erase(json!({"patient_ids": vec!["MRN-4711"; IDS_MAX + 1]}))),
         (503, post(site, "/v1/predict", JSON, r#"{"hours": [{"hour": 1, "HR": 4711}]}"#)),
     ];
     for (status, request) in refusals {

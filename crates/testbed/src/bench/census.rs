@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use tamsin_client::shapes::{MAX_IDS, Placement};
+use tamsin_client::shapes::{IDS_MAX, Placement};
 use tamsin_client::{Client, retry};
 use tamsin_records::PatientId;
 
@@ -34,7 +34,7 @@ pub(super) struct Census {
 /// Where `site` keeps each of any number of patients.
 pub(super) async fn placements(site: &Client, ids: &[PatientId]) -> Result<Vec<Vec<Placement>>> {
     let mut placements = Vec::new();
-    for some in ids.chunks(MAX_IDS) {
+    for some in ids.chunks(IDS_MAX) {
         placements.extend(retry(PATIENCE, || site.placements(some)).await?);
     }
     Ok(placements)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tamsin_client::shapes::{MAX_IDS, State};
+use tamsin_client::shapes::{IDS_MAX, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Token;
 
@@ -68,7 +68,7 @@ impl<'a> Erasures<'a> {
 
     /// Requests these erasures in as few calls as possible, and returns when all are acknowledged.
     pub(super) async fn send(&self, site: &Client, which: Range<usize>, due: Instant) -> Result<()> {
-        for indices in Vec::from_iter(which).chunks(MAX_IDS) {
+        for indices in Vec::from_iter(which).chunks(IDS_MAX) {
             let ids: Vec<_> = indices.iter().map(|&index| self.patients[index].id.clone()).collect();
             let receipts = retry(self.patience, || site.erase(&ids, State::Accepted)).await?;
             ensure!(receipts.len() == ids.len(), "{} acknowledged only part of a request", site.name());
@@ -104,7 +104,7 @@ impl<'a> Erasures<'a> {
             life.filter(|life| life.complete.is_none()).map(|life| (index, life.id))
         };
         let open: Vec<_> = self.lives.borrow().iter().enumerate().filter_map(open).collect();
-        for some in open.chunks(MAX_IDS) {
+        for some in open.chunks(IDS_MAX) {
             let ids: Vec<_> = some.iter().map(|&(_, id)| id).collect();
             let erasures = retry(self.patience, || site.lookup(&ids)).await?;
             let (now, mut lives) = (Instant::now(), self.lives.borrow_mut());

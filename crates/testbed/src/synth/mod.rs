@@ -13,7 +13,7 @@ use crate::Dice;
 use crate::dice::cumulative;
 
 /// The most hospitals that one patient visits.
-pub const MAX_HOSPITALS_A_PATIENT: usize = 6;
+pub const HOSPITALS_A_PATIENT_MAX: usize = 6;
 
 /// What to make.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -170,14 +170,14 @@ impl Population {
         let mut dice = self.dice(Cohort::Enrolled, patient, Purpose::Travel);
         let mut hospitals = vec![dice.weighted(&self.cumulative_sizes)];
         let mut wanted = 1 + usize::from(dice.chance(self.settings.shared));
-        while (2..MAX_HOSPITALS_A_PATIENT).contains(&wanted) && dice.chance(0.35) {
+        while (2..HOSPITALS_A_PATIENT_MAX).contains(&wanted) && dice.chance(0.35) {
             wanted += 1;
         }
         while hospitals.len() < wanted.min(self.hospitals.len()) {
             let next = dice.weighted(&self.cumulative_sizes);
             hospitals.extend((!hospitals.contains(&next)).then_some(next));
         }
-        while hospitals.len() < 2 * MAX_HOSPITALS_A_PATIENT && dice.chance(0.07) {
+        while hospitals.len() < 2 * HOSPITALS_A_PATIENT_MAX && dice.chance(0.07) {
             hospitals.push(hospitals[0]);
         }
         hospitals
@@ -262,7 +262,7 @@ mod tests {
         let counts: Vec<_> = (0..population.patients()).map(|p| population.hospitals_of(p).len()).collect();
         let shared = counts.iter().filter(|&&count| count > 1).count() as f64 / counts.len() as f64;
         assert!((0.29..0.31).contains(&shared));
-        assert_eq!((counts.iter().min(), counts.iter().max()), (Some(&1), Some(&MAX_HOSPITALS_A_PATIENT)));
+        assert_eq!((counts.iter().min(), counts.iter().max()), (Some(&1), Some(&HOSPITALS_A_PATIENT_MAX)));
         assert_eq!(
             counts.iter().sum::<usize>(),
             (0..40).map(|at| population.patients_at(at).count()).sum::<usize>()
