@@ -17,9 +17,9 @@ use tamsin_client::shapes::{BODY_BYTES_MAX, IDS_MAX, PatientIds};
 use tamsin_node::access::Caller;
 use tamsin_records::{Batch, Format, Labels, PatientId, ROWS_MAX, parse_within};
 
-use crate::lane::{Admitted, Room, SMALL_BODY_BYTES};
+use crate::lane::{Pass, Room, SMALL_BODY_BYTES};
 use crate::problem::{Refusal, Result};
-use crate::{taster, workers};
+use crate::{pools, taster};
 
 /// A sender that stalls must not keep its room from others for long.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
@@ -30,7 +30,7 @@ const PARQUET_WEIGHT: usize = 6;
 /// No row of CSV is shorter, so a table's rows are bounded by its room whatever its format.
 const ROW_BYTES_MIN: usize = 6;
 
-fn admitted(extensions: &Extensions) -> Result<&Admitted> {
+fn pass(extensions: &Extensions) -> Result<&Pass> {
     extensions.get().ok_or(Refusal::Unauthenticated)
 }
 
@@ -41,7 +41,7 @@ impl<S: Sync> FromRequestParts<S> for Who {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        Ok(Self(admitted(&parts.extensions)?.caller.clone()))
+        Ok(Self(pass(&parts.extensions)?.caller.clone()))
     }
 }
 
@@ -78,7 +78,7 @@ pub struct Upload {
 impl Upload {
     async fn read(request: Request, weight: usize) -> Result<Self> {
         let (parts, mut body) = request.into_parts();
-        let lane = &admitted(&parts.extensions)?.lane;
+        let lane = &pass(&parts.extensions)?.lane;
         let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
         if declared.is_some_and(|length| length > BODY_BYTES_MAX) {
             return Err(Refusal::TooLarge);
@@ -104,7 +104,7 @@ impl Upload {
         if bytes.len() <= SMALL_BODY_BYTES {
             return Ok((parse(&bytes)?, room));
         }
-        workers::urgent(move || Ok((parse(&bytes)?, room))).await
+        pools::urgent(move || Ok((parse(&bytes)?, room))).await
     }
 }
 
@@ -195,17 +195,17 @@ pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
     let format = media_type(request.headers()).and_then(Format::from_media_type);
     let format = format.ok_or(Refusal::WrongMediaType("text/csv or application/vnd.apache.parquet"))?;
     let weight = if format == Format::Parquet { PARQUET_WEIGHT } else { 1 };
-    let lane = admitted(request.extensions())?.lane.clone();
+    let lane = pass(request.extensions())?.lane.clone();
     let Upload { bytes, mut room } = Upload::read(request, weight).await?;
     if format == Format::Parquet {
         let bytes = bytes.clone();
-        workers::bulk(move || taster::check(&bytes)).await?;
+        pools::bulk(move || taster::check(&bytes)).await?;
     }
     loop {
         // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
         let (bytes, max_rows) = (bytes.clone(), room.bytes() / ROW_BYTES_MIN);
         let parsed;
-        (parsed, room) = workers::bulk(move || (parse_within(max_rows, format, bytes, labels), room)).await;
+        (parsed, room) = pools::bulk(move || (parse_within(max_rows, format, bytes, labels), room)).await;
         match parsed {
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
                 lane.widen(&mut room, BODY_BYTES_MAX).await?

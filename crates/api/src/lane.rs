@@ -15,8 +15,8 @@ use tamsin_client::shapes::BODY_BYTES_MAX;
 use tamsin_node::access::{Caller, Gate, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::pools;
 use crate::problem::{Refusal, Result};
-use crate::workers;
 
 /// Bodies up to this size are bounded by their number alone.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
@@ -38,7 +38,7 @@ pub struct Lane {
 
 /// What a handler knows of a request that its lane admitted.
 #[derive(Clone)]
-pub struct Admitted {
+pub struct Pass {
     pub caller: Arc<Caller>,
     pub lane: Arc<Lane>,
 }
@@ -57,7 +57,7 @@ impl Drop for Room {
     fn drop(&mut self) {
         if self.bytes() >= TRIMMED_BYTES {
             let shares = std::mem::take(&mut self.0);
-            workers::detached(move || {
+            pools::detached(move || {
                 return_freed_memory();
                 drop(shares);
             });
@@ -112,7 +112,7 @@ async fn admit(
         return Err(Refusal::Forbidden(lane.role_names()));
     }
     let _place = lane.requests.try_acquire().map_err(|_| Refusal::Overloaded)?;
-    request.extensions_mut().insert(Admitted { caller, lane: lane.clone() });
+    request.extensions_mut().insert(Pass { caller, lane: lane.clone() });
     Ok(next.run(request).await)
 }
 

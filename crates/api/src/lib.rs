@@ -9,12 +9,12 @@ mod hub;
 mod lane;
 mod metrics;
 mod openapi;
+mod pools;
 mod problem;
 mod routes;
 mod server;
 mod taster;
 mod webhook;
-mod workers;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

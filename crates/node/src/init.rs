@@ -63,31 +63,31 @@ impl Plan {
     }
 
     /// The sites, then the hubs.
-    fn newcomers(&self) -> Result<Vec<Newcomer>, Error> {
+    fn nodes(&self) -> Result<Vec<NewNode>, Error> {
         let sites = (1..=self.sites).map(|number| ("site", number));
         let nodes = sites.chain((1..=self.hubs.into()).map(|number| ("hub", number)));
-        let newcomer = |((kind, number), index): ((&str, u16), u16)| {
-            Newcomer::new(kind, number, Host::LOOPBACK, self.base_port + PORTS_PER_NODE * index)
+        let node = |((kind, number), index): ((&str, u16), u16)| {
+            NewNode::new(kind, number, Host::LOOPBACK, self.base_port + PORTS_PER_NODE * index)
         };
-        let mut newcomers: Vec<Newcomer> = nodes.zip(0..).map(newcomer).collect();
+        let mut nodes: Vec<NewNode> = nodes.zip(0..).map(node).collect();
         for (index, (name, host)) in self.hosts.iter().enumerate() {
             let repeated = self.hosts[..index].iter().any(|(earlier, _)| earlier == name);
             require(!repeated, format_args!("{name} is given two hosts"))?;
-            let Some(newcomer) = newcomers.iter_mut().find(|newcomer| newcomer.name == *name) else {
+            let Some(node) = nodes.iter_mut().find(|node| node.name == *name) else {
                 let (sites, hubs) = (self.sites, self.hubs);
                 let refusal = format!(
                     "no node is named {name:?}; there are site-1 to site-{sites} and hub-1 to hub-{hubs}"
                 );
                 return Err(Error::Refused(refusal));
             };
-            newcomer.host = host.clone();
+            node.host = host.clone();
         }
-        Ok(newcomers)
+        Ok(nodes)
     }
 }
 
 /// A new node: who it is and where it will be.
-pub(crate) struct Newcomer {
+pub(crate) struct NewNode {
     pub name: String,
     pub number: u16,
     pub host: Host,
@@ -95,7 +95,7 @@ pub(crate) struct Newcomer {
     pub identity: SigningKey,
 }
 
-impl Newcomer {
+impl NewNode {
     pub fn new(kind: &str, number: u16, host: Host, port: u16) -> Self {
         let identity = SigningKey::from_bytes(&keys::random());
         Self { name: format!("{kind}-{number}"), number, host, port, identity }
@@ -129,9 +129,9 @@ pub(crate) struct Charter {
 }
 
 impl Charter {
-    pub fn site(&self, newcomer: &Newcomer, root: &Authority) -> Result<Draft, Error> {
-        let mut draft = newcomer.draft(&self.trust_json, root)?;
-        draft.public(files::SITE_SETTINGS, templates::site(newcomer, self));
+    pub fn site(&self, node: &NewNode, root: &Authority) -> Result<Draft, Error> {
+        let mut draft = node.draft(&self.trust_json, root)?;
+        draft.public(files::SITE_SETTINGS, templates::site(node, self));
         draft.private(files::TOKEN_KEY, keys::encode(&self.token_key));
         draft.private(files::SITE_SECRET, keys::encode(&keys::random()));
         let mut list = access::List::new();
@@ -153,10 +153,9 @@ impl Charter {
 /// Makes a folder for each node in `dir`, which must be missing or empty. On failure nothing is left behind.
 pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
     plan.check()?;
-    let newcomers = plan.newcomers()?;
-    let (sites, hubs) = newcomers.split_at(plan.sites.into());
-    let public_keys =
-        |newcomers: &[Newcomer]| newcomers.iter().map(|newcomer| newcomer.identity.verifying_key()).collect();
+    let nodes = plan.nodes()?;
+    let (sites, hubs) = nodes.split_at(plan.sites.into());
+    let public_keys = |nodes: &[NewNode]| nodes.iter().map(|node| node.identity.verifying_key()).collect();
     let origin = format!("tamsin/{}", hex::encode(keys::random::<8>()));
     let charter = Charter {
         trust_json: Trust { origin, hubs: public_keys(hubs), sites: public_keys(sites) }.to_json(),

@@ -11,14 +11,14 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::files::{self, Draft};
-use crate::init::{Charter, Newcomer};
+use crate::init::{Charter, NewNode};
 use crate::tls::authority::Authority;
 use crate::wire::{self, Inbox};
 use crate::{Directory, Error, Host, NodeRole, SiteConfig, Trust, clock, keys, link, settings};
 
 /// Longer than a hub that has just started waits for its sites.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// Holds the newcomer's key while it applies, so that a second attempt applies for the same one.
+/// Holds the node's key while it applies, so that a second attempt applies for the same one.
 const PENDING_KEY: &str = "pending.key";
 
 /// What an invited hospital is handed. It is a secret until it is used or expires, and worthless after.
@@ -114,7 +114,7 @@ pub async fn join(
         Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
     };
 
-    let newcomer = Newcomer { identity, ..Newcomer::new("site", admitted.site.0, host, port) };
+    let node = NewNode { identity, ..NewNode::new("site", admitted.site.0, host, port) };
     let charter = Charter {
         trust_json: invitation.trust.to_json(),
         token_key: ticket.mask(admitted.masked_token_key),
@@ -123,8 +123,8 @@ pub async fn join(
         checkpoints: None,
     };
     let mut draft = Draft::default();
-    draft.nest(&newcomer.name, charter.site(&newcomer, &root)?);
-    let directory = charter.publish(&mut draft, root, vec![newcomer.listing(NodeRole::Site)]);
+    draft.nest(&node.name, charter.site(&node, &root)?);
+    let directory = charter.publish(&mut draft, root, vec![node.listing(NodeRole::Site)]);
     draft.add_to(dir)?;
     forget_pending()?;
     Ok(directory)

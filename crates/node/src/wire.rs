@@ -105,7 +105,7 @@ async fn send_blob(frames: &mut FrameWriter, blob: &[u8]) -> io::Result<()> {
 }
 
 /// Reads an envelope: a message without its parts, and their digests.
-pub fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Digest>)> {
+fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Digest>)> {
     match envelope {
         [FORMAT, rest @ ..] => {
             postcard::from_bytes(rest).map_err(|_| invalid("the peer sent a malformed message"))

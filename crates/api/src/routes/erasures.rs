@@ -18,7 +18,7 @@ use utoipa::IntoParams;
 use super::records;
 use crate::extract::{Named, Object, Params, Patients, Who, limit_ids};
 use crate::problem::{Refusal, Result};
-use crate::{App, workers};
+use crate::{App, pools};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -123,7 +123,7 @@ pub async fn preview(
             });
         Json(Preview { patients: patients.collect() }).into_response()
     };
-    Ok(workers::urgent(gather).await)
+    Ok(pools::urgent(gather).await)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -155,7 +155,7 @@ pub async fn list(State(app): State<App>, Params(window): Params<Window>) -> Res
 
 async fn reply<T: Serialize>(count: usize, body: impl FnOnce() -> T + Send + 'static) -> Response {
     let write = move || Json(body()).into_response();
-    if count > MANY { workers::urgent(write).await } else { write() }
+    if count > MANY { pools::urgent(write).await } else { write() }
 }
 
 pub fn shown(status: &ErasureStatus) -> Erasure {

@@ -9,7 +9,7 @@ use tamsin_protocol::{Answer, Digest, Query};
 
 use crate::extract::Named;
 use crate::problem::{Refusal, Result};
-use crate::{App, workers};
+use crate::{App, pools};
 
 /// List the contributions in any version ever served
 #[utoipa::path(
@@ -79,7 +79,7 @@ pub async fn chain(State(app): State<App>, Named(shard): Named<u32>) -> Result<J
     if shard as usize >= app.site.workshop().status().shards.len() {
         return Err(Refusal::Unknown("shard"));
     }
-    let links = workers::urgent(move || app.site.workshop().chain(shard)).await.into_iter();
+    let links = pools::urgent(move || app.site.workshop().chain(shard)).await.into_iter();
     let checkpoints = links.map(|link| Checkpoint { slices: link.slice + 1, checkpoint: link.digest });
     Ok(Json(Chain { checkpoints: checkpoints.collect() }))
 }

@@ -7,7 +7,7 @@ use tamsin_protocol::{Answer, Decree, Progress, Query, SiteId};
 
 use crate::extract::{Object, Who};
 use crate::problem::{Refusal, Result};
-use crate::{App, workers};
+use crate::{App, pools};
 
 /// A recipe goes into the ledger, and to every site each time that it connects.
 const RECIPE_BYTES_MAX: usize = 256 << 10;
@@ -47,7 +47,7 @@ pub async fn propose(
         None => {
             let course = tamsin_protocol::Course::from(course);
             let recipe = course.recipe.clone();
-            let built = workers::urgent(move || tamsin_worker::learner(&recipe, None).map(drop)).await;
+            let built = pools::urgent(move || tamsin_worker::learner(&recipe, None).map(drop)).await;
             built.map_err(|error| Refusal::Invalid(error.to_string()))?;
             tracing::info!(by = caller.name, recipe = %course.recipe.name(), "proposing a candidate");
             app.site.govern(Decree::Propose(course)).await?;

@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 use crate::extract::{Params, Upload, table};
 use crate::openapi::{Question, Table};
 use crate::problem::Result;
-use crate::{App, workers};
+use crate::{App, pools};
 
 /// A stay of more hours than this takes the model long enough to be moved off the serving threads.
 const LONG_STAY_HOURS: usize = 1000;
@@ -43,7 +43,7 @@ pub async fn predict(
 pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Prediction> {
     let long = stay.len() > LONG_STAY_HOURS;
     let work = move || app.site.predict(|model| (model.risk(&stay), explain.then(|| model.drivers(&stay))));
-    let served = if long { workers::urgent(work).await } else { work() }?;
+    let served = if long { pools::urgent(work).await } else { work() }?;
     let (risk, drivers) = served.value;
     let shown =
         |driver: tamsin_learn::Driver| Driver { measurement: driver.measurement, effect: driver.effect };
@@ -66,7 +66,7 @@ pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Predictio
 )]
 pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<Response> {
     let (batch, room) = table(request, Labels::Optional).await?;
-    workers::bulk(move || {
+    pools::bulk(move || {
         let _room = room;
         let served = app.site.predict_batch(|model, must_give_way| {
             batch.stays.par_iter().map(|stay| (!must_give_way()).then(|| model.risks(&stay.rows))).collect()

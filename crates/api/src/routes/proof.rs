@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 
 use crate::extract::{self, Named, Params, Who};
 use crate::problem::Result;
-use crate::{App, workers};
+use crate::{App, pools};
 
 /// Get the certificate of a complete erasure
 ///
@@ -52,7 +52,7 @@ async fn issue(
     let work = move || {
         app.site.certify(id, evidence).map(|(certificate, explanation)| write(&certificate, &explanation))
     };
-    Ok(workers::bulk(work).await?)
+    Ok(pools::bulk(work).await?)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -115,5 +115,5 @@ pub async fn audit(
 ) -> Result<Response> {
     tracing::info!(who = caller.name, pause_loads = body.0.pause_loads, "audit requested");
     let statement = app.site.statement(body.0).await?;
-    Ok(workers::urgent(move || Json(statement).into_response()).await)
+    Ok(pools::urgent(move || Json(statement).into_response()).await)
 }

@@ -8,7 +8,7 @@ use tamsin_records::Labels;
 use crate::extract::{Patients, Who, table};
 use crate::openapi::Table;
 use crate::problem::Result;
-use crate::{App, workers};
+use crate::{App, pools};
 
 /// Load records
 ///
@@ -38,7 +38,7 @@ pub async fn placements(
     Patients(ids, _room): Patients,
 ) -> Json<Placements> {
     tracing::info!(who = caller.name, patients = ids.len(), "placements looked up");
-    let found = workers::urgent(move || app.site.placements(&ids)).await;
+    let found = pools::urgent(move || app.site.placements(&ids)).await;
     Json(Placements { placements: found.iter().map(|places| places.iter().map(shown).collect()).collect() })
 }
 

@@ -37,7 +37,7 @@ pub(super) struct History<'a> {
     reached: HashMap<(Token, State), Micros>,
 }
 
-pub(super) fn keep_earliest<K: Eq + Hash>(times: &mut HashMap<K, Micros>, key: K, time: Micros) {
+fn keep_earliest<K: Eq + Hash>(times: &mut HashMap<K, Micros>, key: K, time: Micros) {
     times.entry(key).and_modify(|known| *known = time.min(*known)).or_insert(time);
 }
 

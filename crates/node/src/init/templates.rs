@@ -4,17 +4,17 @@ use humantime::format_duration;
 use tamsin_protocol::Layout;
 use toml::Value;
 
-use super::{Charter, Newcomer, Plan};
+use super::{Charter, NewNode, Plan};
 use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
 
-pub fn site(newcomer: &Newcomer, charter: &Charter) -> String {
-    let Newcomer { name, number, .. } = newcomer;
+pub fn site(node: &NewNode, charter: &Charter) -> String {
+    let NewNode { name, number, .. } = node;
     let (hubs, lease) = (Value::from(charter.hubs.clone()), format_duration(charter.lease));
     let checkpoints = match charter.checkpoints.and_then(|keep| Value::try_from(keep).ok()) {
         Some(keep) => format!("checkpoints = {keep}"),
         None => r#"# checkpoints = "every-slice""#.into(),
     };
-    let https = https(newcomer);
+    let https = https(node);
     format!(
         r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
 format = {FORMAT}
@@ -54,12 +54,12 @@ lease = "{lease}"
     )
 }
 
-pub fn hub(newcomer: &Newcomer, hubs: &[Newcomer], plan: &Plan) -> String {
-    let Newcomer { name, number, .. } = newcomer;
+pub fn hub(node: &NewNode, hubs: &[NewNode], plan: &Plan) -> String {
+    let NewNode { name, number, .. } = node;
     let Layout { shards, slices } = plan.layout;
     let (learner, seed) = (Value::from(plan.recipe.learner.as_str()), plan.recipe.seed);
-    let (listen, lease) = (newcomer.host.listen(newcomer.port + 1), format_duration(plan.lease));
-    let (ledger, https) = (ledger(newcomer, hubs, plan), https(newcomer));
+    let (listen, lease) = (node.host.listen(node.port + 1), format_duration(plan.lease));
+    let (ledger, https) = (ledger(node, hubs, plan), https(node));
     format!(
         r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
 format = {FORMAT}
@@ -84,7 +84,7 @@ slices = {slices}
     )
 }
 
-fn ledger(Newcomer { number, .. }: &Newcomer, hubs: &[Newcomer], plan: &Plan) -> String {
+fn ledger(NewNode { number, .. }: &NewNode, hubs: &[NewNode], plan: &Plan) -> String {
     let tls =
         format!(r#"tls = {{ ca = "{ETCD_CA}", certificate = "{ETCD_CERTIFICATE}", key = "{ETCD_KEY}" }}"#);
     if !plan.etcd.is_empty() {
@@ -104,7 +104,7 @@ endpoints = {endpoints}
     if let [_] = hubs {
         return "# The ledger is under data/.\nkind = \"embedded\"\n".into();
     }
-    let member = |Newcomer { host, port, .. }: &Newcomer| {
+    let member = |NewNode { host, port, .. }: &NewNode| {
         format!("    {{ host = \"{host}\", client_port = {}, peer_port = {} }},\n", port + 2, port + 3)
     };
     let members: String = hubs.iter().map(member).collect();
@@ -122,7 +122,7 @@ members = [
     )
 }
 
-fn https(Newcomer { host, port, .. }: &Newcomer) -> String {
+fn https(NewNode { host, port, .. }: &NewNode) -> String {
     let listen = host.listen(*port);
     format!(
         r#"[https]

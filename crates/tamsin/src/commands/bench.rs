@@ -1,4 +1,4 @@
-//! `tamsin bench`
+//! `tamsin bench`.
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;

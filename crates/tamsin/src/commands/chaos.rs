@@ -1,4 +1,4 @@
-//! `tamsin chaos`
+//! `tamsin chaos`.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! `tamsin completions`
+//! `tamsin completions`.
 
 use std::io::Write;
 

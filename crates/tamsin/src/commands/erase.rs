@@ -1,4 +1,4 @@
-//! `tamsin erase`
+//! `tamsin erase`.
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,4 +1,4 @@
-//! `tamsin invite`
+//! `tamsin invite`.
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::OpenOptionsExt;

@@ -1,4 +1,4 @@
-//! `tamsin join`
+//! `tamsin join`.
 
 use std::path::PathBuf;
 

@@ -1,4 +1,4 @@
-//! `tamsin load`
+//! `tamsin load`.
 
 use std::path::{Path, PathBuf};
 

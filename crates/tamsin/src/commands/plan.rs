@@ -1,4 +1,4 @@
-//! `tamsin plan`
+//! `tamsin plan`.
 
 use std::time::Duration;
 

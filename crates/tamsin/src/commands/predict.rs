@@ -1,4 +1,4 @@
-//! `tamsin predict`
+//! `tamsin predict`.
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-//! `tamsin remove`
+//! `tamsin remove`.
 
 use anyhow::{Result, ensure};
 use tamsin_client::retry;

@@ -1,4 +1,4 @@
-//! `tamsin run`: one node, in the foreground.
+//! `tamsin run`.
 
 use std::path::PathBuf;
 use std::thread::available_parallelism;

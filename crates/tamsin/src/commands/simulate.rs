@@ -1,4 +1,4 @@
-//! `tamsin simulate`
+//! `tamsin simulate`.
 
 use std::io::{Write, stdout};
 

@@ -1,4 +1,4 @@
-//! `tamsin status`
+//! `tamsin status`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! `tamsin synth`
+//! `tamsin synth`.
 
 use std::fs::File;
 use std::io::{self, BufWriter};

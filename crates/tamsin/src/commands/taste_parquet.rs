@@ -1,4 +1,4 @@
-//! `tamsin taste-parquet`
+//! `tamsin taste-parquet`.
 
 /// Decode a Parquet body within tight limits. A site runs this before it reads one itself
 #[derive(clap::Args)]

@@ -1,4 +1,4 @@
-//! `tamsin demo`
+//! `tamsin demo`.
 
 mod serve;
 mod story;
