@@ -1,0 +1,46 @@
+# Journal
+
+One page for each decision: the problem, the options with their figures, and our wrong guesses. A figure is of the
+commit named beside it; for current ones, see [the benchmarks](../docs/benchmarks.md). "The starting design" is
+the sketch that we had before any code. F is the cost of one full retrain.
+
+## Learning
+
+- [A learner that subtracts](a-learner-that-subtracts.md): least squares makes erasure a subtraction, and cost no accuracy.
+- [Why there are no FedAvg rounds](why-not-fedavg.md): one round spreads a patient to every shard.
+- [Noise against differencing](noise-against-differencing.md): where it goes, and what no affordable noise hides.
+- [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
+- [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
+- [Changing the model](changing-the-model.md): a candidate must not be able to hurt other hospitals.
+- [A full retrain in an evaluation](evaluation.md): read the sites' files, as an audit does.
+
+## A site
+
+- [Subtract or replay](subtract-or-replay.md): two ways to train, and the default layout.
+- [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
+- [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
+- [Reading records](reading-records.md): parsers, and the choice of allocator.
+- [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
+- [The console and webhooks](console-and-webhooks.md): paged at the hub, with a bookmark for an outbox.
+
+## The protocol and the ledger
+
+- [One leader, three writes](one-leader-three-writes.md): how erasures, versions and leases are ordered.
+- [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
+- [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
+- [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
+
+## Proof and security
+
+- [Certificates and the roll call](certificates-and-the-roll-call.md): proving who did not hold the patient.
+- [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
+- [Keys and TLS](keys-and-tls.md): no authority that stays online.
+- [Invitations](invitations.md): letting a hospital in without trusting the hubs.
+- [Hostile Parquet](hostile-parquet.md): a kilobyte could stop a hospital; and what else the fuzzers found.
+
+## Testing
+
+- [What the simulator found](the-simulator.md): seven bugs, all after a rollback of the ledger.
+- [A second reading](a-second-reading.md): bugs in what the simulator leaves out.
+- [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
+- [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.
