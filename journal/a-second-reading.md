@@ -1,7 +1,7 @@
 # A second reading of what the simulator leaves out
 
 **The problem.** The simulator runs the protocol, but not the daemons around it, the real workshop or a real disk.
-So someone who had written none of those read them, looking for lost data, wrong answers and erasures that never end.
+So those were read again, with fresh eyes, looking for lost data, wrong answers and erasures that never end.
 Figures are from release builds on a 32-core VM that was busy with other work (load average 60 to 130).
 
 ## Wrong answers
@@ -12,7 +12,7 @@ Each was first shown by a failing test.
 |---|---|
 | A replay found a patient's records damaged and went on without them. If the same records were sent again before that slice ended, the store saw no change, and the shard stayed inexact. | Replacing a damaged frame always counts as a change (4bde1ae). |
 | `records_missing` noticed damage at a running site by counting patients. One new hour of the damaged patient put the count right. | Loads and damage only cast *doubt* on a patient, and the disk decides. The order in which they are heard of no longer matters (4bde1ae). |
-| After a failed write or sync of its requests, a site saved later heads without them. The hub sends only requests after the saved head, so a recovery would have lacked them. A power cut could do the same. | Requests are kept until a sync succeeds (061ba7c). A head names the requests that it outran, and counts only if they are intact. Syncing them first would have put a third sync before many acknowledgements. |
+| After a failed write or sync of its requests, a site saved later heads without them. The hub sends only requests after the saved head, so a recovery would have lacked them. A power cut could do the same. | Requests are kept until a sync succeeds (061ba7c). A head names the requests that it outran, and counts only if they are intact (ce049e9). Syncing them first would have put a third sync before many acknowledgements. |
 
 ## Bad blocks
 
@@ -48,7 +48,7 @@ had to be the allocator: glibc keeps freed memory for the thread that used it, a
 | fixed trim and mmap thresholds | 283, 412, 410 |
 | stays give up their spare room | 352, 257 |
 | the same, with fixed thresholds | 338, 353, 351 |
-| **the same, with `malloc_trim` after each table of 16 MiB or more** | **218, 231, 223, 218** |
+| **the same, with `malloc_trim` after each table of 16 MiB or more** (6ef32a4) | **218, 231, 223, 218** |
 
 The first run with thresholds looked like the cure, and was luck. No test guards these figures.
 

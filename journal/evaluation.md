@@ -11,7 +11,7 @@ records never leave their sites, and erased patients must be left out.
 3. Read the sites' own files the way an audit does. **Chosen**: one flag, no second copy of the training order, and
    it sees exactly what the sites hold. Like option 2 it needs every site's keys, so it is only for test federations.
 
-On the public ICU records at 40 hospitals, option 2 took 7 s on a busy 32-core Xeon VM for 295,000 held-out hours, three models and
+On the public ICU records at 40 hospitals, option 2 (16f955c, before the faster training of b5fe95a) took 7 s on a busy 32-core Xeon VM for 295,000 held-out hours, three models and
 400 resamples. The served and retrained figures were equal to the last bit, and a test requires that after erasures.
 
 **Intervals** resample patients, not hours. A test shows why: repeating each patient's hours 16 times leaves the interval

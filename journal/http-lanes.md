@@ -13,7 +13,7 @@ to be complete would take every place from the predictions.
 **Measurements.** A 32-core Xeon VM, very busy with other work (load average 90 to 170); release build, shortly after
 5a6b234; one site with 550,000 records and the default learner. A Go client sent 1,000 predictions a second of 24 hours
 each, for 8 s, while others sent a 52 MB CSV file again and again. Each alternative was a one-line change to
-`workers::bulk` or `ROOM_BYTES`, and was not committed. The first table's rows ran alternately, three times.
+`workers::bulk` (now `pools::bulk`) or `ROOM_BYTES`, and was not committed. The first table's rows ran alternately, three times.
 
 | beside four clients of `/v1/predict/batch` | predictions' p99, ms | the site's peak memory, MB |
 |---|---|---|
@@ -39,5 +39,5 @@ a second a core at 5a6b234, TLS and JSON included, against a target of 10,000.
 - The first version weighed a body by its bytes alone. But 200,000 rows fit in a few kilobytes of Parquet, which passed
   as a small body and needed no room. Since 5a6b234 parsing stops where the room ends, and asks for more.
 
-**What it cost,** until [a second reading](a-second-reading.md). A batch holds its version until it ends, so it can delay a fence by its own length, one lease at
-most. A site that takes the largest bodies peaks well above the 256 MB that it otherwise keeps to.
+**What it cost,** until [a second reading](a-second-reading.md). A batch held its version until it ended, so it could delay a fence by its own length, one lease at
+most. A site that took the largest bodies peaked well above the 256 MB that it otherwise keeps to.

@@ -27,7 +27,7 @@ many more.
 
 Three details turned out to matter.
 
-- **Admit a contribution that is behind.** The starting design admitted one only if no later erasure named
+- **Seat a contribution that is behind.** The starting design seated one only if no later erasure named
   its site. Under a steady trickle into one site, every contribution would arrive just too late. Instead each
   seat records the position that it is clean through, which only rises. An erasure is cleared when all its
   holders' seats have passed it, so a slow site holds up only its own patients.

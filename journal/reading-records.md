@@ -19,7 +19,7 @@ out to be enough: a whole site answers about 20,000 a second on a core, twice th
 second use. Serde's errors quote the input, and ours must never hold a measurement, so they carry our own error past it.
 
 **Parquet without Arrow.** We want rows, and Arrow would be a third form in between, so we use the library's column readers.
-I did not build the Arrow version to compare. Reading takes 500 ns a row against 690 for CSV, and training 7,000, so neither
+I did not build the Arrow version to compare. Reading takes 500 ns a row against 690 for CSV, and training took 7,000 (at a4cf3f8), so neither
 matters. The price is that decimals, unsigned integers and half floats are ours to interpret; `tests/test_parquet.py` checks
 them against what pyarrow writes.
 
@@ -41,4 +41,4 @@ was three lines, and was not committed.
 | glibc with `MALLOC_ARENA_MAX=2` | 79, 83, 78 | 31, 32, 31 | 19,400, 17,300, 18,000 |
 
 mimalloc buys a few per cent of speed that we do not need with most of the memory that we have left. glibc stays. An operator
-who is short of memory can set the variable.
+who is short of memory can set the variable. It did not help with the very largest loads; [a second reading](a-second-reading.md#large-loads) says what did.

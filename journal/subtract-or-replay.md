@@ -6,7 +6,8 @@ exactly. Was a second way of training worth its code, and which layout suits it?
 
 **Setting.** One site alone (the example `one_site`, commit c63010d): 300,000 synthetic records, 4 threads, a real disk;
 60 single erasures, then 163 at once, which is a site's share of the storm. One run each, on a 32-core Xeon VM at a load
-average of 90 to 190, so trust the rows, the megabytes and the processor time more than the waits.
+average of 90 to 190, so trust the rows, the megabytes and the processor time more than the waits. Every time on this page
+is from before b5fe95a, which made training faster.
 
 | checkpoints | layout | on disk | one erasure purged, median | storm purged | storm's rows | its processor time |
 |---|---|---|---|---|---|---|

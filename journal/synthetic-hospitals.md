@@ -1,7 +1,7 @@
 # Synthetic hospitals: a list of stays, and a function from a stay to its chart
 
 **Problem.** The benchmark needs 12M records in seconds and 120M without holding them. It must know who is held where, and
-patients must appear at several hospitals although each hospital is generated alone. And the default learner starts from
+patients must appear at several hospitals although each hospital is generated alone. And the default learner's inputs come from
 clinical knowledge, so invented numbers with an invented signal would say nothing about it.
 
 **Design** (08b2665). One pass decides who stays where and for how long, and keeps 8 bytes a stay. A chart is a function of the

@@ -30,6 +30,6 @@ survived: no sync at start, and a load that commits after an erasure has overtak
 broken, and each has a test now. The tests also found a real gap: tainted checkpoints were unlinked at once but synced only with
 the purge, which for a slow model is days later (f75e203).
 
-**Known limit.** A read that *fails* is retried and shown as trouble; it is not taken for damage, since wiping records over a
-passing error would be worse. So a sector that stays unreadable, with no mirror, holds up that shard's replay, and any
-unreadable segment stops the site from starting until it is moved away and its records are sent again.
+**A limit, since lifted.** At first a read that *failed* was retried and never taken for damage, since wiping records over a
+passing error would be worse. So one unreadable sector could hold up a shard's replay, or stop the site from starting. Since 4bde1ae
+it counts as damage once a probe shows that the disk is up: see [a second reading](a-second-reading.md#bad-blocks).
