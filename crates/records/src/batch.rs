@@ -36,9 +36,9 @@ impl Batch {
         counts
     }
 
-    /// One answer for each row of the request, given one for each row of a stay.
-    pub fn in_row_order<T: Copy>(&self, answer: impl FnMut(&Stay) -> Vec<T>) -> Vec<T> {
-        let answers: Vec<Vec<T>> = self.stays.iter().map(answer).collect();
+    /// One answer for each row of the request, given one for each row of each of `stays`.
+    pub fn in_row_order<T: Copy>(&self, answers: impl IntoIterator<Item = Vec<T>>) -> Vec<T> {
+        let answers = Vec::from_iter(answers);
         self.places.iter().map(|place| answers[place.stay as usize][place.row as usize]).collect()
     }
 }

@@ -60,7 +60,9 @@ fn rows_in_any_order_become_stays_and_keep_their_places() {
         batch.stays.iter().map(|s| s.rows.iter().map(|row| row.hour).collect()).collect();
     assert_eq!(hours, [vec![2, 7], vec![0], vec![2]]);
     assert_eq!(batch.rows_sent(), [3, 1, 1]);
-    let pulses = batch.in_row_order(|stay| stay.rows.iter().map(|row| row.values[0] as u32).collect());
+    let pulses = batch.in_row_order(
+        batch.stays.iter().map(|stay| stay.rows.iter().map(|row| row.values[0] as u32).collect()),
+    );
     assert_eq!(pulses, [70, 0, 20, 22, 70]);
 }
 

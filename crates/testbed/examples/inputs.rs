@@ -13,11 +13,12 @@ fn main() -> Result<()> {
     let path = PathBuf::from(std::env::args_os().nth(1).context("usage: inputs RECORDS")?);
     let features = Features::parse(DEFAULT_FEATURES)?;
     let mut hours = Vec::new();
-    let order = read_file(&path, Labels::Optional)?.in_row_order(|stay| {
+    let batch = read_file(&path, Labels::Optional)?;
+    let order = batch.in_row_order(batch.stays.iter().map(|stay| {
         let first = hours.len();
         features.each(&stay.rows, |_, inputs| hours.push(inputs.to_vec()));
         (first..hours.len()).collect()
-    });
+    }));
     let mut out = BufWriter::new(stdout().lock());
     writeln!(out, "{}", features.names().collect::<Vec<_>>().join(","))?;
     for input in order.into_iter().flat_map(|hour| &hours[hour]) {

@@ -72,8 +72,7 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
             batch.stays.par_iter().map(|stay| (!must_give_way()).then(|| model.risks(&stay.rows))).collect()
         })?;
         let by_stay: Vec<Vec<f64>> = served.value;
-        let risks =
-            batch.places.iter().map(|place| by_stay[place.stay as usize][place.row as usize]).collect();
+        let risks = batch.in_row_order(by_stay);
         Ok(Json(BatchPrediction { model_version: served.version, risks }).into_response())
     })
     .await
