@@ -1,0 +1,48 @@
+# Judging from outside
+
+## The problem
+
+The simulator's oracle looks inside the nodes, and was written by people who knew the protocol. We wanted a check that
+shares none of that: real processes, and a judge written from the brief, the interface and our documents before reading
+the code. It may use only what a client sees.
+
+Most promises are then easy, given one discipline: two calls are ordered only if one's reply came before the other was
+sent. The hard one is *no prediction that starts after `fenced` owes anything to the patient*. No route says whom a
+version saw.
+
+## Options
+
+Weighed on paper. The last three were built, and work together.
+
+| option | what it catches | why not, or not alone |
+|---|---|---|
+| Retrain every served checkpoint in the judge | Everything | It would use the code under test as its own oracle, and must guess which of the erasures in flight each checkpoint had applied. |
+| Plant a patient who visibly moves a risk | Gross failures | One patient in 12M records moves a risk less than the noise that a site adds. |
+| **Believe the certificate's retired checkpoints** | A retired checkpoint that serves again | It is the system's own word, and only a sample of certificates is fetched. |
+| **A checkpoint served before the request was sent saw the patient** | A skipped lease wait, a stale seat, a restored backup | It misses a retrain that ends *after* the request and still holds the patient. |
+| **Two checkpoints that should be of the same records must be equal** | That stale retrain, since the right one follows it | It needs to know the records exactly. |
+
+The last rule works like this. A checkpoint cannot lack anyone whose erasure was first sent after it was first served,
+and must lack everyone fenced before it last served. If that leaves nobody in doubt, its records are known. Loads would
+spoil this, as nothing says when one has been trained. So only even-numbered sites take new records, and the rule is
+applied to the others. The final comparison with a twin ties the last checkpoint of every shard to the truth.
+
+## What it cannot see
+
+- A stale retrain at an even-numbered site, or one that is replaced while another erasure of its shard is in flight.
+- A tainted version at the site that it empties, from then on, unless a certificate names the checkpoint. That is why
+  it always empties the same one.
+- The time between a fence and a client's learning of it. It polls 25 times a second, and half of its requests wait.
+- A site that reports one checkpoint and contributes another. That is for `tamsin audit`.
+- Bytes left on a disk. The `traces` tests scan for those.
+
+## What it found
+
+- **A certificate named a checkpoint that never saw the patient.** After a restart, the default learner rebuilds a
+  shard from an empty head. An erasure that met that head listed it as retired, and ten seconds later the same digest
+  served, rightly, at the same site after it was emptied. No prediction was wrong, but the certificate was. It showed in
+  the third run, and was fixed in ee3df33. From reading the code, a checkpoint can still be named in excess when a patient
+  is erased between being loaded and being contributed; no run has shown it.
+- **Our own mistake:** the first two runs reported one untraceable version each. The run had never asked about the final one.
+- **A short lease costs availability.** With a lease of 2 s or less on a busy machine, losing the leading hub
+  refused up to 16% of the predictions sent meanwhile. Keep the default of 5 s.
