@@ -86,7 +86,7 @@ impl Foreman {
                 (Some(_), records @ Before::Records(_)) => records,
                 (Some(_), _) => Before::Unknown,
             };
-            lineages.iter_mut().for_each(|lineage| lineage.trainer.load(&change));
+            lineages.iter_mut().for_each(|lineage| lineage.load(&change));
         }
     }
 }

@@ -1,11 +1,11 @@
 //! One course's checkpoints: their trainer, its failures, and the contribution made of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use tamsin_learn::Tally;
-use tamsin_protocol::{Contribution, Digest, Manifest, Retirement, ShardHead};
+use tamsin_protocol::{Contribution, Digest, Manifest, Retirement, ShardHead, Token};
 
 use crate::amend::Amend;
 use crate::checkpoint::{Body, Checkpoint, Leftovers};
@@ -42,6 +42,8 @@ pub(crate) struct Lineage {
     tallied: Option<Tallied>,
     /// The heads of the last contribution.
     contributed: Vec<ShardHead>,
+    /// By shard, the patients who are new since its last job ended, and so are in none of its checkpoints.
+    untrained: BTreeMap<u32, HashSet<Token>>,
 }
 
 impl Lineage {
@@ -56,7 +58,7 @@ impl Lineage {
             (Keep::Head, Some(_)) => Box::new(Amend::new(tools.clone(), course.clone(), leftovers)),
             _ => Box::new(Replay::new(tools.clone(), course.clone(), leftovers)),
         };
-        let (setbacks, unfinished, has_learned, contributed) = Default::default();
+        let (setbacks, unfinished, has_learned, contributed, untrained) = Default::default();
         let mut lineage = Self {
             id,
             course,
@@ -68,10 +70,20 @@ impl Lineage {
             has_learned,
             tallied: None,
             contributed,
+            untrained,
         };
         lineage.unfinished = lineage.shards().filter(|&shard| !lineage.serves_all_of(shard)).collect();
         lineage.has_learned = lineage.rows_serving() > 0;
         lineage
+    }
+
+    /// Has the checkpoints follow a patient's new records.
+    pub fn load(&mut self, change: &Change) {
+        if matches!(change.before, Before::Nothing) {
+            let shard = Placement::of(change.token, self.course.layout).shard;
+            self.untrained.entry(shard).or_default().insert(change.token);
+        }
+        self.trainer.load(change);
     }
 
     /// Takes patients of one shard out of the lineage. Also says whether `ticket` must wait for retraining;
@@ -94,6 +106,9 @@ impl Lineage {
         retirement.retired = self.trainer.erase(shard, changes, Some(ticket));
         let contributed = self.contributed.get(shard as usize).filter(|head| held && head.slices > slice);
         retirement.retired.extend(contributed.filter(|head| !retirement.retired.contains(head)));
+        if self.untrained.get(&shard).is_some_and(|new| changes.iter().all(|it| new.contains(&it.token))) {
+            retirement.retired.clear();
+        }
         if let Some(setback) = self.setbacks.get_mut(&shard) {
             setback.retry_at = Instant::now();
         }
@@ -112,6 +127,7 @@ impl Lineage {
         let mut cleared = Vec::new();
         while let Some(ended) = self.trainer.collect() {
             self.jobs -= 1;
+            self.untrained.remove(&ended.shard);
             cleared.extend(ended.cleared);
             self.has_learned |= self.trainer.serving(ended.shard).is_some_and(|head| head.ancestry.rows > 0);
             if ended.result.is_err() && !self.has_learned && !is_contributing {

@@ -79,6 +79,19 @@ fn a_load_leaves_the_old_head_in_service_until_one_of_its_patients_is_erased() {
 }
 
 #[test]
+fn a_patient_who_was_never_trained_retires_no_checkpoint() {
+    let (setup, rig, people) = four_slices();
+    rig.settle();
+    let newcomer = setup.people_in(0, 1)[2];
+    stop_replay_at(&setup, &rig, people[0][1], || drop(rig.load([people[0][0]], 1)));
+    drop(rig.load([newcomer], 0));
+    rig.erase(&[newcomer]);
+    rig.contribution();
+    setup.toy.stop_at(&[]);
+    assert_eq!(rig.purge_of(newcomer).retirements[0].retired, []);
+}
+
+#[test]
 fn a_kill_in_mid_retrain_loses_neither_exactness_nor_the_retired_digests() {
     both_ways(1, 4, |setup| {
         let rig = Rig::holding(&setup, 0..40);
