@@ -14,6 +14,9 @@ import requests
 ROOT = Path(__file__).resolve().parent.parent
 TAMSIN = os.environ.get("TAMSIN", ROOT / "target/debug/tamsin")
 PATIENCE_SECONDS = 120
+PORT_BLOCK = 16
+
+port_claims = []
 
 
 def tamsin(*arguments):
@@ -36,10 +39,17 @@ def eventually(condition):
 
 
 def free_ports(count):
-    """The first of `count` free ports in a row, below those that the kernel hands out."""
+    """The first of `count` free ports in a row, below those that the kernel hands out.
+
+    A port is free again while its node is down, so each block is claimed as the Rust tests claim it: by holding
+    the UDP port of the same number until this process ends.
+    """
     while True:
-        base = random.randrange(10_000, 20_000)
+        base = random.randrange(10_000, 20_000, PORT_BLOCK)
         try:
+            for port in range(base, base + count, PORT_BLOCK):
+                port_claims.append(socket.socket(type=socket.SOCK_DGRAM))
+                port_claims[-1].bind(("127.0.0.1", port))
             for port in range(base, base + count):
                 socket.create_server(("127.0.0.1", port)).close()
             return base
