@@ -46,7 +46,6 @@ async fn check(training: [&str; 2]) -> Result<()> {
     region.kill("site-2");
     region.start("site-2")?;
     complete(region.site(3), &ids).await?;
-    kill_in_mid_retrain(&region, training != SUBTRACTING, &mut patients).await?;
 
     twin.start_all().await?;
     for site in (1..=3).rev() {
@@ -63,12 +62,20 @@ async fn check(training: [&str; 2]) -> Result<()> {
         }
     }
 
-    let (erased, never_held) = (region.settle().await?, twin.settle().await?);
-    assert_ne!(erased, tainted);
-    assert_eq!(erased, never_held, "the model differs from the twin's");
+    assert_ne!(region.settle().await?, tainted);
+    assert_twins(&region, &twin).await?;
+    drop(twin);
+
+    // Only now, because these replay whole shards, which would wash out any error made above.
+    kill_in_mid_retrain(&region, training != SUBTRACTING, &mut patients).await?;
+    assert_twins(&region, &region.twin_without(&patients).await?).await
+}
+
+async fn assert_twins(region: &Region, twin: &Cluster) -> Result<()> {
+    assert_eq!(region.settle().await?, twin.settle().await?, "the model differs from the twin's");
     assert_eq!(region.answers(region.site(1)).await?, region.answers(twin.site(2)).await?);
     for site in ["site-1", "site-2", "site-3"] {
-        let (erased, never_held) = (checkpoints(&region, site), checkpoints(&twin, site));
+        let (erased, never_held) = (checkpoints(region, site), checkpoints(twin, site));
         assert!(!erased.is_empty() && erased == never_held, "the checkpoints of {site} differ");
     }
     Ok(())
