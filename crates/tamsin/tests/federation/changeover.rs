@@ -7,7 +7,7 @@ use serde_json::Value;
 use tamsin_records::to_csv;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 
-use crate::support::{MLP, Region, SMALL_LAYOUT, SUBTRACTING};
+use crate::support::{LARGER_LAYOUT, MLP, Region, SMALL_LAYOUT, SUBTRACTING};
 
 /// Runs `tamsin COMMAND.. DIR FLAGS..`, and returns its exit code and what it printed.
 pub async fn tamsin(cluster: &Cluster, command: &[&str], flags: &[&str]) -> Result<(Option<i32>, String)> {
@@ -27,8 +27,8 @@ pub async fn model(cluster: &Cluster, action: &str, flags: &[&str]) -> Result<()
 
 #[tokio::test]
 async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
-    let cluster = Region::launch(Spec::new(3).with(SMALL_LAYOUT)).await?;
-    let candidate = ["--learner=mlp", "--seed=7", SMALL_LAYOUT[0], SMALL_LAYOUT[1]];
+    let cluster = Region::launch_larger(Spec::new(3)).await?;
+    let candidate = ["--learner=mlp", "--seed=7", LARGER_LAYOUT[0], LARGER_LAYOUT[1]];
     let before = cluster.settle().await?;
     model(&cluster, "propose", &candidate).await?;
     assert_eq!(cluster.settle().await?, before);
@@ -36,7 +36,7 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
     // Both have seen these patients by now, and a restart must not lose track of either.
     cluster.kill("site-2");
     cluster.start("site-2")?;
-    let erased = [cluster.held_by(&[1, 2]), cluster.held_by(&[3])[..5].to_vec()].concat();
+    let erased = cluster.first(30);
     cluster.forget(&erased).await?;
     let old = cluster.settle().await?;
 
@@ -60,7 +60,7 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
         Ok(())
     };
     let (new, ()) = tokio::try_join!(switch, predict)?;
-    assert_eq!(cluster.site(2).status().await?.checkpoints, 2 * 3, "only the new lineage is left");
+    assert_eq!(cluster.site(2).status().await?.checkpoints, 3 * 4, "only the new lineage is left");
 
     let twin = cluster.twin_without(&erased).await?;
     assert_eq!(twin.settle().await?, old);
@@ -75,7 +75,7 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
 
 #[tokio::test]
 async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Result<()> {
-    let cluster = Region::launch(Spec::new(2).with(MLP).with(SMALL_LAYOUT)).await?;
+    let cluster = Region::launch_larger(Spec::new(2).with(MLP)).await?;
     let (before, checkpoints) = (cluster.settle().await?, cluster.site(1).status().await?.checkpoints);
     let refused = async |action, flags: &[&str], code, words| {
         let answer = tamsin(&cluster, &["model", action], flags).await.unwrap();

@@ -20,6 +20,7 @@ const RECORDS_A_SITE: u64 = 5000;
 
 /// Few enough checkpoints to be quick, and enough for first, middle and last to differ.
 pub const SMALL_LAYOUT: [&str; 2] = ["--shards=2", "--slices=3"];
+pub const LARGER_LAYOUT: [&str; 2] = ["--shards=3", "--slices=4"];
 
 /// The ways of training that every promise must hold for.
 pub const SUBTRACTING: [&str; 2] = ["--learner=curvature", "--checkpoints=head"];
@@ -42,11 +43,11 @@ impl Deref for Region {
 impl Region {
     /// Founded, but not yet running.
     pub fn init(spec: Spec) -> Result<Self> {
-        let settings = Settings {
-            skew: 1.0,
-            shared: 0.3,
-            ..Settings::new(spec.sites, RECORDS_A_SITE * spec.sites as u64)
-        };
+        let records = RECORDS_A_SITE * spec.sites as u64;
+        Self::of(Settings { skew: 1.0, shared: 0.3, ..Settings::new(spec.sites, records) }, spec)
+    }
+
+    fn of(settings: Settings, spec: Spec) -> Result<Self> {
         Ok(Self { population: Arc::new(Population::new(settings)), cluster: Cluster::init(TAMSIN, spec)? })
     }
 
@@ -55,6 +56,18 @@ impl Region {
         let region = Self::init(spec)?;
         region.fill().await?;
         Ok(region)
+    }
+
+    /// The same, but with hospitals of unequal size, more records, and [`LARGER_LAYOUT`].
+    pub async fn launch_larger(spec: Spec) -> Result<Self> {
+        let region = Self::of(Settings::new(spec.sites, 20_000), spec.with(LARGER_LAYOUT))?;
+        region.fill().await?;
+        Ok(region)
+    }
+
+    /// The first `count` patients, wherever they are held.
+    pub fn first(&self, count: u32) -> Vec<PatientId> {
+        (0..count).map(|patient| self.population.id(patient)).collect()
     }
 
     /// Starts all, loads everyone, and settles.

@@ -9,7 +9,7 @@ use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually};
 use tempfile::TempDir;
 
 use crate::changeover::model;
-use crate::support::{Region, SMALL_LAYOUT, fenced};
+use crate::support::{LARGER_LAYOUT, Region, SMALL_LAYOUT, fenced};
 
 const SOURCE: &str = include_str!("learners/flaky.py");
 
@@ -45,7 +45,7 @@ impl Flaky {
     }
 
     fn spec(&self, sites: usize) -> Spec {
-        Spec::new(sites).with(["--worker", &self.command()]).with(SMALL_LAYOUT)
+        Spec::new(sites).with(["--worker", &self.command()])
     }
 }
 
@@ -81,7 +81,7 @@ async fn erase_through_trouble(
 #[tokio::test]
 async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> {
     let flaky = Flaky::new()?;
-    let cluster = Region::launch(flaky.spec(1)).await?;
+    let cluster = Region::launch_larger(flaky.spec(1)).await?;
     let faults = [
         ("crash", "crashed"),
         ("nan", "not finite"),
@@ -106,15 +106,14 @@ async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> 
         erase_through_trouble(&cluster, patient, words, mend).await?;
     }
     assert!(!cluster.log("site-1").contains("chatter"), "what a learner prints may hold records");
-    let erased = [0, 1, 2, 3].map(|patient| cluster.population.id(patient));
-    assert_eq!(cluster.twin_without(&erased).await?.settle().await?, cluster.settle().await?);
+    assert_eq!(cluster.twin_without(&cluster.first(4)).await?.settle().await?, cluster.settle().await?);
     Ok(())
 }
 
 #[tokio::test]
 async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -> Result<()> {
     let flaky = Flaky::new()?;
-    let cluster = Region::launch(flaky.spec(1)).await?;
+    let cluster = Region::launch_larger(flaky.spec(1)).await?;
     let before = cluster.settle().await?;
     cluster.kill("site-1");
     fs::write(flaky.file("flaky.py"), SOURCE.replace("0.9 *", "0.8 *"))?;
@@ -128,8 +127,8 @@ async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -
 #[tokio::test]
 async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Result<()> {
     let flaky = Flaky::new()?;
-    let cluster = Region::launch(Spec::new(2).with(SMALL_LAYOUT)).await?;
-    model(&cluster, "propose", &["--worker", &flaky.command(), SMALL_LAYOUT[0], SMALL_LAYOUT[1]]).await?;
+    let cluster = Region::launch_larger(Spec::new(2)).await?;
+    model(&cluster, "propose", &["--worker", &flaky.command(), LARGER_LAYOUT[0], LARGER_LAYOUT[1]]).await?;
     let told = || async {
         let stragglers = cluster.site(1).model().await?.waiting_for;
         ensure!(stragglers.iter().filter(|site| site.reason.contains("learner install")).count() == 2);
@@ -137,7 +136,7 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
     };
     eventually("both sites to say what they lack", PATIENCE, told).await?;
     // A candidate that has seen nobody holds up no erasure.
-    cluster.forget(&cluster.held_by(&[1])[..5]).await?;
+    cluster.forget(&cluster.first(5)).await?;
 
     let sites = ["site-1", "site-2"].map(|site| cluster.dir().join(site));
     assert!(
@@ -150,7 +149,7 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
             .success()
     );
     model(&cluster, "switch", &["--wait"]).await?;
-    cluster.forget(&cluster.held_by(&[1, 2])).await?;
+    cluster.forget(&cluster.first(10)).await?;
     assert_eq!(cluster.site(2).model().await?.serving.course.learner, "python");
     cluster.site(2).predict(&cluster.population.held_out(0).rows).await?;
     Ok(())
