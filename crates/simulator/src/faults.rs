@@ -1,6 +1,6 @@
 //! What goes wrong.
 
-use tamsin_protocol::{Millis, State};
+use tamsin_protocol::{Millis, State, Token};
 
 use crate::Patients;
 use crate::env::{Env, Event, Node};
@@ -148,8 +148,11 @@ impl World<'_> {
         let (backups, oracle) = (&self.backups[site], &mut self.env.oracle);
         self.disks[site] = backups.get(self.env.dice.index(backups.len() + 1)).cloned().unwrap_or_default();
         // A copy from an abandoned history can also have patients whom no roster lists.
-        let unknown = if oracle.rolled_back { Patients::ALL } else { oracle.promised.accepted };
-        oracle.excused[site] |= self.disks[site].traces() & unknown;
+        let traces = self.disks[site].traces();
+        let member = oracle.ledger.member(site_id(site));
+        let is_listed = |token: &Token| member.is_some_and(|member| member.roster.contains(&token.0));
+        let strays = traces.tokens().filter(|token| oracle.rolled_back && !is_listed(token)).collect();
+        oracle.excused[site] |= (traces & oracle.promised.accepted) | strays;
         self.env.note(format_args!("its disk now holds {:?}", self.disks[site].held));
         self.env.oracle.forgive(&self.disks);
     }
