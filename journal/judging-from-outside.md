@@ -41,8 +41,19 @@ applied to the others. The final comparison with a twin ties the last checkpoint
 - **A certificate named a checkpoint that never saw the patient.** After a restart, the default learner rebuilds a
   shard from an empty head. An erasure that met that head listed it as retired, and ten seconds later the same digest
   served, rightly, at the same site after it was emptied. No prediction was wrong, but the certificate was. It showed in
-  the third run, and was fixed in ee3df33. From reading the code, a checkpoint can still be named in excess when a patient
-  is erased between being loaded and being contributed; no run has shown it.
+  the third run, and was fixed in ee3df33.
+- **The same with `mlp`,** for a patient who was erased between being loaded and being trained; fixed in f7c0b3c. We had
+  seen this case in the code and guessed that no run would meet it. One did within a quarter of an hour, while a
+  planted bug was being tried, and we first took it for that bug. A shard that is *partly* retrained since the
+  patient's arrival can still have older checkpoints named in excess. None of them saw the patient, so no prediction is
+  wrong, but the judge reports it under `fenced` if one ever serves again.
 - **Our own mistake:** the first two runs reported one untraceable version each. The run had never asked about the final one.
 - **A short lease costs availability.** With a lease of 2 s or less on a busy machine, losing the leading hub
   refused up to 16% of the predictions sent meanwhile. Keep the default of 5 s.
+
+## Can it fail?
+
+Its unit tests doctor an honest record once for each rule. Against real processes with a planted bug, in one 60-second
+run each: a site that serves without a lease broke `fenced` 18 times; completing without a silent holder crashed a hub
+before the judge had its say; and a hub that accepts a stale retrain went unnoticed, since that needs a race which these
+faults seldom make. So it complements the simulator and does not replace it: see [planted-bugs.md](../docs/planted-bugs.md).
