@@ -23,8 +23,6 @@ use crate::{Course, Error, Link, Placement};
 const PORTION_ROWS: u32 = 2048;
 /// A job with more patients than this takes long enough to delay a prediction, so it gives way to them.
 const BRIEF_EDITS: usize = 4;
-/// Subtraction gets one more thread for each this many patients, which is about a tenth of a second of work.
-const PATIENTS_A_THREAD: usize = 512;
 /// An erasure of very many patients is decoded this many at a time.
 const DECODED_AT_ONCE: usize = 512;
 /// How long a head stays in memory only, in case it changes again.
@@ -176,16 +174,6 @@ impl Amend {
         true
     }
 
-    /// Whether another subtraction may start. In a storm every site subtracts at once, and more threads
-    /// than the work needs would only stand between predictions and the processor.
-    fn may_retract(&self) -> bool {
-        let running =
-            self.shards.iter().filter_map(|shard| shard.pending.as_ref()).map(|job| job.erased.len());
-        let waiting: usize = self.shards.iter().map(|shard| shard.erased.len()).sum();
-        let patients = waiting + running.clone().sum::<usize>();
-        running.filter(|&patients| patients > BRIEF_EDITS).count() <= patients / PATIENTS_A_THREAD
-    }
-
     /// Takes all of a shard's erased patients, or else a portion of its loads.
     fn next_edits(&mut self, number: u32, urgency: Urgency) -> Pending {
         let shard = &mut self.shards[number as usize];
@@ -261,10 +249,8 @@ impl Trainer for Amend {
         let now = Instant::now();
         let free = (0..).zip(&self.shards).filter(|(_, shard)| shard.pending.is_none());
         let ranked = free.filter_map(|(number, shard)| Some((shard.urgency(now)?, shard.turn, number)));
-        let may_retract = self.may_retract();
-        let may_start = |urgency| urgency <= allowed && (may_retract || urgency != Urgency::Retraction);
         let (urgency, _, number) =
-            ranked.filter(|&(urgency, _, number)| may_start(urgency) && ready(number)).min()?;
+            ranked.filter(|&(urgency, _, number)| urgency <= allowed && ready(number)).min()?;
         let shard = &mut self.shards[number as usize];
         let head = shard.head.clone();
         if shard.whole {
