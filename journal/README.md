@@ -21,6 +21,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
 - [Reading records](reading-records.md): parsers, and the choice of allocator.
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
+- [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.
 - [The console and webhooks](console-and-webhooks.md): paged at the hub, with a bookmark for an outbox.
 
 ## The protocol and the ledger
