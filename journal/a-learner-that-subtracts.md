@@ -69,7 +69,7 @@ Terms are whole numbers up to 127, so their sums are exact on any processor. The
 products stay exact; `b5fe95a` later moved to 16-bit integers and kept the golden digests. The solve is not exact, so its order is fixed. Splitting each dot product
 over eight lanes took 14.7 ms a merge (`1c2f857`); giving each of 32 rows its own lane took 3.3 ms (`a4cf3f8`, both at 591 terms).
 
-| at 662 terms (`a4cf3f8`) | |
+| at 662 terms (`a4cf3f8`, before [the faster sums](predictions-in-a-storm.md)) | |
 |---|---|
 | training | 7.3 us a record |
 | taking out or adding a stay of 40 records | 0.28 ms |

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The simulator's oracle looks inside the nodes, and was written by people who knew the protocol. We wanted a check that
-shares none of that: real processes, and a judge written from the brief, the interface and our documents before reading
+The simulator's oracle looks inside the nodes, and was written with the protocol in mind. We wanted a check that
+shares none of that: real processes, and a judge written from the requirements and our documents before reading
 the code. It may use only what a client sees.
 
 Most promises are then easy, given one discipline: two calls are ordered only if one's reply came before the other was

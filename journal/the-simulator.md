@@ -39,7 +39,8 @@ Applied one by one to 0f086d7, the fourth, fifth and sixth fixes cure exactly 3,
   at once when I checked the rule itself: no hub acts while a site that knows better can reach it.
 - Several first failures were the model's, and I corrected it each time. A rollback report came after the retrain had finished, which the workshop never does. A later lease
   revived a withdrawn version, which the daemon does not allow; the rules had not said so, and now do. A removed site, or one about to finish its recovery, was counted on as a witness. A backup from an
-  abandoned history was held against the protocol before the site could purge it.
+  abandoned history was held against the protocol before the site could purge it. That last correction went too far, and excused all of a backup
+  after a rollback. Since 65d3a7f it excuses only patients whom no roster lists; the second million ran before that.
 
 ## It can fail
 
