@@ -82,9 +82,12 @@ async fn a_site_that_attests_without_retraining_is_caught() -> Result<()> {
     let (_, old_state) = named(&tainted).unwrap();
     erased(&cluster, &stays[0].patient).await?;
     // The hub notices a checkpoint with more records than the site claims, so a careful cheat evens the count.
-    load(cluster.site(1), &[Stay { patient: PatientId::new("stand-in").unwrap(), ..stays[0].clone() }])
-        .await?;
+    let mut stand_in = Stay { patient: PatientId::new("stand-in").unwrap(), ..stays[0].clone() };
+    // An exact copy that fell in the patient's own place would make the old checkpoint an honest one.
+    stand_in.rows.iter_mut().for_each(|row| row.label = row.label.map(|label| !label));
+    load(cluster.site(1), &[stand_in]).await?;
     let clean = head().await?;
+    assert_ne!(clean, tainted);
 
     // The old checkpoint goes under the clean one's name, which can be had without training.
     cluster.kill("site-1");
