@@ -133,15 +133,15 @@ impl Debts {
         self.contributed.extend(take(&mut self.retrained));
     }
 
-    /// The purge to report for a debt that has been swept.
-    pub fn settle(&mut self, mut debt: Debt) -> Purge {
+    /// The purges to report for a debt that has been swept.
+    pub fn settle(&mut self, mut debt: Debt) -> Vec<Purge> {
         for Retirement { retired, replacements, .. } in &mut debt.purge.retirements {
             // A patient who was loaded but not yet trained leaves the checkpoints as they were.
             retired.retain(|head| !replacements.contains(head));
         }
         let debt = Arc::new(debt);
         self.set_standing(&debt, || Standing::Reported(debt.clone()));
-        debt.purge.clone()
+        apportion(&debt.purge)
     }
 
     pub fn attested(&mut self, tokens: Vec<Token>) {
@@ -167,6 +167,26 @@ impl Debts {
             self.standings.entry(token).and_modify(|old| *old = standing());
         }
     }
+}
+
+/// Names for each patient only the checkpoints from their own slice on. Those before it were retired for another
+/// patient, and may rightly have served after this one's erasure was fenced.
+fn apportion(shared: &Purge) -> Vec<Purge> {
+    let mut purges: Vec<Purge> = Vec::new();
+    for &token in &shared.tokens {
+        let mut retirements = shared.retirements.clone();
+        for Retirement { layout, retired, replacements, .. } in &mut retirements {
+            let slice = Placement::of(token, *layout).slice;
+            retired.retain(|head| head.slices > slice);
+            replacements.retain(|head| head.slices > slice);
+        }
+        // Tokens are in order, and so are their slices.
+        match purges.last_mut().filter(|last| last.retirements == retirements) {
+            Some(last) => last.tokens.push(token),
+            None => purges.push(Purge { tokens: vec![token], retirements }),
+        }
+    }
+    purges
 }
 
 /// Adds to the retirement of the same shard of the same lineage, if there is one. Says where it went.

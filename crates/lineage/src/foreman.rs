@@ -121,7 +121,7 @@ impl Shift {
     /// Takes in what was asked, and the results of jobs that have ended.
     fn take_in(&mut self, requests: Requests) {
         let Foreman { debts, sweeper, report, .. } = &mut self.foreman;
-        let purges: Vec<_> = sweeper.collect(debts).into_iter().map(|debt| debts.settle(debt)).collect();
+        let purges: Vec<_> = sweeper.collect(debts).into_iter().flat_map(|debt| debts.settle(debt)).collect();
         if !purges.is_empty() {
             report(Report::Purged(purges));
         }

@@ -79,6 +79,18 @@ fn a_load_leaves_the_old_head_in_service_until_one_of_its_patients_is_erased() {
 }
 
 #[test]
+fn patients_erased_together_each_retire_only_the_checkpoints_that_saw_them() {
+    let (_setup, rig, people) = four_slices();
+    rig.settle();
+    rig.erase(&[people[0][0], people[2][0]]);
+    let retired = |person| -> Vec<u32> {
+        rig.purge_of(person).retirements[0].retired.iter().map(|head| head.slices).collect()
+    };
+    assert_eq!(retired(people[0][0]), [1, 2, 3, 4]);
+    assert_eq!(retired(people[2][0]), [3, 4]);
+}
+
+#[test]
 fn a_patient_who_was_never_trained_retires_no_checkpoint() {
     let (setup, rig, people) = four_slices();
     rig.settle();
