@@ -211,6 +211,15 @@ impl Site {
         self.workshop.placements(&self.tokens(ids))
     }
 
+    /// Refuses until the site has purged whoever was erased while it was away. Before that, its disk may be an
+    /// old copy, and says nothing reliable about who is held.
+    pub async fn ensure_caught_up(&self) -> Result<(), Error> {
+        let caught_up = self.with_rules(|rules| rules.is_caught_up()).await?;
+        caught_up
+            .then_some(())
+            .ok_or_else(|| Error::unavailable("this site is still catching up with the ledger"))
+    }
+
     /// Uses the site's rules between two of their steps. Be quick.
     pub async fn with_rules<T: Send + 'static>(
         &self,

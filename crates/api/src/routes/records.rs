@@ -36,10 +36,12 @@ pub async fn placements(
     State(app): State<App>,
     Who(caller): Who,
     Patients(ids, _room): Patients,
-) -> Json<Placements> {
+) -> Result<Json<Placements>> {
     tracing::info!(who = caller.name, patients = ids.len(), "placements looked up");
+    app.site.ensure_caught_up().await?;
     let found = pools::urgent(move || app.site.placements(&ids)).await;
-    Json(Placements { placements: found.iter().map(|places| places.iter().map(shown).collect()).collect() })
+    let placements = found.iter().map(|places| places.iter().map(shown).collect()).collect();
+    Ok(Json(Placements { placements }))
 }
 
 pub fn shown(place: &tamsin_lineage::Placement) -> Placement {

@@ -254,6 +254,11 @@ impl Site {
         }
     }
 
+    /// Whether the disk that the process started with has been purged of everyone erased since.
+    pub fn is_caught_up(&self) -> bool {
+        self.core.caught_up
+    }
+
     fn hang_up(&mut self) {
         self.link = Link::Down;
         self.core.outputs.push(Output::Hangup);

@@ -3,8 +3,8 @@
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
-use tamsin_client::Client;
 use tamsin_client::shapes::{State, Status};
+use tamsin_client::{Client, retry};
 use tamsin_records::{PatientId, Row, Stay};
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually, load};
 
@@ -157,6 +157,28 @@ async fn a_restored_site_purges_the_erased_and_asks_for_a_lost_correction() -> R
     assert_eq!(load(site, &[corrected]).await?.stored, 1);
     assert!(!site.status().await?.records_missing);
     assert_eq!(region.settle().await?, expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restored_site_says_nothing_of_whom_it_holds_until_it_has_caught_up() -> Result<()> {
+    let region = with_hubs(1).await?;
+    let (site, [gone]) = (region.site(1), stays_of_first_site(&region));
+    region.kill("site-1");
+    let backup = region.backup("site-1")?;
+    region.start("site-1")?;
+    erase_fully(site, &gone.patient).await?;
+
+    region.kill("hub-1");
+    region.kill("site-1");
+    region.restore("site-1", &backup)?;
+    region.start("site-1")?;
+    until(site, "it to start", |_| true).await?;
+    let patients = [gone.patient];
+    assert!(site.placements(&patients).await.is_err_and(|error| error.is_transient()));
+
+    region.start("hub-1")?;
+    assert_eq!(retry(PATIENCE, || site.placements(&patients)).await?, [[]]);
     Ok(())
 }
 
