@@ -44,5 +44,6 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [What the simulator found](the-simulator.md): seven bugs, all after a rollback of the ledger.
 - [A second reading](a-second-reading.md): bugs in what the simulator leaves out.
 - [Judging from outside](judging-from-outside.md): telling what a version owes to whom from what clients see.
+- [The suite on two cores](two-cores.md): four failures after twenty green runs.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
 - [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.
