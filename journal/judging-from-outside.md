@@ -47,6 +47,9 @@ applied to the others. The final comparison with a twin ties the last checkpoint
   planted bug was being tried, and we first took it for that bug. A shard that is *partly* retrained since the
   patient's arrival can still have older checkpoints named in excess. None of them saw the patient, so no prediction is
   wrong, but the judge reports it under `fenced` if one ever serves again.
+- **Two more on two cores,** after twenty clean runs. Patients purged together shared one list of retired checkpoints, so
+  one in the last slice was given those of the first (28f43b7). And a site that had just been restored from a backup
+  answered `/v1/placements` from it, 85 ms after starting (a9b57a8). Runs at full size had met neither.
 - **Our own mistake:** the first two runs reported one untraceable version each. The run had never asked about the final one.
 - **A short lease costs availability.** With a lease of 2 s or less on a busy machine, losing the leading hub
   refused up to 16% of the predictions sent meanwhile. Keep the default of 5 s.
@@ -57,3 +60,17 @@ Its unit tests doctor an honest record once for each rule. Against real processe
 run each: a site that serves without a lease broke `fenced` 18 times; completing without a silent holder crashed a hub
 before the judge had its say; and a hub that accepts a stale retrain went unnoticed, since that needs a race which these
 faults seldom make. So it complements the simulator and does not replace it: see [planted-bugs.md](../docs/planted-bugs.md).
+
+## Changed fault tests, read again
+
+Each fault test that was changed after it first landed was read beside its older self. Three had become less strict, and all
+three pass with the strictness put back.
+
+| change | what it lost | restored in |
+|---|---|---|
+| A kill that is certain to land in mid-retrain (62fd408) | It replayed whole shards before the comparison with the twin, which would wash out an error made by the earlier erasures. | 6c96e07 |
+| Shared fixtures for the worker and changeover tests (8355840) | Half the checkpoints, and up to three quarters of the records. | 119f19a |
+| The simulator's excuse for a restored backup (0f086d7) | After a rollback, it excused every patient in the backup, and for good. | 65d3a7f |
+
+The same commit 0f086d7 also narrowed who counts as a witness of a rollback. That is a real limit and not a slack test, so
+[guarantees.md](../docs/guarantees.md) now states it.
