@@ -24,7 +24,8 @@ Twenty green runs proved less than they seemed to. None of the four failures was
    differ, 0 in 150.
 4. **A certificate named the empty checkpoint.** An emptied site was being sent its records again, and retired its last
    contributed checkpoint although that was older than the patient's load. The empty checkpoint has the same digest in
-   every shard, and rightly served on. No prediction owed the patient anything. This is open at a9b57a8.
+   every shard, and rightly served on. No prediction owed the patient anything. A lineage now notes which new patients its last
+   contribution lacks. A replaying lineage can still name a checkpoint from just before a patient was trained.
 
 Nor did any test run the first command that a reader types: `cargo run --release -- demo` could not choose between
 the program and the fuzzer's until 08dd7e6.

@@ -241,6 +241,10 @@ impl Trainer for Amend {
         head.into_iter().collect()
     }
 
+    fn may_have_seen(&self, shard: u32, token: Token) -> bool {
+        self.shards[shard as usize].has_seen(token)
+    }
+
     fn lose(&mut self, shard: u32) {
         self.start_over(shard);
     }

@@ -44,6 +44,8 @@ pub(crate) struct Lineage {
     contributed: Vec<ShardHead>,
     /// By shard, the patients who are new since its last job ended, and so are in none of its checkpoints.
     untrained: BTreeMap<u32, HashSet<Token>>,
+    /// New patients who are not in the last contribution, if there is one.
+    uncontributed: HashSet<Token>,
 }
 
 impl Lineage {
@@ -58,7 +60,7 @@ impl Lineage {
             (Keep::Head, Some(_)) => Box::new(Amend::new(tools.clone(), course.clone(), leftovers)),
             _ => Box::new(Replay::new(tools.clone(), course.clone(), leftovers)),
         };
-        let (setbacks, unfinished, has_learned, contributed, untrained) = Default::default();
+        let (setbacks, unfinished, has_learned, contributed, untrained, uncontributed) = Default::default();
         let mut lineage = Self {
             id,
             course,
@@ -71,6 +73,7 @@ impl Lineage {
             tallied: None,
             contributed,
             untrained,
+            uncontributed,
         };
         lineage.unfinished = lineage.shards().filter(|&shard| !lineage.serves_all_of(shard)).collect();
         lineage.has_learned = lineage.rows_serving() > 0;
@@ -82,6 +85,7 @@ impl Lineage {
         if matches!(change.before, Before::Nothing) {
             let shard = Placement::of(change.token, self.course.layout).shard;
             self.untrained.entry(shard).or_default().insert(change.token);
+            self.uncontributed.extend((!self.contributed.is_empty()).then_some(change.token));
         }
         self.trainer.load(change);
     }
@@ -104,7 +108,9 @@ impl Lineage {
             return (retirement, false);
         }
         retirement.retired = self.trainer.erase(shard, changes, Some(ticket));
-        let contributed = self.contributed.get(shard as usize).filter(|head| held && head.slices > slice);
+        let was_contributed = held && !changes.iter().all(|it| self.uncontributed.contains(&it.token));
+        let contributed =
+            self.contributed.get(shard as usize).filter(|head| was_contributed && head.slices > slice);
         retirement.retired.extend(contributed.filter(|head| !retirement.retired.contains(head)));
         if self.untrained.get(&shard).is_some_and(|new| changes.iter().all(|it| new.contains(&it.token))) {
             retirement.retired.clear();
@@ -155,6 +161,8 @@ impl Lineage {
     pub fn contribute(&mut self) -> Contribution {
         while !self.shards().all(|shard| self.update_tally(shard)) {}
         self.contributed = self.heads().collect();
+        let shard_of = |token| Placement::of(token, self.course.layout).shard;
+        self.uncontributed.retain(|&token| !self.trainer.may_have_seen(shard_of(token), token));
         let noise = self.tools.secret.noise(&self.contributed);
         let manifest = Manifest {
             recipe: self.course.recipe.name(),

@@ -96,6 +96,11 @@ pub(crate) trait Trainer: Send {
     /// them. The ticket, if any, is cleared once none is left and the shard has been retrained.
     fn erase(&mut self, shard: u32, changes: &[Change], ticket: Option<Ticket>) -> Vec<ShardHead>;
 
+    /// False only if the shard's serving checkpoint is known to have nothing of a patient whom the store holds.
+    fn may_have_seen(&self, _shard: u32, _token: Token) -> bool {
+        true
+    }
+
     /// What [`Self::serving`] gave cannot be read.
     fn lose(&mut self, shard: u32);
 

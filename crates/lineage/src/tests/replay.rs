@@ -91,6 +91,22 @@ fn patients_erased_together_each_retire_only_the_checkpoints_that_saw_them() {
 }
 
 #[test]
+fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
+    let setup = Setup::amended(1, 1);
+    let [old, first, erased, other] = setup.people_in(0, 0)[..4].try_into().unwrap();
+    let rig = Rig::holding(&setup, [old]);
+    rig.settle();
+    stop_replay_at(&setup, &rig, first, || drop(rig.load([first], 0)));
+    drop(rig.load([erased, other], 0));
+    // One job ends after their load, and the next stops short of them.
+    stop_replay_at(&setup, &rig, erased, || ());
+    rig.erase(&[erased]);
+    rig.until("the erasure is taken in", || rig.workshop.status().patients == 3);
+    setup.toy.stop_at(&[]);
+    assert_eq!(rig.purge_of(erased).retirements[0].retired, []);
+}
+
+#[test]
 fn a_patient_who_was_never_trained_retires_no_checkpoint() {
     let (setup, rig, people) = four_slices();
     rig.settle();
