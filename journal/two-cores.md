@@ -9,6 +9,7 @@ on two cores. `scripts/test` at b622f07, from a fresh clone on two cores, took 2
 | b66bf0d | 20 on two cores | 0 |
 | 6f32ae0 | 8 on two cores, 4 on six | 3, all on two cores |
 | a9b57a8 | 8 on two cores | 1 |
+| 2f7b3d0 | 20 on two cores | 0 |
 
 Twenty green runs proved less than they seemed to. None of the four failures was a timeout:
 
