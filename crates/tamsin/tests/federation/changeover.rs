@@ -7,7 +7,7 @@ use serde_json::Value;
 use tamsin_records::to_csv;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 
-use crate::support::{LARGER_LAYOUT, MLP, Region, SMALL_LAYOUT, SUBTRACTING};
+use crate::support::{LARGER_LAYOUT, MLP, Region, SUBTRACTING};
 
 /// Runs `tamsin COMMAND.. DIR FLAGS..`, and returns its exit code and what it printed.
 pub async fn tamsin(cluster: &Cluster, command: &[&str], flags: &[&str]) -> Result<(Option<i32>, String)> {
@@ -110,8 +110,8 @@ async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Resul
 #[tokio::test]
 async fn evaluate_finds_the_served_model_equal_to_a_retrain_without_the_erased() -> Result<()> {
     for learner in [SUBTRACTING, MLP] {
-        let cluster = Region::launch(Spec::new(2).with(learner).with(SMALL_LAYOUT)).await?;
-        cluster.forget(&cluster.held_by(&[1, 2])).await?;
+        let cluster = Region::launch_larger(Spec::new(2).with(learner)).await?;
+        cluster.forget(&cluster.first(10)).await?;
         cluster.settle().await?;
         let held_out: Vec<_> = (0..300).map(|number| cluster.population.held_out(number)).collect();
         std::fs::write(cluster.scratch().join("north.csv"), to_csv(&held_out))?;
@@ -123,7 +123,7 @@ async fn evaluate_finds_the_served_model_equal_to_a_retrain_without_the_erased()
         let [served, retrained, pooled] = &findings["groups"][0]["models"].as_array().unwrap()[..] else {
             panic!()
         };
-        assert!(served["brier"]["value"].is_f64());
+        assert!(served["auroc"]["value"].as_f64() > Some(0.55), "{served}");
         assert_eq!(served["brier"], retrained["brier"]);
         assert_ne!(served["brier"], pooled["brier"]);
         assert!(std::fs::read_to_string(cluster.scratch().join("report.html"))?.contains("north"));
