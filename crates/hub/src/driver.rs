@@ -44,6 +44,8 @@ pub(crate) enum Input {
 
 pub(crate) struct Driver {
     rules: Hub,
+    /// The federation that `trust.json` names.
+    origin: String,
     ledger: Arc<dyn Ledger>,
     learners: Arc<Learners>,
     /// The recipe that `learners` was last prepared for.
@@ -86,6 +88,7 @@ impl Driver {
         let driver = Self {
             keeper: Keeper::new(snapshot, Arc::clone(&ledger)),
             rules: Hub::new(settings, state, clock::now()),
+            origin: config.trust.origin.clone(),
             desk: Desk::open(Arc::clone(&ledger), config.signing_key.clone(), inputs.clone())?,
             ledger,
             learners: Arc::clone(learners),
@@ -109,7 +112,7 @@ impl Driver {
             self.advance();
             _ = timeout(TICK, inbox.recv_many(&mut batch, INPUTS_MAX)).await;
             for input in batch.drain(..) {
-                if let Err(error) = self.handle(input) {
+                if let Err(error) = self.handle(input).and_then(|()| self.check_origin()) {
                     return error;
                 }
             }
@@ -155,6 +158,14 @@ impl Driver {
             self.keeper.applied_since(start);
         }
         Ok(())
+    }
+
+    /// The name is a hash of the founding keys and terms, so this compares them all with the ledger's.
+    fn check_origin(&self) -> Result<(), Error> {
+        match self.rules.state().origin() {
+            found if found == self.origin => Ok(()),
+            found => Err(Error::ForeignLedger { found: found.into(), own: self.origin.clone() }),
+        }
     }
 
     fn health(&self) -> Health {

@@ -41,6 +41,12 @@ pub enum Error {
     /// Its ledger has an entry that it cannot read.
     #[error(transparent)]
     Entry(#[from] UnreadableEntry),
+    /// Its ledger was founded with other keys or terms.
+    #[error(
+        "the ledger belongs to {found}, and trust.json names {own}; check data/, and [ledger] in hub.toml"
+    )]
+    #[allow(missing_docs, reason = "the message says it")]
+    ForeignLedger { found: String, own: String },
     /// Its recipe is wrong.
     #[error(transparent)]
     Recipe(#[from] tamsin_learn::Error),

@@ -12,11 +12,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use arc_swap::ArcSwap;
+use ed25519_dalek::VerifyingKey;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::Digest;
 
-use crate::error::require;
+use crate::error::{require, require_match};
 use crate::files::{self, Stamp};
 use crate::{Error, keys};
 
@@ -75,6 +76,7 @@ impl Caller {
 /// A running site's view of its access list.
 pub struct Gate {
     path: PathBuf,
+    site: VerifyingKey,
     view: ArcSwap<View>,
     refreshing: Mutex<()>,
 }
@@ -87,18 +89,24 @@ struct View {
 }
 
 impl View {
-    fn read(path: &Path) -> Result<Self, Error> {
+    fn read(path: &Path, site: &VerifyingKey) -> Result<Self, Error> {
         let (as_of, stamp) = (Instant::now(), Stamp::of(path));
         let list: List = files::read_toml(path)?;
+        require_match(list.site == site.to_bytes(), path, files::IDENTITY_KEY)?;
         let callers = list.callers().map(|(hash, caller)| (hash, Arc::new(caller))).collect();
         Ok(Self { callers: Arc::new(callers), stamp: Some(stamp), as_of })
     }
 }
 
 impl Gate {
-    pub(crate) fn open(folder: &Path) -> Result<Self, Error> {
+    pub(crate) fn open(folder: &Path, site: VerifyingKey) -> Result<Self, Error> {
         let path = folder.join(files::ACCESS);
-        Ok(Self { view: ArcSwap::from_pointee(View::read(&path)?), path, refreshing: Mutex::default() })
+        Ok(Self {
+            view: ArcSwap::from_pointee(View::read(&path, &site)?),
+            path,
+            site,
+            refreshing: Mutex::default(),
+        })
     }
 
     /// Who bears `token`, if anybody. Costs one hash, and a `stat` at most ten times a second.
@@ -118,7 +126,7 @@ impl Gate {
         let view = if old.stamp == Some(Stamp::of(&self.path)) {
             View { callers: old.callers.clone(), stamp: old.stamp, as_of }
         } else {
-            View::read(&self.path).unwrap_or_else(|error| {
+            View::read(&self.path, &self.site).unwrap_or_else(|error| {
                 // The change that cannot be read may be a revocation.
                 if old.stamp.is_some() {
                     tracing::error!(%error, "refusing every token until the access list is repaired");
@@ -170,6 +178,9 @@ fn hash(token: &str) -> Digest {
 #[serde(deny_unknown_fields)]
 pub(crate) struct List {
     format: u32,
+    /// The identity of the site whose list it is. Another hospital's would let that hospital's staff in.
+    #[serde(with = "hex")]
+    site: [u8; 32],
     #[serde(default)]
     tokens: BTreeMap<String, Grant>,
 }
@@ -184,8 +195,8 @@ struct Grant {
 }
 
 impl List {
-    pub fn new() -> Self {
-        Self { format: files::FORMAT, tokens: BTreeMap::new() }
+    pub fn new(site: &VerifyingKey) -> Self {
+        Self { format: files::FORMAT, site: site.to_bytes(), tokens: BTreeMap::new() }
     }
 
     pub fn add(&mut self, name: &str, roles: &[Role]) -> Result<String, Error> {

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
-use ed25519_dalek::{SigningKey, VerifyingKey};
+use ed25519_dalek::SigningKey;
 use rustls::ServerConfig;
 use tamsin_ledger::Backend;
 use tamsin_protocol::{Keep, Layout, Recipe, SiteId};
 
 use crate::access::Gate;
+use crate::checksums::Checksums;
+use crate::error::require_match;
 use crate::settings::{self, Webhook};
-use crate::{Error, TokenKey, Trust, files, keys, tls};
+use crate::{Error, Terms, TokenKey, Trust, files, keys, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
 const DEFAULT_MAX_THREADS: usize = 4;
@@ -97,6 +99,15 @@ impl SiteConfig {
         }
     }
 
+    /// Refuses data that another node wrote, and marks the rest as this site's. Call it before writing any.
+    pub fn claim_data(&self) -> Result<(), Error> {
+        let (name, identity) = (self.id.to_string(), self.signing_key.verifying_key());
+        [&self.data_dir]
+            .into_iter()
+            .chain(&self.mirror)
+            .try_for_each(|dir| owner::claim(dir, &name, &identity))
+    }
+
     /// The layout that the settings file asks for now. Unlike the rest, it may change while the site runs.
     pub fn read_layout(&self) -> Result<Option<Layout>, Error> {
         Ok(read_site_settings(&self.folder, &self.trust)?.training.layout)
@@ -116,18 +127,25 @@ impl SiteConfig {
         let (folder, signing_key, trust) = identity(folder)?;
         let settings = read_site_settings(&folder, &trust)?;
         let id = SiteId(settings.site.get());
-        // A site that joined later is in the ledger, not in the file.
-        if let Some(founder) = trust.sites.get(usize::from(id.0) - 1) {
-            check_identity(&folder, &signing_key, Some(founder), &id.to_string())?;
-        }
+        let token_key = TokenKey(keys::read(&folder.join(files::TOKEN_KEY))?);
+        let pinned = [files::IDENTITY_KEY, files::TOKEN_KEY, files::SITE_SECRET].into_iter();
+        let pinned = pinned.chain(https_files(&settings.https));
+        Checksums::verify(&folder, &trust, (files::SITE_SETTINGS, &id.to_string()), pinned)?;
+
+        let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
+        // A site that joined later is in the ledger, not in the file, and the hubs check its key.
+        let founder = trust.sites.get(usize::from(id.0) - 1);
+        founded(files::IDENTITY_KEY, founder.is_none_or(|key| *key == signing_key.verifying_key()))?;
+        founded(files::TOKEN_KEY, trust.has_token_key(&token_key))?;
+        founded(files::SITE_SETTINGS, settings.lease == trust.terms.lease)?;
+
         let default_threads = || available_parallelism().map_or(1, usize::from).min(DEFAULT_MAX_THREADS);
         Ok(Self {
             id,
             data_dir: folder.join(files::DATA),
             mirror: settings.mirror.as_ref().map(|mirror| folder.join(mirror)),
-            signing_key,
             trust,
-            token_key: TokenKey(keys::read(&folder.join(files::TOKEN_KEY))?),
+            token_key,
             secret: keys::read(&folder.join(files::SITE_SECRET))?,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
@@ -137,7 +155,8 @@ impl SiteConfig {
             listen: settings.https.listen,
             url: settings.https.host.url(settings.https.listen.port()),
             tls: tls::server_config(&folder, &id.to_string(), &settings.https)?,
-            access: Arc::new(Gate::open(&folder)?),
+            access: Arc::new(Gate::open(&folder, signing_key.verifying_key())?),
+            signing_key,
             hubs: settings.hubs,
             webhook: settings.webhook,
             folder,
@@ -180,18 +199,41 @@ pub struct HubConfig {
 }
 
 impl HubConfig {
+    /// Like [`SiteConfig::claim_data`].
+    pub fn claim_data(&self) -> Result<(), Error> {
+        owner::claim(&self.data_dir, &format!("hub-{}", self.index), &self.signing_key.verifying_key())
+    }
+
     fn read(folder: &Path) -> Result<Self, Error> {
         let (folder, signing_key, trust) = identity(folder)?;
         let path = folder.join(files::HUB_SETTINGS);
         let settings: settings::Hub = files::read_toml(&path)?;
         settings.check(trust.hubs.len()).map_err(|problem| Error::invalid(&path, problem))?;
         let index = settings.hub.get();
-        check_identity(
+        let name = format!("hub-{index}");
+        let pinned = https_files(&settings.https).chain(etcd_files(&settings.ledger));
+        Checksums::verify(
             &folder,
-            &signing_key,
-            trust.hubs.get(usize::from(index) - 1),
-            &format!("hub-{index}"),
+            &trust,
+            (files::HUB_SETTINGS, &name),
+            pinned.chain([files::IDENTITY_KEY]),
         )?;
+
+        let layout = settings.layout();
+        let recipe = Recipe {
+            learner: settings.founding.learner,
+            seed: settings.founding.seed,
+            features: files::read(&folder.join(files::FEATURES))?,
+            settings: files::read(&folder.join(files::LEARNER_SETTINGS))?,
+        };
+        let own = Terms::new(trust.terms.token_key, settings.lease, &recipe, layout);
+        let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
+        let listed = trust.hubs.get(usize::from(index) - 1);
+        founded(files::IDENTITY_KEY, listed == Some(&signing_key.verifying_key()))?;
+        founded(files::FEATURES, own.features == trust.terms.features)?;
+        founded(files::LEARNER_SETTINGS, own.learner_settings == trust.terms.learner_settings)?;
+        founded(files::HUB_SETTINGS, own == trust.terms)?;
+
         Ok(Self {
             index,
             data_dir: folder.join(files::DATA),
@@ -199,16 +241,11 @@ impl HubConfig {
             trust,
             listen: settings.listen,
             lease: settings.lease,
-            layout: settings.layout(),
-            recipe: Recipe {
-                learner: settings.founding.learner,
-                seed: settings.founding.seed,
-                features: files::read(&folder.join(files::FEATURES))?,
-                settings: files::read(&folder.join(files::LEARNER_SETTINGS))?,
-            },
+            layout,
+            recipe,
             ledger: ledger(&folder, settings.ledger),
             https_listen: settings.https.listen,
-            tls: tls::server_config(&folder, &format!("hub-{index}"), &settings.https)?,
+            tls: tls::server_config(&folder, &name, &settings.https)?,
         })
     }
 }
@@ -225,22 +262,22 @@ fn ledger(folder: &Path, mut backend: Backend) -> tamsin_ledger::Settings {
     tamsin_ledger::Settings { dir: folder.join(files::DATA).join("ledger"), backend }
 }
 
+/// The certificates and keys of a node's HTTPS, unless its hospital supplies its own.
+fn https_files(https: &settings::Https) -> impl Iterator<Item = &'static str> {
+    [files::CA, files::ISSUER, files::ISSUER_KEY].into_iter().filter(|_| https.own_certificate.is_none())
+}
+
+/// Those that `init` made for a hub's etcd member, as far as the settings still name them.
+fn etcd_files(backend: &Backend) -> Vec<&'static str> {
+    let Backend::Member(member) = backend else { return Vec::new() };
+    let named = [&member.tls.ca, &member.tls.certificate, &member.tls.key].map(PathBuf::as_path);
+    let made = [files::ETCD_CA, files::ETCD_CERTIFICATE, files::ETCD_KEY];
+    made.into_iter().filter(|name| named.contains(&Path::new(name))).collect()
+}
+
 fn identity(folder: &Path) -> Result<(PathBuf, SigningKey, Trust), Error> {
     let folder = std::path::absolute(folder).map_err(Error::file(folder))?;
     let signing_key = SigningKey::from_bytes(&keys::read(&folder.join(files::IDENTITY_KEY))?);
     let trust = Trust::read(&folder.join(files::TRUST))?;
     Ok((folder, signing_key, trust))
-}
-
-fn check_identity(
-    folder: &Path,
-    own: &SigningKey,
-    listed: Option<&VerifyingKey>,
-    node: &str,
-) -> Result<(), Error> {
-    if listed == Some(&own.verifying_key()) {
-        return Ok(());
-    }
-    let problem = format!("it is not the key that trust.json lists for {node}; were two folders mixed up?");
-    Err(Error::invalid(&folder.join(files::IDENTITY_KEY), problem))
 }

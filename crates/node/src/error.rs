@@ -26,6 +26,17 @@ pub enum Error {
         /// What is wrong with it.
         problem: String,
     },
+    /// A file is well formed, but is not the one that belongs here.
+    #[error(
+        "{} does not match {witness}: it was damaged or edited, or two folders were mixed up; put the original back",
+        path.display()
+    )]
+    Mismatch {
+        /// Which file.
+        path: PathBuf,
+        /// The file that says so.
+        witness: &'static str,
+    },
     /// No hub answered a newcomer.
     #[error("no hub answered at {0}; check the network, then run the same command again")]
     Unreachable(String),
@@ -53,4 +64,9 @@ impl Error {
 /// Refuses a request unless `condition` holds.
 pub(crate) fn require(condition: bool, refusal: impl Display) -> Result<(), Error> {
     if condition { Ok(()) } else { Err(Error::Refused(refusal.to_string())) }
+}
+
+/// Refuses the file at `path` unless it `matches` what the file `witness` says of it.
+pub(crate) fn require_match(matches: bool, path: &Path, witness: &'static str) -> Result<(), Error> {
+    if matches { Ok(()) } else { Err(Error::Mismatch { path: path.into(), witness }) }
 }

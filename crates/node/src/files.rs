@@ -18,6 +18,7 @@ pub const HUB_SETTINGS: &str = "hub.toml";
 pub const FEATURES: &str = "features.toml";
 pub const LEARNER_SETTINGS: &str = "learner.toml";
 pub const TRUST: &str = "trust.json";
+pub const CHECKSUMS: &str = "checksums.json";
 pub const DIRECTORY: &str = "cluster.json";
 pub const IDENTITY_KEY: &str = "identity.key";
 pub const TOKEN_KEY: &str = "token.key";
@@ -118,6 +119,11 @@ impl Draft {
 
     pub fn private(&mut self, path: impl Into<PathBuf>, text: impl Into<String>) {
         self.files.push((path.into(), text.into(), 0o600));
+    }
+
+    /// The name and text of each file so far.
+    pub fn files(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.files.iter().filter_map(|(path, text, _)| Some((path.to_str()?, text.as_str())))
     }
 
     /// Adds all of `other` as the subfolder `name`.

@@ -2,18 +2,19 @@
 
 mod templates;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use tamsin_protocol::{Keep, Layout, Recipe};
 
 use crate::access::{self, Role};
+use crate::checksums::Checksums;
 use crate::error::require;
 use crate::files::{self, Draft};
 use crate::settings;
 use crate::tls::authority::Authority;
-use crate::{Directory, Error, Host, Listing, NodeRole, Trust, keys};
+use crate::{Directory, Error, Host, Listing, NodeRole, Terms, TokenKey, Trust, keys};
 
 /// HTTPS comes first. A hub has links, etcd clients and etcd peers on the other three.
 const PORTS_PER_NODE: u16 = 4;
@@ -39,13 +40,34 @@ pub struct Plan {
     pub hosts: Vec<(String, Host)>,
     /// The client URLs of an etcd cluster to keep the ledger in; if none, the hubs keep it themselves.
     pub etcd: Vec<String>,
+    /// A federation whose token key and sites' secrets to use, so that the same records give the same model.
+    pub twin_of: Option<PathBuf>,
 }
 
 impl Plan {
     /// One hub and `sites` sites on this machine, with the usual lease and ports.
     pub fn new(sites: u16, recipe: Recipe, layout: Layout) -> Self {
         let (hosts, etcd, lease) = (Vec::new(), Vec::new(), Duration::from_secs(5));
-        Self { sites, hubs: 1, layout, checkpoints: None, recipe, lease, base_port: 7100, hosts, etcd }
+        Self {
+            sites,
+            hubs: 1,
+            layout,
+            checkpoints: None,
+            recipe,
+            lease,
+            base_port: 7100,
+            hosts,
+            etcd,
+            twin_of: None,
+        }
+    }
+
+    /// A key on which the model depends.
+    fn model_key(&self, site: &NewNode, file: &str) -> Result<[u8; 32], Error> {
+        match &self.twin_of {
+            Some(dir) => keys::read(&dir.join(&site.name).join(file)),
+            None => Ok(keys::random()),
+        }
     }
 
     fn check(&self) -> Result<(), Error> {
@@ -107,10 +129,10 @@ impl NewNode {
     }
 
     /// The files that every node has.
-    fn draft(&self, trust_json: &str, root: &Authority) -> Result<Draft, Error> {
+    fn draft(&self, trust: &Trust, root: &Authority) -> Result<Draft, Error> {
         let issuer = root.delegate(&self.name, &self.host)?;
         let mut draft = Draft::default();
-        draft.public(files::TRUST, trust_json);
+        draft.public(files::TRUST, trust.to_json());
         draft.private(files::IDENTITY_KEY, keys::encode(self.identity.as_bytes()));
         draft.public(files::CA, &root.certificate);
         draft.public(files::ISSUER, issuer.certificate);
@@ -121,22 +143,22 @@ impl NewNode {
 
 /// What every site of a federation starts with.
 pub(crate) struct Charter {
-    pub trust_json: String,
-    pub token_key: [u8; 32],
+    pub trust: Trust,
+    pub token_key: TokenKey,
     pub hubs: Vec<String>,
-    pub lease: Duration,
     pub checkpoints: Option<Keep>,
 }
 
 impl Charter {
-    pub fn site(&self, node: &NewNode, root: &Authority) -> Result<Draft, Error> {
-        let mut draft = node.draft(&self.trust_json, root)?;
+    pub fn site(&self, node: &NewNode, secret: [u8; 32], root: &Authority) -> Result<Draft, Error> {
+        let mut draft = node.draft(&self.trust, root)?;
         draft.public(files::SITE_SETTINGS, templates::site(node, self));
-        draft.private(files::TOKEN_KEY, keys::encode(&self.token_key));
-        draft.private(files::SITE_SECRET, keys::encode(&keys::random()));
-        let mut list = access::List::new();
+        draft.private(files::TOKEN_KEY, keys::encode(&self.token_key.0));
+        draft.private(files::SITE_SECRET, keys::encode(&secret));
+        let mut list = access::List::new(&node.identity.verifying_key());
         draft.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin])?);
         draft.private(files::ACCESS, list.text());
+        Checksums::add_to(&mut draft, &self.trust, &node.name);
         Ok(draft)
     }
 
@@ -144,7 +166,7 @@ impl Charter {
     pub fn publish(self, draft: &mut Draft, root: Authority, nodes: Vec<Listing>) -> Directory {
         let directory = Directory { ca: files::CA.into(), nodes };
         draft.public(files::CA, root.certificate);
-        draft.public(files::TRUST, self.trust_json);
+        draft.public(files::TRUST, self.trust.to_json());
         draft.public(files::DIRECTORY, directory.to_json());
         directory
     }
@@ -156,12 +178,12 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
     let nodes = plan.nodes()?;
     let (sites, hubs) = nodes.split_at(plan.sites.into());
     let public_keys = |nodes: &[NewNode]| nodes.iter().map(|node| node.identity.verifying_key()).collect();
-    let origin = format!("tamsin/{}", hex::encode(keys::random::<8>()));
+    let token_key = TokenKey(plan.model_key(&sites[0], files::TOKEN_KEY)?);
+    let terms = Terms::new(token_key.check_value(), plan.lease, &plan.recipe, plan.layout);
     let charter = Charter {
-        trust_json: Trust { origin, hubs: public_keys(hubs), sites: public_keys(sites) }.to_json(),
-        token_key: keys::random(),
+        trust: Trust::new(public_keys(hubs), public_keys(sites), terms),
+        token_key,
         hubs: hubs.iter().map(|hub| hub.host.with_port(hub.port + 1)).collect(),
-        lease: plan.lease,
         checkpoints: plan.checkpoints,
     };
     // etcd admits whatever its authority signed, so that authority is not the one that sites have issuers from.
@@ -169,10 +191,10 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
 
     let mut draft = Draft::default();
     for site in sites {
-        draft.nest(&site.name, charter.site(site, &root)?);
+        draft.nest(&site.name, charter.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?);
     }
     for hub in hubs {
-        let mut folder = hub.draft(&charter.trust_json, &root)?;
+        let mut folder = hub.draft(&charter.trust, &root)?;
         folder.public(files::HUB_SETTINGS, templates::hub(hub, hubs, plan));
         folder.public(files::FEATURES, &plan.recipe.features);
         folder.public(files::LEARNER_SETTINGS, &plan.recipe.settings);
@@ -182,6 +204,7 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
             folder.public(files::ETCD_CERTIFICATE, member.certificate);
             folder.private(files::ETCD_KEY, member.key);
         }
+        Checksums::add_to(&mut folder, &charter.trust, &hub.name);
         draft.nest(&hub.name, folder);
     }
 

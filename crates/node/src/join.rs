@@ -10,11 +10,12 @@ use tamsin_protocol::{Admitted, Denial, Invitation, Ticket, ToHub, ToSite};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::error::require;
 use crate::files::{self, Draft};
 use crate::init::{Charter, NewNode};
 use crate::tls::authority::Authority;
 use crate::wire::{self, Inbox};
-use crate::{Directory, Error, Host, NodeRole, SiteConfig, Trust, clock, keys, link, settings};
+use crate::{Directory, Error, Host, NodeRole, SiteConfig, TokenKey, Trust, clock, keys, link, settings};
 
 /// Longer than a hub that has just started waits for its sites.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -34,8 +35,6 @@ pub struct InvitationFile {
     #[serde(with = "hex")]
     ticket: [u8; 32],
     hubs: Vec<String>,
-    #[serde(with = "humantime_serde")]
-    lease: Duration,
     trust: Trust,
 }
 
@@ -56,7 +55,6 @@ impl InvitationFile {
             expires_at: SystemTime::UNIX_EPOCH + Duration::from_millis(expires_ms),
             ticket,
             hubs: site.hubs.clone(),
-            lease: site.lease,
             trust,
         };
         (file, invitation)
@@ -65,8 +63,7 @@ impl InvitationFile {
     /// Reads one.
     pub fn read(path: &Path) -> Result<Self, Error> {
         let file: Self = files::read_json(path)?;
-        let checked =
-            settings::check_hubs(&file.hubs, file.trust.hubs.len()).and(settings::check_lease(file.lease));
+        let checked = settings::check_hubs(&file.hubs, file.trust.hubs.len());
         checked.map_err(|problem| Error::invalid(path, problem))?;
         Ok(file)
     }
@@ -114,16 +111,24 @@ pub async fn join(
         Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
     };
 
+    let token_key = TokenKey(ticket.mask(admitted.masked_token_key));
+    require(
+        invitation.trust.has_token_key(&token_key),
+        format_args!(
+            "the invitation led to a token key that is not the federation's; have {} removed, and ask for a new invitation",
+            admitted.site
+        ),
+    )?;
+
     let node = NewNode { identity, ..NewNode::new("site", admitted.site.0, host, port) };
     let charter = Charter {
-        trust_json: invitation.trust.to_json(),
-        token_key: ticket.mask(admitted.masked_token_key),
+        trust: invitation.trust.clone(),
+        token_key,
         hubs: invitation.hubs.clone(),
-        lease: invitation.lease,
         checkpoints: None,
     };
     let mut draft = Draft::default();
-    draft.nest(&node.name, charter.site(&node, &root)?);
+    draft.nest(&node.name, charter.site(&node, keys::random(), &root)?);
     let directory = charter.publish(&mut draft, root, vec![node.listing(NodeRole::Site)]);
     draft.add_to(dir)?;
     forget_pending()?;

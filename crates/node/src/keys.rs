@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::Path;
 
-use tamsin_protocol::Token;
+use tamsin_protocol::{Digest, Token};
 use tamsin_records::PatientId;
 
 use crate::{Error, files};
@@ -19,6 +19,11 @@ impl TokenKey {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         hasher.update(patient.expose().as_bytes()).finalize_xof().fill(&mut token.0);
         token
+    }
+
+    /// Tells this key from any other, and gives nothing of it away.
+    pub(crate) fn check_value(&self) -> Digest {
+        Digest::of("tamsin token key check value 1", &[&self.0])
     }
 }
 

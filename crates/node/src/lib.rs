@@ -2,8 +2,12 @@
 //!
 //! [`init`] makes a folder for each node and [`Node::open`] reads one. Settings and keys lie directly in the
 //! folder and only an operator's commands change them. All that a running node writes lies under `data/`.
+//!
+//! A node takes none of it on faith: `trust` pins what the federation shares, `checksums` the node's own keys,
+//! and `owner` its data.
 
 pub mod access;
+mod checksums;
 pub mod clock;
 mod config;
 mod directory;
@@ -14,6 +18,7 @@ mod init;
 mod join;
 mod keys;
 pub mod link;
+mod owner;
 mod settings;
 pub mod tls;
 mod trust;
@@ -27,4 +32,4 @@ pub use init::{Plan, init};
 pub use join::{InvitationFile, join};
 pub use keys::TokenKey;
 pub use settings::Webhook;
-pub use trust::Trust;
+pub use trust::{Terms, Trust};

@@ -1,11 +1,16 @@
-//! `trust.json`: the public keys from which everything else about a federation can be checked.
+//! `trust.json`: the public keys and terms from which everything else about a federation can be checked.
+//!
+//! A federation's name is a hash of the rest of this file. The name is in the ledger's first entry and under
+//! every signature, so nodes that differ in any of it can neither accept each other's word nor give their own.
 
 use std::path::Path;
+use std::time::Duration;
 
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
+use tamsin_protocol::{Digest, Layout, Recipe};
 
-use crate::{Error, files};
+use crate::{Error, TokenKey, files};
 
 /// The founding keys of a federation. A site admitted later is vouched for by an earlier one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,9 +22,41 @@ pub struct Trust {
     pub hubs: Vec<VerifyingKey>,
     /// The keys of `site-1` onwards.
     pub sites: Vec<VerifyingKey>,
+    /// What else its nodes must agree on.
+    pub terms: Terms,
+}
+
+/// What a federation was founded with: a digest for each file that could come to differ.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    pub(crate) token_key: Digest,
+    #[serde(with = "humantime_serde")]
+    pub(crate) lease: Duration,
+    /// Of the `[founding]` table of `hub.toml`.
+    pub(crate) founding: Digest,
+    pub(crate) features: Digest,
+    pub(crate) learner_settings: Digest,
+}
+
+impl Terms {
+    pub(crate) fn new(token_key: Digest, lease: Duration, recipe: &Recipe, layout: Layout) -> Self {
+        Self {
+            token_key,
+            lease,
+            founding: digest(&(&recipe.learner, recipe.seed, layout)),
+            features: digest(&recipe.features),
+            learner_settings: digest(&recipe.settings),
+        }
+    }
 }
 
 impl Trust {
+    pub(crate) fn new(hubs: Vec<VerifyingKey>, sites: Vec<VerifyingKey>, terms: Terms) -> Self {
+        let origin = format!("tamsin/{}", hex::encode(&digest(&(&hubs, &sites, &terms)).0[..16]));
+        Self { origin, hubs, sites, terms }
+    }
+
     /// Reads a `trust.json`.
     pub fn read(path: &Path) -> Result<Self, Error> {
         files::read_json(path)
@@ -29,6 +66,16 @@ impl Trust {
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("strings always serialize") + "\n"
     }
+
+    /// Whether this is the key that the federation's tokens are made with.
+    pub(crate) fn has_token_key(&self, key: &TokenKey) -> bool {
+        self.terms.token_key == key.check_value()
+    }
+}
+
+fn digest(value: &impl Serialize) -> Digest {
+    let bytes = postcard::to_stdvec(value).expect("no sequence here has an unknown length");
+    Digest::of("tamsin founding terms 1", &[&bytes])
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,19 +85,20 @@ struct Stored {
     origin: String,
     hubs: Vec<String>,
     sites: Vec<String>,
+    terms: Terms,
 }
 
 impl From<Trust> for Stored {
-    fn from(Trust { origin, hubs, sites }: Trust) -> Self {
+    fn from(Trust { origin, hubs, sites, terms }: Trust) -> Self {
         let encode = |keys: Vec<VerifyingKey>| keys.iter().map(hex::encode).collect();
-        Self { format: files::FORMAT, origin, hubs: encode(hubs), sites: encode(sites) }
+        Self { format: files::FORMAT, origin, hubs: encode(hubs), sites: encode(sites), terms }
     }
 }
 
 impl TryFrom<Stored> for Trust {
     type Error = String;
 
-    fn try_from(Stored { origin, hubs, sites, .. }: Stored) -> Result<Self, String> {
+    fn try_from(Stored { origin, hubs, sites, terms, .. }: Stored) -> Result<Self, String> {
         if hubs.is_empty() || sites.is_empty() {
             return Err("a federation has at least one hub and one site".into());
         }
@@ -60,6 +108,10 @@ impl TryFrom<Stored> for Trust {
             key.filter(|key| !key.is_weak()).ok_or_else(|| format!("{text:?} is not an Ed25519 public key"))
         };
         let decode = |texts: Vec<String>| texts.iter().map(key).collect::<Result<_, _>>();
-        Ok(Self { origin, hubs: decode(hubs)?, sites: decode(sites)? })
+        let trust = Self::new(decode(hubs)?, decode(sites)?, terms);
+        if trust.origin != origin {
+            return Err("its keys and terms are not those of the federation that it names".into());
+        }
+        Ok(Self { origin, ..trust })
     }
 }

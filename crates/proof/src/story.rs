@@ -29,7 +29,12 @@ pub fn signer(of: SiteId) -> Signer {
 
 pub fn trust() -> Trust {
     let public = |of| key(of).verifying_key();
-    Trust { origin: ORIGIN.into(), hubs: vec![public(HUB)], sites: SITES.map(public).into() }
+    Trust {
+        origin: ORIGIN.into(),
+        hubs: vec![public(HUB)],
+        sites: SITES.map(public).into(),
+        terms: Default::default(),
+    }
 }
 
 pub fn patient(number: u32) -> Token {

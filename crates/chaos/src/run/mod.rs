@@ -6,13 +6,12 @@ mod inquest;
 mod patients;
 mod recorder;
 
-use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tamsin_client::retry;
 use tamsin_client::shapes::IDS_MAX;
 use tamsin_testbed::synth::{self, Population};
@@ -23,9 +22,6 @@ pub use self::faults::Fault;
 use self::patients::Patients;
 use self::recorder::Recorder;
 use crate::record::{Census, Event, Patient};
-
-/// The keys that decide where a patient is placed, and what a site makes of its records.
-const MODEL_KEYS: [&str; 2] = ["token.key", "secret.key"];
 
 /// How hard to press.
 #[derive(Clone, Copy, Debug)]
@@ -53,11 +49,21 @@ pub enum Subject<'a> {
     Remote(&'a Path),
 }
 
+impl<'a> Subject<'a> {
+    /// The folder with its `cluster.json`.
+    pub fn dir(self) -> &'a Path {
+        match self {
+            Self::Local(cluster, _) => cluster.dir(),
+            Self::Remote(dir) => dir,
+        }
+    }
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Writes a record to `path`. `twin` has the subject's sites and recipe, and has never run.
+/// Writes a record to `path`. `twin` has the subject's sites, keys and recipe, and has never run.
 pub async fn run(
     subject: Subject<'_>,
     twin: &Cluster,
@@ -65,21 +71,14 @@ pub async fn run(
     path: &Path,
     say: impl Fn(&str),
 ) -> Result<()> {
-    let dir = match subject {
-        Subject::Local(cluster, _) => cluster.dir(),
-        Subject::Remote(dir) => dir,
-    };
     let population = Arc::new(Population::new(settings.population));
-    let recorder = Recorder::create(path, dir, Patients::new(population.clone()))?;
+    let recorder = Recorder::create(path, subject.dir(), Patients::new(population.clone()))?;
     let sites = recorder.sites();
     ensure!(
         sites.len() == twin.sites().len(),
         "the federation has {} sites; say so with --sites",
         sites.len()
     );
-    for key in sites.iter().flat_map(|site| MODEL_KEYS.map(|key| Path::new(site.name()).join(key))) {
-        fs::copy(dir.join(&key), twin.dir().join(&key)).with_context(|| format!("cannot copy {key:?}"))?;
-    }
 
     say("Loading the records.");
     load_population(sites, &population, |_| {}).await?;

@@ -218,7 +218,7 @@ pub fn entry() -> Target {
 /// The issuing site can sign whatever it likes, so the checks behind its signature get every input too.
 pub fn certificate() -> Target {
     let (hubs, sites) = (vec![key(0).verifying_key()], vec![key(1).verifying_key()]);
-    let trust = Trust { origin: ORIGIN.into(), hubs, sites };
+    let trust = Trust { origin: ORIGIN.into(), hubs, sites, terms: Default::default() };
     let genuine =
         Signed::new(Certificate::from(conversation().evidence.unwrap()), ORIGIN, SiteId(1), &key(1));
     Target::new([serde_json::to_vec(&genuine).unwrap()], move |input| {

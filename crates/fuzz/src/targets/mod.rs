@@ -34,6 +34,5 @@ pub const TARGETS: &[(&str, Setup, u64)] = &[
     ("hub-settings", || folders::file("hub-1/hub.toml"), 1_000),
     ("access-list", || folders::file("site-1/access.toml"), 1_000),
     ("trust", || folders::file("site-1/trust.json"), 1_000),
-    ("issuer-key", || folders::file("site-1/issuer.key"), 1_000),
-    ("issuer", || folders::file("site-1/issuer.pem"), 1_000),
+    ("checksums", || folders::file("site-1/checksums.json"), 1_000),
 ];

@@ -9,7 +9,7 @@ use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
 
 pub fn site(node: &NewNode, charter: &Charter) -> String {
     let NewNode { name, number, .. } = node;
-    let (hubs, lease) = (Value::from(charter.hubs.clone()), format_duration(charter.lease));
+    let (hubs, lease) = (Value::from(charter.hubs.clone()), format_duration(charter.trust.terms.lease));
     let checkpoints = match charter.checkpoints.and_then(|keep| Value::try_from(keep).ok()) {
         Some(keep) => format!("checkpoints = {keep}"),
         None => r#"# checkpoints = "every-slice""#.into(),
@@ -23,7 +23,7 @@ site = {number}
 # Where it dials hub-1 onwards. Hubs never dial a site.
 hubs = {hubs}
 
-# How long it may serve without hearing from a hub. The same at every node.
+# How long it may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
 # Predictions are refused while a smaller share of the federation's records is serving.
@@ -68,11 +68,12 @@ hub = {number}
 # Where sites dial in.
 listen = "{listen}"
 
-# How long a site may serve without hearing from a hub. The same at every node.
+# How long a site may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
 [founding]
-# With features.toml and learner.toml, what the federation started out with. The same at every hub.
+# With features.toml and learner.toml, what the federation started out with. None of it can be edited:
+# use `tamsin model propose`.
 learner = {learner}
 seed = {seed}
 shards = {shards}

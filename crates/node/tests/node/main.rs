@@ -5,6 +5,7 @@ mod access;
 mod folders;
 mod https;
 mod links;
+mod tampering;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -83,15 +83,16 @@ pub async fn run(args: Args) -> Result<()> {
     if faults.is_empty() {
         faults.extend(Fault::value_variants().iter().filter(|fault| fault.is_survivable_with(spec.hubs)));
     }
-    let twin = Cluster::init(&program, Spec { hubs: 1, ..spec.clone() })?;
     let cluster;
     let subject = match &args.cluster {
         Some(dir) => Subject::Remote(dir),
         None => {
-            cluster = Cluster::launch(program, spec).await?;
+            cluster = Cluster::launch(&program, spec.clone()).await?;
             Subject::Local(&cluster, &faults)
         }
     };
+    let twin_of = format!("--twin-of={}", subject.dir().display());
+    let twin = Cluster::init(program, Spec { hubs: 1, ..spec }.with([twin_of]))?;
     let run = tamsin_chaos::run(subject, &twin, settings, &args.record, |news| eprintln!("{news}"));
     let outcome =
         crate::interrupt::unless_interrupted(run).await.and_then(|()| pronounce(&args.record, args.json));

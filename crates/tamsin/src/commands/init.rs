@@ -38,6 +38,9 @@ pub struct Args {
     /// Keep the ledger in your own etcd cluster
     #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     etcd: Vec<String>,
+    /// Use the token key and the sites' secrets of the federation in DIR, as a test's twin must
+    #[arg(long, value_name = "DIR", hide = true)]
+    twin_of: Option<PathBuf>,
     /// Keep only each shard's last checkpoint, or one after every slice [default: what suits the learner]
     #[arg(long, help_heading = "Model", value_parser = keep())]
     checkpoints: Option<Keep>,
@@ -49,7 +52,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { dir, sites, hubs, lease, base_port, hosts, etcd, checkpoints, .. } = args;
+    let Args { dir, sites, hubs, lease, base_port, hosts, etcd, twin_of, checkpoints, .. } = args;
     let Course { recipe, layout } = args.course.course(None)?;
     let learner = tamsin_worker::learner(&recipe, None)?;
     anyhow::ensure!(
@@ -57,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
         "{} erases by replaying slices, so it needs --checkpoints every-slice",
         recipe.learner
     );
-    let plan = Plan { sites, hubs, layout, checkpoints, recipe, lease, base_port, hosts, etcd };
+    let plan = Plan { sites, hubs, layout, checkpoints, recipe, lease, base_port, hosts, etcd, twin_of };
     let directory = tamsin_node::init(&dir, &plan)?;
     if let Some(worker) = &args.course.worker {
         let identity = Identity::in_recipe(&plan.recipe)?;

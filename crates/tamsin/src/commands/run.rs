@@ -54,10 +54,12 @@ async fn serve(node: Node) -> anyhow::Result<()> {
     match node {
         Node::Site(config) => {
             let listener = tamsin_api::listen(config.listen)?;
+            config.claim_data()?;
             Ok(tamsin_api::serve(listener, Site::start(config)?).await?)
         }
         Node::Hub(config) => {
             let listener = tamsin_api::listen(config.https_listen)?;
+            config.claim_data()?;
             let (hub, failure) = Hub::start(&config).await?;
             tokio::select! {
                 error = failure => Err(error.into()),

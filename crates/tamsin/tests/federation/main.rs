@@ -13,6 +13,7 @@ mod history;
 mod http;
 mod interface;
 mod intruders;
+mod keys;
 mod membership;
 mod resharding;
 mod secrecy;

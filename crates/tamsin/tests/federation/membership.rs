@@ -6,10 +6,12 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use tamsin_client::shapes::State;
 use tamsin_client::{Client, retry};
-use tamsin_node::SiteConfig;
+use tamsin_node::{InvitationFile, SiteConfig};
+use tamsin_protocol::Decree;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, settle};
 
 use crate::TAMSIN;
+use crate::keys::refuses;
 use crate::support::{stays, tamsin};
 
 /// Invites, joins and starts `site-{number}`, on a port that site 1 has and does not use.
@@ -80,6 +82,26 @@ async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
     for file in hub_files {
         assert!(!fs::read(&file)?.windows(32).any(|bytes| bytes == raw_key), "{file:?}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_refuses_a_wrong_token_key_and_a_wrong_identity() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
+    admit(&cluster, "site-1", 2)?;
+    cluster.kill("site-2");
+    cluster.edit("site-2", "identity.key", |_| "0".repeat(64))?;
+    refuses(&cluster, "site-2", "identity.key does not match").await?;
+
+    let inviter = SiteConfig::open(&cluster.dir().join("site-1"))?;
+    let (file, mut invitation) = InvitationFile::issue(&inviter, PATIENCE);
+    invitation.masked_token_key[0] ^= 1;
+    cluster.kill("site-1");
+    let site = tamsin_site::Site::start(inviter)?;
+    let invite = || async { Ok(site.govern(Decree::Invite(invitation)).await?) };
+    eventually("the invitation to be in the ledger", PATIENCE, invite).await?;
+    fs::write(cluster.scratch().join("damaged"), serde_json::to_vec(&file)?)?;
+    tamsin(cluster.dir(), "join ../new-3 --invitation ../damaged").fails(1, "not the federation's");
     Ok(())
 }
 

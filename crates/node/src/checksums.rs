@@ -1,0 +1,61 @@
+//! `checksums.json`: whose folder this is, and a digest of each key and certificate that it was made with.
+//!
+//! Any 32 bytes make a key, so a damaged or misplaced one works as well as the right one, and gives wrong
+//! answers. `trust.json` pins what all nodes share. This file pins what belongs to one.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::Digest;
+
+use crate::error::require_match;
+use crate::files::{self, Draft};
+use crate::{Error, Trust};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checksums {
+    format: u32,
+    federation: String,
+    node: String,
+    files: BTreeMap<String, Digest>,
+}
+
+impl Checksums {
+    /// Adds to the folder of `node` the checksums of the keys and certificates in it.
+    pub fn add_to(folder: &mut Draft, trust: &Trust, node: &str) {
+        let pinned = folder.files().filter(|(name, _)| name.ends_with(".key") || name.ends_with(".pem"));
+        let checksums = Self {
+            format: files::FORMAT,
+            federation: trust.origin.clone(),
+            node: node.into(),
+            files: pinned.map(|(name, text)| (name.into(), digest(text))).collect(),
+        };
+        let text = serde_json::to_string_pretty(&checksums).expect("strings always serialize");
+        folder.public(files::CHECKSUMS, text + "\n");
+    }
+
+    /// Requires that `folder` was made for the federation of `trust` and for the `node` that its `settings`
+    /// file names, and that each of `names` is the file that it was made with.
+    pub fn verify<'a>(
+        folder: &Path,
+        trust: &Trust,
+        (settings, node): (&str, &str),
+        names: impl IntoIterator<Item = &'a str>,
+    ) -> Result<(), Error> {
+        let made: Self = files::read_json(&folder.join(files::CHECKSUMS))?;
+        let check = |name, matches| require_match(matches, &folder.join(name), files::CHECKSUMS);
+        check(files::TRUST, made.federation == trust.origin)?;
+        check(settings, made.node == node)?;
+        names.into_iter().try_for_each(|name| {
+            check(name, made.files.get(name) == Some(&digest(&files::read(&folder.join(name))?)))
+        })
+    }
+}
+
+/// Some ways of copying a file change its line endings.
+fn digest(text: &str) -> Digest {
+    let words: Vec<_> = text.split_ascii_whitespace().map(str::as_bytes).collect();
+    Digest::of("tamsin file checksum 1", &words)
+}
