@@ -28,6 +28,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 
 - [One leader, three writes](one-leader-three-writes.md): how erasures, versions and leases are ordered.
 - [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
+- [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 

@@ -28,6 +28,8 @@ ever held. The hub learns when a token's records change, though not how many the
 
 ## When lost records count as back
 
+**Overturned** by [loss by content](loss-by-content.md): this rule let rows and corrections go silently.
+
 An equal digest proves it, but an EHR's resend usually has newer hours too, and a digest cannot show that one
 set contains another. The first rule therefore took any request with at least as many of the patient's rows
 as were confirmed. That was wrong: the patient's next hours, or a new stay, passed for the lost ones and

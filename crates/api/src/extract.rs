@@ -172,13 +172,17 @@ impl<S: Sync> FromRequest<S> for Patients {
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         let Object(PatientIds { patient_ids }, room) = Object::from_request(request, state).await?;
-        limit_ids(patient_ids.len())?;
-        let checked = patient_ids.into_iter().enumerate().map(|(index, id)| {
-            PatientId::new(id)
-                .ok_or_else(|| Refusal::Invalid(format!("patient_ids[{index}] must have 1 to 128 bytes")))
-        });
-        Ok(Self(checked.collect::<Result<_>>()?, room))
+        Ok(Self(check_ids(patient_ids)?, room))
     }
+}
+
+pub fn check_ids(patient_ids: Vec<String>) -> Result<Vec<PatientId>> {
+    limit_ids(patient_ids.len())?;
+    let checked = patient_ids.into_iter().enumerate().map(|(index, id)| {
+        PatientId::new(id)
+            .ok_or_else(|| Refusal::Invalid(format!("patient_ids[{index}] must have 1 to 128 bytes")))
+    });
+    checked.collect()
 }
 
 pub fn limit_ids(count: usize) -> Result<()> {

@@ -175,6 +175,18 @@ impl Client {
         Ok(self.post::<Placements>("/v1/placements", &exposed(patients)).await?.placements)
     }
 
+    /// Which of up to [`IDS_MAX`] patients must be sent again.
+    pub async fn missing(&self, patients: &[PatientId]) -> Result<Missing, Error> {
+        self.post("/v1/records/missing", &exposed(patients)).await
+    }
+
+    /// Gives up the missing records of up to [`IDS_MAX`] patients, or else of all. Says of how many it did.
+    pub async fn write_off(&self, patients: Option<&[PatientId]>) -> Result<u64, Error> {
+        let patient_ids = exposed(patients.unwrap_or_default()).patient_ids;
+        let whose = WriteOff { patient_ids, all: patients.is_none() };
+        Ok(self.post::<WrittenOff>("/v1/records/write-off", &whose).await?.written_off)
+    }
+
     /// What a version was merged from.
     pub async fn version(&self, model_version: Digest) -> Result<Version, Error> {
         self.get(&format!("/v1/versions/{model_version}")).await

@@ -221,6 +221,34 @@ pub struct Placements {
     pub placements: Vec<Vec<Placement>>,
 }
 
+/// Whose records a site needs again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Missing {
+    /// In request order: whether the site lacks a row or a correction that it acknowledged, or cannot tell.
+    pub missing: Vec<bool>,
+    /// Of how many patients that is so, whether or not the request named them.
+    pub patients_missing: u64,
+}
+
+/// Whose missing records to give up. Give one of the two fields.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+#[schema(examples(json!({"patient_ids": ["MRN-0012345"]})))]
+pub struct WriteOff {
+    /// These patients'.
+    #[schema(max_items = 50_000)]
+    pub patient_ids: Vec<String>,
+    /// Everyone's, including those whose ids the source no longer has.
+    pub all: bool,
+}
+
+/// What a write-off did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WrittenOff {
+    /// How many patients lacked something, and now count as whole.
+    pub written_off: u64,
+}
+
 /// What a version was merged from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Version {

@@ -83,8 +83,10 @@ impl Inspection {
         for (token, stay) in stays {
             charts.entry(token).or_default().merge(secret.encounter(token, &stay.encounter), &stay.rows);
         }
-        let frames =
-            charts.iter().map(|(&token, chart)| (token, Frame::new(&secret, token, 0, chart))).collect();
+        let frames = charts
+            .iter()
+            .map(|(&token, chart)| (token, Frame::new(&secret, token, 0, chart, &Default::default())))
+            .collect();
         let (tokens, checkpoints) = (charts.into_keys().collect(), BTreeSet::new());
         Self { tokens, stray_bytes: 0, checkpoints, frames, site: SiteId(1), secret, course }
     }

@@ -78,6 +78,9 @@ impl Foreman {
             let was_damaged = index.damaged.contains(&change.token);
             let old = index.insert(change.token, entry).map(|old| old.summary.fingerprint);
             drop(index);
+            if was_damaged {
+                (self.report)(Report::Damaged(vec![change.token]));
+            }
             change.before = match (old, change.before) {
                 (None, _) => Before::Nothing,
                 // Training may have gone on without them, even if the very same records are back.

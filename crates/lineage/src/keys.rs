@@ -1,6 +1,7 @@
 //! Hashes keyed with the site's secret, which let nobody else test a guess at its records.
 
 use tamsin_learn::Seed;
+use tamsin_protocol::holding::RowHash;
 use tamsin_protocol::{Digest, ShardHead, Token};
 use tamsin_records::Row;
 
@@ -29,11 +30,11 @@ impl Secret {
         self.short_hash("encounter", &[&token.0, id.as_bytes()])
     }
 
-    /// One stay's part of [`tamsin_protocol::Holding::beginnings`]: a bit in each of its four bytes.
-    pub fn beginning(&self, encounter: u128, rows: &[Row]) -> u32 {
-        let Some(first) = rows.first() else { return 0 };
-        let hash = self.hash("beginning", &[&encounter.to_le_bytes(), &first.hour.to_le_bytes()]);
-        u32::from_le_bytes(std::array::from_fn(|index| 1 << (hash.0[index] % 8)))
+    /// Stands for one row of the stay that has this [`Self::encounter`].
+    pub fn row(&self, stay: u128, row: &Row) -> RowHash {
+        let (values, label) = (row.values.map(f32::to_le_bytes), [u8::from(row.label == Some(true))]);
+        let fields = [&stay.to_le_bytes()[..], &row.hour.to_le_bytes(), values.as_flattened(), &label];
+        RowHash { stay, hour: row.hour, hash: self.short_hash("row", &fields) }
     }
 
     /// Seeds the noise of the contribution that is made of these checkpoints.

@@ -47,5 +47,6 @@ pub use forecast::{Forecast, Scenario};
 pub use load::{Loaded, Patient};
 pub use placement::Placement;
 pub use status::{Link, ShardState, ShardStatus, Status};
+pub use store::Scrub;
 pub use tamsin_protocol::Keep;
 pub use workshop::{Report, Settings, Workshop};

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tamsin_protocol::holding::{Corrections, Load};
 use tamsin_protocol::{Holding, Token};
 use tamsin_records::Stay;
 
@@ -57,12 +58,32 @@ struct Merged {
     needs_writing: bool,
 }
 
-/// Lets one portion at a time read, merge and write, so that two loads of a patient both count.
-#[derive(Default)]
-pub(crate) struct Loader(Mutex<()>);
+/// What a load does about records that are still missing after it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Losses {
+    Carry,
+    WriteOff,
+}
+
+pub(crate) struct Loader {
+    /// Lets one portion at a time read, merge and write, so that two loads of a patient both count.
+    turn: Mutex<()>,
+    /// Names this process in the holdings that it makes.
+    run: u32,
+}
 
 impl Loader {
-    pub fn load(&self, tools: &Tools, inbox: &Inbox, patients: Vec<Patient>) -> Result<Loaded, Error> {
+    pub fn new() -> Self {
+        Self { turn: Mutex::default(), run: getrandom::u32().expect("the system has randomness") }
+    }
+
+    pub fn load(
+        &self,
+        tools: &Tools,
+        inbox: &Inbox,
+        patients: Vec<Patient>,
+        losses: Losses,
+    ) -> Result<Loaded, Error> {
         let mut distinct = BTreeMap::<Token, Patient>::new();
         for patient in patients {
             match distinct.get_mut(&patient.token) {
@@ -79,19 +100,50 @@ impl Loader {
                 if !inbox.await_backlog(BACKLOG_BYTES, BACKLOG_PATIENCE) {
                     return Err(Error::Busy);
                 }
-                let _turn = self.0.lock();
+                let _turn = self.turn.lock();
+                let merged = portion.iter().map(|patient| self.merge(tools, patient, losses));
+                let written = merged
+                    .collect::<Result<Vec<_>, _>>()
+                    .and_then(|merged| write(tools, inbox, &merged, &mut loaded));
                 // Even a portion that fails may have found damage, or left bytes to clear away.
-                write(tools, inbox, &portion, &mut loaded).inspect_err(|_| inbox.post(|_| ()))?;
+                written.inspect_err(|_| inbox.post(|_| ()))?;
                 (portion, rows) = (Vec::new(), 0);
             }
         }
         Ok(loaded)
     }
+
+    fn merge(&self, tools: &Tools, patient: &Patient, losses: Losses) -> Result<Merged, Error> {
+        let (Tools { store, secret, .. }, &Patient { token, confirmed, .. }) = (tools, patient);
+        let old = store.read(token)?;
+        let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
+        let before = chart.hashes(secret);
+        let merge = |stay: &Stay| chart.merge(secret.encounter(token, &stay.encounter), &stay.rows);
+        let rows_changed = patient.stays.iter().map(merge).sum();
+
+        let frameless =
+            || store.index.read().frameless.get(&token).map(|&last| (last, Corrections::default()));
+        let last = old.as_ref().map(Frame::notes).or_else(frameless);
+        let (after, write_off) = (chart.hashes(secret), losses == Losses::WriteOff);
+        let notes =
+            Load { run: self.run, confirmed, last, before: &before, after: &after, write_off }.holding();
+        let frame = store.frame(token, &chart, &notes);
+        if after.is_empty() {
+            store.index.write().frameless.insert(token, frame.summary.holding);
+        }
+        let is_held =
+            old.as_ref().is_some_and(|old| old.summary == frame.summary) && store.is_fully_held(token);
+        Ok(Merged {
+            frame,
+            before: old.map_or(Before::Nothing, Before::Records),
+            rows_sent: patient.rows() as u64,
+            rows_changed,
+            needs_writing: !is_held && !after.is_empty(),
+        })
+    }
 }
 
-fn write(tools: &Tools, inbox: &Inbox, patients: &[Patient], loaded: &mut Loaded) -> Result<(), Error> {
-    let merged: Vec<Merged> =
-        patients.iter().map(|patient| merge(tools, patient)).collect::<Result<_, _>>()?;
+fn write(tools: &Tools, inbox: &Inbox, merged: &[Merged], loaded: &mut Loaded) -> Result<(), Error> {
     let changed = || merged.iter().filter(|merged| merged.needs_writing);
     if changed().next().is_some() {
         let befores: BTreeMap<Token, &Before> =
@@ -105,54 +157,14 @@ fn write(tools: &Tools, inbox: &Inbox, patients: &[Patient], loaded: &mut Loaded
         })?;
     }
     let index = tools.store.index.read();
-    for Merged { frame, rows_sent, rows_changed, .. } in &merged {
+    for Merged { frame, rows_sent, rows_changed, .. } in merged {
         if index.suppressed.contains(&frame.token) {
             loaded.suppressed += rows_sent;
         } else {
             loaded.stored += rows_changed;
             loaded.unchanged += rows_sent - rows_changed;
-            loaded.holdings.push((frame.token, frame.summary.holding()));
+            loaded.holdings.push((frame.token, frame.summary.holding));
         }
     }
     Ok(())
-}
-
-fn merge(tools: &Tools, patient: &Patient) -> Result<Merged, Error> {
-    let old = tools.store.read(patient.token)?;
-    let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
-    let (mut rows_changed, mut beginnings) = (0, 0);
-    for stay in &patient.stays {
-        let encounter = tools.secret.encounter(patient.token, &stay.encounter);
-        rows_changed += chart.merge(encounter, &stay.rows);
-        beginnings |= tools.secret.beginning(encounter, &stay.rows);
-    }
-    let mut frame = tools.store.frame(patient.token, &chart);
-    let rows_sent = patient.rows() as u64;
-    let held = old.as_ref().map(|old| old.summary);
-    // A digest cannot show that a request has all that was confirmed and more, so this goes by its shape.
-    let resent =
-        (patient.confirmed).is_some_and(|it| rows_sent >= it.rows.into() && it.beginnings & !beginnings == 0);
-    frame.summary.revision =
-        revision(held.map(|held| held.holding()), patient.confirmed, frame.summary.holding(), resent);
-    let needs_writing = held != Some(frame.summary) || !tools.store.is_fully_held(patient.token);
-    Ok(Merged {
-        frame,
-        before: old.map_or(Before::Nothing, Before::Records),
-        rows_sent,
-        rows_changed,
-        needs_writing,
-    })
-}
-
-/// The revision of `merged`: zero for as long as records that were `confirmed` may be missing from it.
-fn revision(held: Option<Holding>, confirmed: Option<Holding>, merged: Holding, resent: bool) -> u32 {
-    let covered = confirmed.is_none_or(|confirmed| held.is_some_and(|held| held.covers(&confirmed)));
-    let restored = resent || confirmed.is_some_and(|it| merged.digest == it.digest);
-    match held {
-        Some(held) if covered && held.digest == merged.digest => held.revision,
-        _ if covered || restored => {
-            held.iter().chain(&confirmed).map(|it| it.revision).max().unwrap_or(0) + 1
-        }
-        _ => 0,
-    }
 }

@@ -33,6 +33,7 @@ impl Tools {
 
 /// What the store held of a patient until now.
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "the records that it points to are far larger")]
 pub(crate) enum Before {
     Nothing,
     Records(Frame),

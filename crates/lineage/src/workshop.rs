@@ -16,11 +16,11 @@ use crate::inbox::{Inbox, Orders};
 use crate::journal::Journal;
 use crate::keys::Secret;
 use crate::lineages::Courses;
-use crate::load::Loader;
+use crate::load::{Loader, Losses};
 use crate::store::Store;
 use crate::sweep::Sweeper;
 use crate::trainer::Tools;
-use crate::{Course, Error, Keep, Link, Loaded, Patient, Placement, Status};
+use crate::{Course, Error, Keep, Link, Loaded, Patient, Placement, Scrub, Status};
 
 /// Where and how a workshop works.
 #[derive(Clone)]
@@ -114,7 +114,7 @@ impl Workshop {
         let foreman =
             thread::Builder::new().name("tamsin-foreman".to_owned()).spawn(|| foreman.run(leftovers));
         let foreman = Some(foreman.expect("the system has room for a thread"));
-        Ok(Self { tools, inbox, loader: Loader::default(), foreman, locks: Vec::new() })
+        Ok(Self { tools, inbox, loader: Loader::new(), foreman, locks: Vec::new() })
     }
 
     /// Contributes for `serving`, trains `candidate` beside it, and collects all other lineages.
@@ -143,7 +143,22 @@ impl Workshop {
     /// Stores records, and returns once they are durable. After an error some may be stored; sending them
     /// all again is safe.
     pub fn load(&self, patients: Vec<Patient>) -> Result<Loaded, Error> {
-        self.loader.load(&self.tools, &self.inbox, patients)
+        self.loader.load(&self.tools, &self.inbox, patients, Losses::Carry)
+    }
+
+    /// As [`Self::load`], and whatever is then still missing of these patients is given up for good.
+    pub fn write_off(&self, patients: Vec<Patient>) -> Result<Loaded, Error> {
+        self.loader.load(&self.tools, &self.inbox, patients, Losses::WriteOff)
+    }
+
+    /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged is restored
+    /// from the mirror, or else dropped from training and reported.
+    pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
+        let read = self.tools.store.scrub(scrub);
+        if self.tools.store.has_damage() {
+            self.inbox.post(|_| ());
+        }
+        read
     }
 
     /// What is durable and not known to be damaged, in order of token.
@@ -152,13 +167,13 @@ impl Workshop {
         index
             .entries
             .keys()
-            .filter_map(|&token| Some((token, index.intact(token)?.summary.holding())))
+            .filter_map(|&token| Some((token, index.intact(token)?.summary.holding)))
             .collect()
     }
 
     /// One patient's entry in [`Self::holdings`].
     pub fn holding(&self, token: Token) -> Option<Holding> {
-        self.tools.store.index.read().intact(token).map(|entry| entry.summary.holding())
+        self.tools.store.index.read().intact(token).map(|entry| entry.summary.holding)
     }
 
     /// Where the lineage that contributes has each patient; nowhere if they are not held.

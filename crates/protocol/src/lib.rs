@@ -7,6 +7,7 @@
 
 mod admission;
 mod entry;
+pub mod holding;
 pub mod hub;
 mod message;
 mod model;
@@ -22,11 +23,12 @@ pub use entry::{
     Charter, Decree, Departure, Entry, Event, Fact, Header, Lessee, Publication, Request, SeatChange,
     UnreadableEntry,
 };
+pub use holding::{Holding, Seal};
 pub use message::{Call, CallId, Hello, Listing, Reply, ToHub, ToSite, Version, Welcome};
 pub use model::{
     Contribution, Course, Courses, Keep, Layout, Manifest, Part, Purge, Recipe, Retirement, ShardHead,
 };
-pub use names::{Digest, Holding, MalformedName, MalformedSite, Millis, Position, Seal, SiteId, Token};
+pub use names::{Digest, MalformedName, MalformedSite, Millis, Position, SiteId, Token};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
 pub use state::{Erasure, Erasures, List, Member, Seat, State};
 pub use statement::{Attestation, Commitment, Presence, SignedHead, Signer};

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::{
     Contribution, Digest, Holding, Manifest, Membership, Purge, Request, ShardHead, SignedHead, Token, site,
 };
@@ -98,11 +99,9 @@ impl Workshop {
     ) -> Vec<(Token, Holding)> {
         let mut holdings = Vec::new();
         for (token, confirmed) in enrolled.into_iter().filter(|(token, _)| !self.suppressed.has(*token)) {
-            let revision = confirmed.map_or(0, |confirmed| confirmed.revision) + 1;
-            holdings.push((
-                token,
-                *disk.records.entry(token).or_insert(Holding { revision, rows: 1, beginnings: 1, digest: 1 }),
-            ));
+            let after = &[RowHash { stay: 1, hour: 1, hash: 1 }];
+            let load = Load { run: 0, confirmed, last: None, before: &[], after, write_off: false };
+            holdings.push((token, *disk.records.entry(token).or_insert(load.holding().0)));
         }
         disk.held |= holdings.iter().map(|&(token, _)| token).collect();
         self.dirty = true;

@@ -12,10 +12,10 @@ mod journal;
 mod layout;
 mod links;
 mod proofs;
+mod records;
 mod serving;
 mod status;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::time::Duration;
@@ -23,28 +23,18 @@ use std::time::Duration;
 use driver::{Driver, Input};
 pub use error::{Error, StartError};
 use journal::Journal;
+pub use records::Loaded;
 use serving::Serving;
 pub use serving::{Impatience, Served};
 pub use status::Status;
 use tamsin_learn::Model;
-use tamsin_lineage::{Patient, Placement, Workshop};
+use tamsin_lineage::{Placement, Workshop};
 use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_TOKENS_MAX;
 use tamsin_protocol::site::{self as rules, Errand, Outcome};
 use tamsin_protocol::{Answer, Decree, ErasureStatus, Lessee, Query, Reply, SiteId, Stage, Token};
-use tamsin_records::{Batch, PatientId, Stay};
+use tamsin_records::PatientId;
 use tokio::sync::{mpsc, oneshot};
-
-/// What became of the rows of a load.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Loaded {
-    /// New or corrected.
-    pub stored: u64,
-    /// Held already.
-    pub unchanged: u64,
-    /// Of erased patients.
-    pub suppressed: u64,
-}
 
 /// A running site.
 #[derive(Clone)]
@@ -90,6 +80,7 @@ impl Site {
         links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));
+        tokio::spawn(records::scrub(Arc::clone(&site.workshop)));
         Ok(site)
     }
 
@@ -115,44 +106,6 @@ impl Site {
         ask: impl Fn(&dyn Model, Impatience) -> Option<T>,
     ) -> Result<Served<T>, Error> {
         self.serving.predict_batch(ask)
-    }
-
-    /// Stores records, and returns once they and the ledger's note of them are durable.
-    pub async fn load(&self, batch: Batch) -> Result<Loaded, Error> {
-        let mut patients: BTreeMap<Token, Vec<Stay>> = BTreeMap::new();
-        let mut rows_sent: BTreeMap<Token, u64> = BTreeMap::new();
-        for (rows, stay) in batch.rows_sent().into_iter().zip(batch.stays) {
-            let token = self.config.token_key.token(&stay.patient);
-            patients.entry(token).or_default().push(stay);
-            *rows_sent.entry(token).or_default() += rows;
-        }
-        let (mut stored, mut held) = (0, 0);
-        while !patients.is_empty() {
-            let tokens: Vec<Token> = patients.keys().copied().take(CALL_TOKENS_MAX).collect();
-            let enrolled = match self.run(Errand::Enrol(tokens.clone())).await? {
-                Outcome::Enrolled(enrolled) => enrolled,
-                Outcome::Reply(reply) => return Err(reply.into()),
-            };
-            let enrolled: Vec<Patient> = (enrolled.into_iter())
-                .filter_map(|(token, confirmed)| {
-                    Some(Patient { token, stays: patients.remove(&token)?, confirmed })
-                })
-                .collect();
-            // The others are erased.
-            tokens.iter().for_each(|token| drop(patients.remove(token)));
-
-            let (workshop, entered) = (Arc::clone(&self.workshop), self.loads.enter().await);
-            let loaded = tokio::task::spawn_blocking(move || {
-                let _entered = entered;
-                workshop.load(enrolled)
-            })
-            .await
-            .map_err(|_| Error::stopping())??;
-            stored += loaded.stored;
-            held += loaded.holdings.iter().filter_map(|(token, _)| rows_sent.remove(token)).sum::<u64>();
-            self.done(Errand::Confirm(loaded.holdings)).await?;
-        }
-        Ok(Loaded { stored, unchanged: held - stored, suppressed: rows_sent.values().sum() })
     }
 
     /// Accepts erasures, durably here and on a quorum of hubs, and then waits for a stage if asked to.
@@ -257,7 +210,7 @@ impl Site {
     async fn call(&self, errand: Errand) -> Result<Reply, Error> {
         match self.run(errand).await? {
             Outcome::Reply(reply) => Ok(reply),
-            Outcome::Enrolled(_) => unreachable!("only `load` enrols patients"),
+            Outcome::Enrolled(_) => unreachable!("only `store` enrols patients"),
         }
     }
 

@@ -3,6 +3,7 @@
 mod commands;
 mod course;
 mod exit;
+mod ids;
 mod interrupt;
 mod progress;
 mod target;

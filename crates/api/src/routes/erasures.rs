@@ -116,7 +116,7 @@ pub async fn preview(
             tokens.iter().zip(workshop.placements(&tokens)).zip(erasures).map(|((&id, places), erasure)| {
                 PatientPreview {
                     id,
-                    records: workshop.holding(id).map_or(0, |holding| holding.rows),
+                    records: workshop.holding(id).map_or(0, |holding| holding.rows()),
                     placements: places.iter().map(records::shown).collect(),
                     erasure: erasure.as_ref().map(shown),
                 }

@@ -42,6 +42,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(erasures::lookup))
                 .routes(routes!(erasures::preview))
                 .routes(routes!(records::placements))
+                .routes(routes!(records::missing))
                 .routes(routes!(model::model))
                 .routes(routes!(lineage::version))
                 .routes(routes!(lineage::contribution))
@@ -59,7 +60,10 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(proof::entry))
                 .routes(routes!(proof::keys)),
         ),
-        (Lane::new(&[Admin], 16), group().routes(routes!(recovery::consent))),
+        (
+            Lane::new(&[Admin], 16),
+            group().routes(routes!(recovery::consent)).routes(routes!(records::write_off)),
+        ),
         (
             Lane::new(&[Admin], 4),
             group().routes(routes!(model::propose, model::abandon)).routes(routes!(model::switch)),

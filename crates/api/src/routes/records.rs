@@ -2,12 +2,12 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
-use tamsin_client::shapes::{Loaded, PatientIds, Placement, Placements};
+use tamsin_client::shapes::{Loaded, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff};
 use tamsin_records::Labels;
 
-use crate::extract::{Patients, Who, table};
+use crate::extract::{Object, Patients, Who, check_ids, table};
 use crate::openapi::Table;
-use crate::problem::Result;
+use crate::problem::{Refusal, Result};
 use crate::{App, pools};
 
 /// Load records
@@ -25,6 +25,48 @@ pub async fn load(State(app): State<App>, request: Request) -> Result<Json<Loade
     let writing = tokio::spawn(async move { (app.site.load(batch).await, room).0 });
     let loaded = writing.await.expect("loading neither panics nor is cancelled")?;
     Ok(Json(Loaded { stored: loaded.stored, unchanged: loaded.unchanged, suppressed: loaded.suppressed }))
+}
+
+/// Ask which patients must be sent again
+///
+/// While the status says `records_missing`, this tells whose records they are. The site keeps no ids, so it can
+/// only choose among those that it is given.
+#[utoipa::path(
+    post, path = "/v1/records/missing", tag = "records", request_body = PatientIds,
+    responses((status = 200, description = "One answer for each patient.", body = Missing))
+)]
+pub async fn missing(
+    State(app): State<App>,
+    Who(caller): Who,
+    Patients(ids, _room): Patients,
+) -> Result<Json<Missing>> {
+    tracing::info!(who = caller.name, patients = ids.len(), "missing records looked up");
+    let tokens = app.site.missing().await?;
+    let asked = pools::urgent(move || app.site.tokens(&ids)).await;
+    let missing = asked.iter().map(|token| tokens.contains(token)).collect();
+    Ok(Json(Missing { missing, patients_missing: tokens.len() as u64 }))
+}
+
+/// Give up records that cannot be sent again
+///
+/// What the site now holds of these patients counts as all that there is. Use it when the source has deleted or
+/// changed the lost rows. No record is removed.
+#[utoipa::path(
+    post, path = "/v1/records/write-off", tag = "records", request_body = WriteOff,
+    responses((status = 200, description = "The ledger has noted it.", body = WrittenOff))
+)]
+pub async fn write_off(
+    State(app): State<App>,
+    Who(caller): Who,
+    Object(WriteOff { patient_ids, all }, _room): Object<WriteOff>,
+) -> Result<Json<WrittenOff>> {
+    if all != patient_ids.is_empty() {
+        return Err(Refusal::Invalid("give either `patient_ids` or `all`".into()));
+    }
+    let ids = check_ids(patient_ids)?;
+    let written_off = app.site.write_off((!all).then_some(&ids)).await? as u64;
+    tracing::warn!(who = caller.name, patients = written_off, "missing records written off");
+    Ok(Json(WrittenOff { written_off }))
 }
 
 /// Find patients' shards and slices at this site

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_node::Trust;
 use tamsin_proof::{Certificate, Content, Evidence, Notary, Order, Signed};
+use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::hub::{self, Hub, Write};
 use tamsin_protocol::site::{self, Disk, Errand, Site};
 use tamsin_protocol::{
@@ -28,6 +29,11 @@ fn key(seed: u8) -> SigningKey {
 fn course(seed: u64) -> Course {
     let recipe = Recipe { learner: "any".into(), seed, features: String::new(), settings: String::new() };
     Course { recipe, layout: Layout { shards: 1, slices: 1 } }
+}
+
+fn first_holding() -> Holding {
+    let after = &[RowHash { stay: 1, hour: 1, hash: 1 }];
+    Load { run: 1, confirmed: None, last: None, before: &[], after, write_off: false }.holding().0
 }
 
 struct EmptyDisk;
@@ -125,7 +131,7 @@ impl Hospital {
             Errand::Govern(Decree::Invite(Ticket(key(2)).invitation(ORIGIN, &key(1), [0; 32], 0))),
             Errand::Query(Query::Version(Digest::default())),
             Errand::Erase(vec![PATIENT]),
-            Errand::Confirm(vec![(PATIENT, Holding { revision: 1, rows: 1, beginnings: 1, digest: 1 })]),
+            Errand::Confirm(vec![(PATIENT, first_holding())]),
             Errand::Enrol(vec![PATIENT]),
         ];
         Self { rules, errands, now: 0 }

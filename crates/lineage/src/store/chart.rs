@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use tamsin_protocol::holding::RowHash;
 use tamsin_records::{MEASUREMENT_COUNT, Row};
+
+use crate::keys::Secret;
 
 /// A row's mask has a bit for each measurement that is present, and then this one for its label.
 const LABEL_BIT: u64 = 1 << MEASUREMENT_COUNT;
@@ -33,6 +36,14 @@ impl Chart {
             changed += 1;
         }
         changed
+    }
+
+    /// A hash of each row, in order.
+    pub fn hashes(&self, secret: &Secret) -> Vec<RowHash> {
+        self.stays
+            .iter()
+            .flat_map(|(&stay, rows)| rows.iter().map(move |row| secret.row(stay, row)))
+            .collect()
     }
 
     /// The stays that `other` lacks, or has with other rows.

@@ -11,7 +11,7 @@ use crate::disk::Disk;
 use crate::keys::Secret;
 use crate::{Error, salvage};
 
-const FORMAT: &str = "v1";
+const FORMAT: &str = "v2";
 
 /// Names a segment file.
 pub(super) type SegmentId = u64;

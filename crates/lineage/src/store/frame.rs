@@ -1,15 +1,16 @@
 //! One patient's records as they lie in a segment file.
 //!
 //! ```text
-//! magic 4 | body length 4 | token 16 | sequence 8 | revision 4 | rows 4 | beginnings 4
-//!   | fingerprint 16 | check 16 | body
+//! magic 4 | body length 4 | token 16 | sequence 8 | rows 4 | fingerprint 16 | notes length 4 | notes
+//!   | check 16 | body
 //! ```
 //!
-//! The check covers the header and the fingerprint covers the body. Both are keyed, so a client cannot
+//! The check covers all before it, and the fingerprint covers the body. Both are keyed, so a client cannot
 //! send measurements that a scan would take for a frame.
 
 use std::sync::Arc;
 
+use tamsin_protocol::holding::Corrections;
 use tamsin_protocol::{Holding, Token};
 
 use super::chart::{Chart, take};
@@ -18,7 +19,7 @@ use crate::keys::Secret;
 /// Frames start at multiples of this, which is how a scan finds the next one after damage.
 pub(super) const ALIGNMENT_BYTES: usize = 16;
 const MAGIC: [u8; 4] = *b"TRF1";
-const CHECKED_BYTES: usize = 60;
+const HEADER_BYTES: usize = 56;
 
 /// What the index keeps of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,15 +27,8 @@ pub(crate) struct Summary {
     /// A keyed hash of the token and all the records.
     pub fingerprint: u128,
     pub rows: u32,
-    pub beginnings: u32,
-    pub revision: u32,
-}
-
-impl Summary {
-    pub fn holding(&self) -> Holding {
-        let Self { fingerprint, rows, beginnings, revision } = *self;
-        Holding { revision, rows, beginnings, digest: fingerprint as u64 }
-    }
+    /// It depends on the order of past loads, so training must never read it.
+    pub holding: Holding,
 }
 
 /// A patient's encoded records, known to be intact.
@@ -44,23 +38,31 @@ pub(crate) struct Frame {
     /// Of two frames of one patient, the later has the greater sequence number.
     pub sequence: u64,
     pub summary: Summary,
+    /// The holding and its corrections, encoded.
+    notes: Arc<[u8]>,
     body: Arc<[u8]>,
 }
 
 impl Frame {
-    /// A frame whose revision is yet to be decided.
-    pub fn new(secret: &Secret, token: Token, sequence: u64, chart: &Chart) -> Self {
+    pub fn new(
+        secret: &Secret,
+        token: Token,
+        sequence: u64,
+        chart: &Chart,
+        notes: &(Holding, Corrections),
+    ) -> Self {
         let body = chart.encode();
         let summary = Summary {
             fingerprint: fingerprint(secret, token, &body),
             rows: chart.rows() as u32,
-            beginnings: chart
-                .stays
-                .iter()
-                .fold(0, |bits, (&encounter, rows)| bits | secret.beginning(encounter, rows)),
-            revision: 0,
+            holding: notes.0,
         };
-        Self { token, sequence, summary, body: body.into() }
+        let notes = postcard::to_stdvec(notes).expect("notes are plain data").into();
+        Self { token, sequence, summary, notes, body: body.into() }
+    }
+
+    pub fn notes(&self) -> (Holding, Corrections) {
+        postcard::from_bytes(&self.notes).expect("the check shows that `Frame::new` wrote this")
     }
 
     pub fn chart(&self) -> Chart {
@@ -69,7 +71,8 @@ impl Frame {
 
     /// How much of a segment the frame takes.
     pub fn length_bytes(&self) -> usize {
-        (CHECKED_BYTES + size_of::<u128>() + self.body.len()).next_multiple_of(ALIGNMENT_BYTES)
+        (HEADER_BYTES + self.notes.len() + size_of::<u128>() + self.body.len())
+            .next_multiple_of(ALIGNMENT_BYTES)
     }
 
     pub(super) fn write(&self, secret: &Secret, out: &mut Vec<u8>) {
@@ -78,10 +81,10 @@ impl Frame {
         out.extend((self.body.len() as u32).to_le_bytes());
         out.extend(self.token.0);
         out.extend(self.sequence.to_le_bytes());
-        out.extend(self.summary.revision.to_le_bytes());
         out.extend(self.summary.rows.to_le_bytes());
-        out.extend(self.summary.beginnings.to_le_bytes());
         out.extend(self.summary.fingerprint.to_le_bytes());
+        out.extend((self.notes.len() as u32).to_le_bytes());
+        out.extend_from_slice(&self.notes);
         out.extend(secret.short_hash("frame", &[&out[start..]]).to_le_bytes());
         out.extend_from_slice(&self.body);
         out.resize(start + self.length_bytes(), 0);
@@ -93,16 +96,17 @@ impl Frame {
         let length = u32::from_le_bytes(take(&mut rest)?) as usize;
         let token = Token(take(&mut rest)?);
         let sequence = u64::from_le_bytes(take(&mut rest)?);
-        let revision = u32::from_le_bytes(take(&mut rest)?);
         let rows = u32::from_le_bytes(take(&mut rest)?);
-        let beginnings = u32::from_le_bytes(take(&mut rest)?);
-        let summary =
-            Summary { fingerprint: u128::from_le_bytes(take(&mut rest)?), rows, beginnings, revision };
+        let claimed = u128::from_le_bytes(take(&mut rest)?);
+        let notes_length = u32::from_le_bytes(take(&mut rest)?) as usize;
+        let notes = rest.split_off(..notes_length)?;
         let check = u128::from_le_bytes(take(&mut rest)?);
         let body = rest.get(..length)?;
-        let intact = check == secret.short_hash("frame", &[&bytes[..CHECKED_BYTES]])
-            && summary.fingerprint == fingerprint(secret, token, body);
-        let frame = intact.then(|| Self { token, sequence, summary, body: body.into() })?;
+        let intact = check == secret.short_hash("frame", &[&bytes[..HEADER_BYTES + notes_length]])
+            && claimed == fingerprint(secret, token, body);
+        let (holding, _) = intact.then(|| postcard::take_from_bytes(notes).ok())??;
+        let summary = Summary { fingerprint: claimed, rows, holding };
+        let frame = Self { token, sequence, summary, notes: notes.into(), body: body.into() };
         (frame.length_bytes() <= bytes.len()).then_some(frame)
     }
 }

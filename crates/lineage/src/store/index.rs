@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use tamsin_protocol::Token;
+use tamsin_protocol::{Holding, Token};
 
 use super::folders::Place;
 use super::frame::Summary;
@@ -23,6 +23,9 @@ pub(crate) struct Index {
     pub suppressed: HashSet<Token>,
     /// Entries of which no copy is intact.
     pub damaged: BTreeSet<Token>,
+    /// The last holdings of patients who have no intact frame to keep them in. The next load builds on these,
+    /// since its news from the ledger may be older.
+    pub frameless: BTreeMap<Token, Holding>,
     /// Entries of which some copy is intact and some copy is not.
     pub(super) limping: BTreeSet<Token>,
     /// Frames that no entry points to any more, and that have yet to be wiped.
@@ -40,6 +43,7 @@ impl Index {
         let old = self.remove(token);
         self.dead.extend(old.map(|old| old.place));
         self.rows += u64::from(entry.summary.rows);
+        self.frameless.remove(&token);
         self.entries.insert(token, entry);
         old
     }

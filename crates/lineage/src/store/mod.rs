@@ -10,6 +10,7 @@ mod chart;
 mod folders;
 mod frame;
 mod index;
+mod scrub;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -19,12 +20,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use tamsin_protocol::Token;
+use tamsin_protocol::holding::Corrections;
+use tamsin_protocol::{Holding, Token};
 
 pub(crate) use self::chart::Chart;
 pub(crate) use self::folders::{Folders, Place};
 pub(crate) use self::frame::{Frame, Summary};
 pub(crate) use self::index::{Entry, Index};
+pub use self::scrub::Scrub;
 use self::writer::Writer;
 use crate::Error;
 use crate::disk::Disk;
@@ -107,8 +110,9 @@ impl Store {
     }
 
     /// Encodes a chart as the patient's newest frame.
-    pub fn frame(&self, token: Token, chart: &Chart) -> Frame {
-        Frame::new(&self.folders.secret, token, self.next_sequence.fetch_add(1, Ordering::Relaxed), chart)
+    pub fn frame(&self, token: Token, chart: &Chart, notes: &(Holding, Corrections)) -> Frame {
+        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
+        Frame::new(&self.folders.secret, token, sequence, chart, notes)
     }
 
     /// A patient's present records; `None` if there are none, or if they turn out to be damaged.
@@ -136,6 +140,7 @@ impl Store {
             copies.into_iter().try_for_each(|copy| copy.map(drop))?;
             tracing::error!("a patient's records are damaged, and must be sent again");
             index.damaged.insert(token);
+            index.frameless.insert(token, entry.summary.holding);
         }
     }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use super::memory_disk::{BLOCK_BYTES, MemoryDisk};
 use super::rig::{Rig, Setup, both_ways, each};
 use super::toy::{Person, marked, patient, rows, token};
-use crate::Error;
 use crate::disk::Disk;
+use crate::{Error, Scrub};
 
 /// Held before the story begins, and never erased.
 const BYSTANDERS: std::ops::Range<Person> = 0..3;
@@ -138,6 +138,41 @@ fn damaged_records_are_dropped_purged_and_taken_again() {
             assert_eq!(rig.settle(), setup.twin_of(1..20));
         });
     }
+}
+
+#[test]
+fn a_scrub_finds_rot_in_every_segment_and_restores_or_drops_it() {
+    for mirrored in [false, true] {
+        both_ways(2, 3, |setup| {
+            let setup = if mirrored { setup.mirrored() } else { setup };
+            let rig = Rig::on(&setup, Rig::holding(&setup, 0..10).disk.after_kill(), &[]);
+            rig.load(10..20, 0).unwrap();
+            rig.settle();
+            let scrub = || {
+                let mut scrub = Scrub::default();
+                (0..3).for_each(|_| _ = rig.workshop.scrub(&mut scrub).unwrap());
+            };
+            for folder in ["/data/records", "/mirror/records"] {
+                [0, 19].into_iter().for_each(|person| damage(&rig.disk, folder, person));
+                scrub();
+                assert_eq!(rig.settle(), setup.twin_of(if mirrored { 0..20 } else { 1..19 }));
+            }
+            assert_eq!(rig.log.lock().damaged.len(), if mirrored { 0 } else { 2 });
+            rig.erase(&[0]);
+            rig.settle();
+            assert!(!rig.people_on_disk().contains(&0));
+        });
+    }
+}
+
+#[test]
+fn a_load_with_old_news_of_the_ledger_does_not_forget_records_that_rotted() {
+    let rig = Rig::holding(&Setup::amended(1, 1), []);
+    let first = rig.load([1], 5).unwrap().holdings[0].1;
+    damage(&rig.disk, "/data/records", 1);
+    let second = rig.load([1], 0).unwrap().holdings[0].1;
+    assert!(second.supersedes(&first) && second.lacks(&second));
+    assert_eq!(rig.log.lock().damaged, [token(1)]);
 }
 
 #[test]

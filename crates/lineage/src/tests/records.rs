@@ -33,7 +33,7 @@ fn rows_are_counted_as_stored_unchanged_or_suppressed() {
 }
 
 #[test]
-fn a_holding_covers_what_was_confirmed_only_once_it_is_all_back() {
+fn a_holding_lacks_what_was_confirmed_until_it_is_all_back() {
     let setup = Setup::amended(1, 1);
     let send = |rig: &Rig, revision, stays: &[usize], confirmed| -> Holding {
         let all = patient(2, revision);
@@ -44,15 +44,19 @@ fn a_holding_covers_what_was_confirmed_only_once_it_is_all_back() {
     let first = send(&rig, 0, &[0, 1, 2], None);
     let backup = rig.disk.after_kill();
     let confirmed = send(&rig, 1, &[0], Some(first));
-    assert!(confirmed.covers(&first) && !first.covers(&confirmed));
+    assert!(!confirmed.lacks(&first) && first.lacks(&confirmed));
 
     let restored = Rig::on(&setup, backup, &[]);
-    assert!(!send(&restored, 0, &[1], Some(confirmed)).covers(&confirmed));
-    assert!(send(&restored, 1, &[0], Some(confirmed)).covers(&confirmed));
+    assert!(send(&restored, 0, &[1], Some(confirmed)).lacks(&confirmed));
+    assert!(!send(&restored, 1, &[0], Some(confirmed)).lacks(&confirmed));
 
     let emptied = Rig::holding(&setup, []);
-    assert!(!send(&emptied, 2, &[0], Some(confirmed)).covers(&confirmed));
-    assert!(send(&emptied, 2, &[0, 1, 2], Some(confirmed)).covers(&confirmed));
+    assert!(send(&emptied, 2, &[0], Some(confirmed)).lacks(&confirmed));
+    assert!(
+        send(&emptied, 2, &[0, 1, 2], Some(confirmed)).lacks(&confirmed),
+        "one value is not the lost one"
+    );
+    assert!(!send(&emptied, 1, &[0], Some(confirmed)).lacks(&confirmed));
 }
 
 #[test]
@@ -72,9 +76,9 @@ fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
 
     let emptied = Rig::holding(&setup, []);
     for later in [("second", 2..9), ("second", 0..9), ("third", 0..9)] {
-        assert!(!send(&emptied, &[later], Some(confirmed)).covers(&confirmed));
+        assert!(send(&emptied, &[later], Some(confirmed)).lacks(&confirmed));
     }
-    assert!(send(&emptied, &[("first", 0..3), ("second", 0..12)], Some(confirmed)).covers(&confirmed));
+    assert!(!send(&emptied, &[("first", 0..3), ("second", 0..12)], Some(confirmed)).lacks(&confirmed));
 }
 
 #[test]

@@ -54,7 +54,7 @@ impl Holdings {
             if let Listing::Held(seal) = listing {
                 let confirmed = seal.map(|seal| seal.open(&secret));
                 this.confirmed.extend(confirmed.map(|confirmed| (token, confirmed)));
-                if confirmed.is_some_and(|confirmed| !held.is_some_and(|held| held.covers(&confirmed))) {
+                if this.lacks(token, held) {
                     this.doubted.insert(token);
                 }
                 arrears.unconfirmed.extend(held.map(|held| (token, held)));
@@ -123,7 +123,7 @@ impl Holdings {
         for &(token, holding) in holdings.iter().filter(|(token, _)| !self.erased.contains(token)) {
             let confirmed = self.confirmed.get(&token).copied().unwrap_or_default();
             self.doubted.insert(token);
-            if holding.revision > confirmed.revision {
+            if holding.supersedes(&confirmed) {
                 self.confirmed.insert(token, holding);
                 seals.push((token, holding.seal(&self.secret)));
             }
@@ -156,12 +156,20 @@ impl Holdings {
     /// Clears doubts up to the first that is founded, so that asking often costs little.
     pub(super) fn lacks_records(&mut self, disk: &dyn Disk) -> bool {
         while let Some(&token) = self.doubted.first() {
-            let is_covered = |confirmed| disk.holding(token).is_some_and(|held| held.covers(confirmed));
-            if !self.confirmed.get(&token).is_none_or(is_covered) {
+            if self.lacks(token, disk.holding(token)) {
                 return true;
             }
             self.doubted.pop_first();
         }
         false
+    }
+
+    /// Every patient of whom the disk, which has `held`, lacks something.
+    pub(super) fn missing(&self, held: impl Fn(Token) -> Option<Holding>) -> BTreeSet<Token> {
+        self.doubted.iter().copied().filter(|&token| self.lacks(token, held(token))).collect()
+    }
+
+    fn lacks(&self, token: Token, held: Option<Holding>) -> bool {
+        self.confirmed.get(&token).is_some_and(|confirmed| held.unwrap_or_default().lacks(confirmed))
     }
 }

@@ -294,6 +294,12 @@ impl Site {
         self.core.records_missing
     }
 
+    /// The patients of whom the disk lacks something, given what it has `held`. Only a session can tell.
+    pub fn missing(&self, held: impl Fn(Token) -> Option<Holding>) -> Option<BTreeSet<Token>> {
+        let Link::Open(session) = &self.link else { return None };
+        Some(session.holdings.missing(held))
+    }
+
     /// The position of the newest version, if it holds the site's latest contribution and nothing is owed.
     pub fn settled_at(&self) -> Option<Position> {
         let Link::Open(session) = &self.link else { return None };

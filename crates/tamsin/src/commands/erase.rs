@@ -5,12 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tamsin_client::shapes::{Erasure, IDS_MAX, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Token;
-use tamsin_records::PatientId;
 
 use crate::exit::Exit;
 use crate::progress;
@@ -54,7 +53,7 @@ fn state() -> impl TypedValueParser<Value = State> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let patients = patients(&args)?;
+    let patients = crate::ids::read(&args.patients, args.file.as_deref()).context("nothing was erased")?;
     if let Some(folder) = &args.certificates {
         fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     }
@@ -92,23 +91,6 @@ pub async fn run(args: Args) -> Result<()> {
         "{count} accepted but not yet {wait}; they go on by themselves, waiting for {awaited}"
     ))
     .into())
-}
-
-fn patients(args: &Args) -> Result<Vec<PatientId>> {
-    let text = match &args.file {
-        None => String::new(),
-        Some(file) if file == Path::new("-") => std::io::read_to_string(std::io::stdin())?,
-        Some(file) => fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?,
-    };
-    // Ids are compared byte for byte, so a spreadsheet's byte order mark would erase nobody and call it complete.
-    let lines = text.trim_start_matches('\u{feff}').lines().filter(|line| !line.is_empty());
-    let ids = args.patients.iter().map(String::as_str).chain(lines).zip(1..).map(|(id, number)| {
-        PatientId::new(id)
-            .with_context(|| format!("id number {number} is not 1 to 128 bytes long; nothing was erased"))
-    });
-    let ids: Vec<_> = ids.collect::<Result<_>>()?;
-    ensure!(!ids.is_empty(), "the file lists no patient");
-    Ok(ids)
 }
 
 /// The erasures, once all have reached `wanted` or the time is up.

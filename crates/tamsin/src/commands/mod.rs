@@ -14,6 +14,7 @@ mod invite;
 mod join;
 pub mod learner;
 mod load;
+mod missing;
 mod model;
 mod plan;
 mod predict;
@@ -54,6 +55,7 @@ commands! {
     Run => run,
     Up => up,
     Load => load,
+    Missing => missing,
     Predict => predict,
     Erase => erase,
     Status => status,

@@ -103,9 +103,11 @@ fn site_concerns(status: &Status) -> Vec<String> {
     let concerns = [
         refusal.map(|reason| format!("{site} refuses predictions: {reason}.")),
         status.trouble.as_ref().map(|trouble| format!("{site} is in trouble: {trouble}.")),
-        status
-            .records_missing
-            .then(|| format!("{site} lacks records that it once confirmed. Load them again.")),
+        status.records_missing.then(|| {
+            format!(
+                "{site} lacks records that it once confirmed. Load them again; `tamsin missing` says whose."
+            )
+        }),
     ];
     concerns.into_iter().flatten().collect()
 }

@@ -1,6 +1,7 @@
 //! Hubs and sites that are lost, or that come back with an empty or an old disk and are not told so.
 
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use tamsin_client::shapes::{State, Status};
@@ -212,18 +213,97 @@ fn stay_in_two_parts(region: &Region) -> [Stay; 2] {
     [&rows[..2], &rows[2..]].map(|part| Stay { rows: part.to_vec(), ..stay.clone() })
 }
 
-#[tokio::test]
-async fn damage_that_a_load_finds_is_reported_until_the_records_are_back() -> Result<()> {
-    let region = with_hubs(1).await?;
-    let (site, [lost, later]) = (region.site(1), stay_in_two_parts(&region));
-    load(site, std::slice::from_ref(&lost)).await?;
-    region.settle().await?;
+/// Damages the frame that has the mark.
+fn rot(region: &Region) -> Result<()> {
     for segment in std::fs::read_dir(region.data("site-1").join("records"))? {
         let path = segment?.path();
         if let Some(at) = memchr::memmem::find(&std::fs::read(&path)?, &MARK.map(f32::to_le_bytes).concat()) {
             std::fs::File::options().write(true).open(path)?.write_all_at(&[0; 4], at as u64)?;
         }
     }
+    Ok(())
+}
+
+/// Restarts the first site on a backup, or else on an empty disk, and says whether it then lacks records.
+async fn lose_disk(region: &Region, backup: Option<&Path>) -> Result<bool> {
+    region.kill("site-1");
+    backup.map_or_else(|| region.wipe("site-1"), |backup| region.restore("site-1", backup))?;
+    region.start("site-1")?;
+    Ok(until(region.site(1), "it to serve", |status| status.serving).await?.records_missing)
+}
+
+fn back_up(region: &Region) -> Result<PathBuf> {
+    region.kill("site-1");
+    let backup = region.backup("site-1")?;
+    region.start("site-1").map(|()| backup)
+}
+
+#[tokio::test]
+async fn rows_that_came_while_others_were_missing_are_missed_in_their_turn() -> Result<()> {
+    let region = with_hubs(1).await?;
+    let (site, [early, late]) = (region.site(1), stay_in_two_parts(&region));
+    load(site, std::slice::from_ref(&early)).await?;
+    let backup = back_up(&region)?;
+    assert!(lose_disk(&region, None).await?);
+    load(site, std::slice::from_ref(&late)).await?;
+
+    assert!(lose_disk(&region, Some(&backup)).await?);
+    let [whole] = stays_of_first_site(&region);
+    let reply = site.missing(&[whole.patient, early.patient]).await?;
+    assert_eq!((reply.missing, reply.patients_missing), (vec![false, true], 1));
+    load(site, &[late]).await?;
+    assert!(!site.status().await?.records_missing);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_old_export_does_not_pass_for_a_lost_correction_unless_an_operator_says_so() -> Result<()> {
+    let region = with_hubs(1).await?;
+    let (site, [old]) = (region.site(1), stays_of_first_site(&region));
+    let backup = back_up(&region)?;
+    let mut corrected = old.clone();
+    corrected.rows[0].values[0] = 187.0;
+    load(site, &[corrected]).await?;
+    assert!(lose_disk(&region, Some(&backup)).await?);
+    assert_eq!(load(site, &region.stays(1)).await?.stored, 0);
+    assert!(site.status().await?.records_missing);
+
+    let missing = |flags: &[&str]| -> Result<String> {
+        let output = region.command().arg("missing").arg(region.dir().join("site-1")).args(flags).output()?;
+        ensure!(output.status.success(), "{output:?}");
+        Ok(String::from_utf8(output.stdout)?)
+    };
+    assert_eq!(missing(&["nobody", old.patient.expose()])?.trim(), old.patient.expose());
+    missing(&[old.patient.expose(), "--write-off"])?;
+    assert!(!site.status().await?.records_missing);
+
+    assert!(lose_disk(&region, None).await?);
+    missing(&["--write-off-all"])?;
+    assert!(!lose_disk(&region, None).await?, "the ledger remembers a write-off");
+    assert_eq!(site.status().await?.patients, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn rot_is_found_although_nothing_reads_the_records() -> Result<()> {
+    let region = with_hubs(1).await?;
+    let (site, [stay, _]) = (region.site(1), stay_in_two_parts(&region));
+    let without = region.settle().await?;
+    load(site, &[stay]).await?;
+    region.settle().await?;
+    rot(&region)?;
+    until(site, "the scrub to find it", |status| status.records_missing).await?;
+    assert_eq!(region.settle().await?, without);
+    Ok(())
+}
+
+#[tokio::test]
+async fn damage_that_a_load_finds_is_reported_until_the_records_are_back() -> Result<()> {
+    let region = with_hubs(1).await?;
+    let (site, [lost, later]) = (region.site(1), stay_in_two_parts(&region));
+    load(site, std::slice::from_ref(&lost)).await?;
+    region.settle().await?;
+    rot(&region)?;
 
     load(site, &[later]).await?;
     assert!(site.status().await?.records_missing);

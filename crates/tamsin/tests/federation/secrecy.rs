@@ -235,7 +235,7 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
     // Every route that is not named here, present or future, is closed to the roles that may not learn who holds whom.
     let for_all = ["/v1/status", "/v1/me", "/metrics"];
     let for_predictors = ["/v1/predict", "/v1/predict/batch", "/cds-services/sepsis-risk"];
-    let for_admins = ["/v1/invitations", "/v1/sites", "/v1/model", "/v1/recovery"];
+    let for_admins = ["/v1/invitations", "/v1/sites", "/v1/model", "/v1/recovery", "/v1/records/write-off"];
     for (method, path, guarded) in routes(admin).await? {
         let status = async |site| call(site, method.clone(), &fill(&path, "0"), "", "").await.unwrap().0;
         assert_eq!(guarded, !["/healthz", "/readyz", "/cds-services"].contains(&&*path), "{path}");

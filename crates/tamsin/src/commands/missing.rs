@@ -1,0 +1,69 @@
+//! `tamsin missing`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tamsin_client::shapes::IDS_MAX;
+use tamsin_client::{Client, retry};
+use tamsin_records::PatientId;
+
+use crate::ids;
+use crate::target::{PATIENCE, Target};
+
+/// Say which patients' records a site has lost, so that they can be sent again
+///
+/// A site keeps no ids, so give it all that the source has. It prints those of whom it lacks a row or a
+/// correction, one a line.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tamsin missing net/site-1 --file everyone.txt > resend.txt
+  tamsin missing net/site-1 MRN-0012345 --write-off")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The patients' ids
+    #[arg(required_unless_present_any = ["file", "write_off_all"])]
+    patients: Vec<String>,
+    /// A file with one id a line, or - for standard input. This keeps ids out of your shell's history
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Give up what is missing of these patients, because the source has deleted or changed it
+    #[arg(long)]
+    write_off: bool,
+    /// Give up what is missing of anyone
+    #[arg(long, conflicts_with_all = ["patients", "file", "write_off"])]
+    write_off_all: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let patients =
+        (!args.write_off_all).then(|| ids::read(&args.patients, args.file.as_deref())).transpose()?;
+    let site = args.target.site().await?;
+    let mut written_off = 0;
+    match patients {
+        Some(patients) if !args.write_off => return list(&site, &patients).await,
+        Some(patients) => {
+            for some in patients.chunks(IDS_MAX) {
+                written_off += retry(PATIENCE, || site.write_off(Some(some))).await?;
+            }
+        }
+        None => written_off = retry(PATIENCE, || site.write_off(None)).await?,
+    }
+    println!("Wrote off the missing records of {written_off} patients.");
+    Ok(())
+}
+
+async fn list(site: &Client, patients: &[PatientId]) -> Result<()> {
+    let (mut listed, mut total) = (0, 0);
+    for some in patients.chunks(IDS_MAX) {
+        let reply = retry(PATIENCE, || site.missing(some)).await?;
+        for (patient, _) in some.iter().zip(reply.missing).filter(|(_, missing)| *missing) {
+            println!("{}", patient.expose());
+            listed += 1;
+        }
+        total = reply.patients_missing;
+    }
+    eprintln!("{} lacks records of {total} patients, of whom {listed} are listed.", site.name());
+    Ok(())
+}
