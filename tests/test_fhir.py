@@ -1,9 +1,10 @@
 """CDS Hooks and bulk exports, with every resource built and checked by fhir.resources."""
 
 import json
+import subprocess
 
 import pytest
-from federation import ROOT, eventually, tamsin
+from federation import ROOT, TAMSIN, eventually, tamsin
 from fhir.resources.R4B.bundle import Bundle
 from fhir.resources.R4B.encounter import Encounter
 from fhir.resources.R4B.observation import Observation
@@ -85,6 +86,17 @@ def refusal(card):
     return card["detail"]
 
 
+def loading(net, chart):
+    """Exports a chart, and gives the arguments that load it."""
+    export = net.folder / "export"
+    export.mkdir(exist_ok=True)
+    for name, resources in {"Patient": [PATIENT], "Encounter": [ENCOUNTER], "Observation": chart}.items():
+        (export / f"{name}.ndjson").write_text("".join(each.model_dump_json() + "\n" for each in resources))
+    labels = net.folder / "labels.csv"
+    labels.write_text("patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T15:30:00Z\n")
+    return ["load", net.folder / "site-1", export, "--fhir-labels", labels, "--json"]
+
+
 @pytest.fixture
 def net(federation):
     net = federation(1, "--lease", "2s").start()
@@ -125,16 +137,7 @@ def test_an_unknown_unit_is_refused_until_the_hospital_adds_it(net):
     net.start("site-1").settle()
     assert view(net, chart) == view(net, CHART)
 
-    export = net.folder / "export"
-    export.mkdir()
-    for name, resources in {"Patient": [PATIENT], "Encounter": [ENCOUNTER], "Observation": chart}.items():
-        (export / f"{name}.ndjson").write_text("".join(each.model_dump_json() + "\n" for each in resources))
-    labels = net.folder / "labels.csv"
-    labels.write_text("patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T15:30:00Z\n")
-    assert (
-        json.loads(tamsin("load", net.folder / "site-1", export, "--fhir-labels", labels, "--json"))["stored"]
-        == 2
-    )
+    assert json.loads(tamsin(*loading(net, chart)))["stored"] == 2
 
     same = "patient_id,encounter_id,hour,O2Sat,FiO2,HR,Temp,SBP,DBP,Age,Gender,SepsisLabel\n"
     same += "p1,e1,1,94,0.4,,,,,75,0,0\np1,e1,3,,,128,39,88,50,75,0,1\n"
@@ -142,3 +145,24 @@ def test_an_unknown_unit_is_refused_until_the_hospital_adds_it(net):
         net.persist("site-1", "/v1/records", data=same, headers={"Content-Type": "text/csv"})["unchanged"]
         == 2
     )
+
+
+def test_a_saturation_among_the_vital_signs_is_pulse_oximetry(net):
+    def card(codes, category):
+        categories = [{"coding": [{"code": category}]}]
+        return view(net, [observation("07:15", {**measured(codes, 81, "%"), "category": categories})])
+
+    assert card(["2708-6"], "vital-signs") == card(["59408-5"], "vital-signs")
+    assert card(["2708-6"], "vital-signs") != card(["2708-6"], "laboratory")
+
+
+def test_a_load_reports_the_codes_that_it_skips_and_fails_if_that_leaves_nothing(net):
+    local = {"code": {"coding": [{"system": "urn:icu", "code": "220045"}]}, "valueQuantity": {"value": 80}}
+    weight = measured(["29463-7"], 70, "kg")
+    worded = {"code": loinc("9279-1"), "valueString": "laboured"}
+    skipped = [observation("09:00", fields) for fields in (local, weight, weight, worded)]
+    for chart, code in [(skipped, 1), (skipped + CHART, 0)]:
+        done = subprocess.run([TAMSIN, *loading(net, chart)], capture_output=True, text=True)
+        counts = [line.split() for line in done.stderr.splitlines() if line.startswith(" ")]
+        assert counts == [["2", "29463-7"], ["1", "9279-1"], ["1", "urn:icu|220045"]]
+        assert done.returncode == code

@@ -37,6 +37,8 @@ pub struct Export {
     pub stays: Vec<Stay>,
     /// Observations left out because the labels do not list their encounter.
     pub unlabelled_observations: u64,
+    /// How many values were left out under each code, because the mapping lacks it or they are not numbers.
+    pub skipped_codes: BTreeMap<String, u64>,
 }
 
 #[derive(Deserialize)]
@@ -61,8 +63,13 @@ struct Draft {
 /// `labels` is a CSV file of `patient_id,encounter_id,sepsis_onset`, the last a time or empty. Only the
 /// encounters in it are read: one that nobody has labelled is not thereby free of sepsis.
 pub fn read_export(files: &[PathBuf], labels: &Path, mapping: &Mapping) -> Result<Export, ExportError> {
-    let mut reader =
-        Reader { mapping, drafts: read_labels(labels)?, patients: HashMap::new(), unlabelled: 0 };
+    let mut reader = Reader {
+        mapping,
+        drafts: read_labels(labels)?,
+        patients: HashMap::new(),
+        unlabelled: 0,
+        skipped: BTreeMap::new(),
+    };
     for path in files {
         for (index, line) in open(path)?.lines().enumerate() {
             let line = line.map_err(|error| ExportError::Read(path.clone(), error))?;
@@ -85,7 +92,7 @@ pub fn read_export(files: &[PathBuf], labels: &Path, mapping: &Mapping) -> Resul
             stays.push(Stay { patient, encounter, rows });
         }
     }
-    Ok(Export { stays, unlabelled_observations: reader.unlabelled })
+    Ok(Export { stays, unlabelled_observations: reader.unlabelled, skipped_codes: reader.skipped })
 }
 
 struct Reader<'a> {
@@ -93,6 +100,7 @@ struct Reader<'a> {
     drafts: BTreeMap<String, Draft>,
     patients: HashMap<String, Patient>,
     unlabelled: u64,
+    skipped: BTreeMap<String, u64>,
 }
 
 impl Reader<'_> {
@@ -110,7 +118,11 @@ impl Reader<'_> {
                 let mapping = self.mapping;
                 match self.draft(observation.encounter(), observation.patient())? {
                     Some(draft) => {
-                        draft.chart.add(mapping, &observation).map_err(|error| error.to_string())?
+                        for code in
+                            draft.chart.add(mapping, &observation).map_err(|error| error.to_string())?
+                        {
+                            *self.skipped.entry(code).or_default() += 1;
+                        }
                     }
                     None => self.unlabelled += 1,
                 }

@@ -50,18 +50,22 @@ pub struct Chart {
 }
 
 impl Chart {
-    /// Takes what the model uses of an observation, and ignores the rest.
-    pub fn add(&mut self, mapping: &Mapping, observation: &Observation) -> Result<(), ChartError> {
+    /// Takes what the model uses of an observation, and returns the codes of the rest.
+    pub fn add(&mut self, mapping: &Mapping, observation: &Observation) -> Result<Vec<String>, ChartError> {
+        let mut skipped = Vec::new();
         if observation.is_withdrawn() {
-            return Ok(());
+            return Ok(skipped);
         }
         for (code, quantity) in observation.quantities() {
-            if let Some((column, value)) = mapping.convert(code, quantity)? {
-                let time = observation.time().ok_or(ChartError::Untimed(MEASUREMENTS[column]))?;
-                self.readings.push(Reading { time, column, value });
+            match quantity.map_or(Ok(None), |quantity| mapping.convert(observation, code, quantity))? {
+                Some((column, value)) => {
+                    let time = observation.time().ok_or(ChartError::Untimed(MEASUREMENTS[column]))?;
+                    self.readings.push(Reading { time, column, value });
+                }
+                None => skipped.push(code.name()),
             }
         }
-        Ok(())
+        Ok(skipped)
     }
 
     /// The time of the newest reading.

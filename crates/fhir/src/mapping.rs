@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tamsin_records::MEASUREMENTS;
 
 use crate::chart::ChartError;
-use crate::resources::{Concept, Quantity};
+use crate::resources::{Concept, LOINC, Observation, Quantity};
 
 /// The mapping's name in a site's folder.
 const MAPPING_FILE: &str = "fhir.toml";
@@ -17,7 +17,6 @@ const MAPPING_FILE: &str = "fhir.toml";
 pub const DEFAULT_MAPPING: &str = include_str!("../fhir.toml");
 
 const FORMAT: u32 = 1;
-const LOINC: &str = "http://loinc.org";
 
 /// Why a mapping cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -34,8 +33,8 @@ pub enum MappingError {
     /// It names something that Tamsin does not measure.
     #[error("the FHIR mapping names the unknown column `{0}`")]
     Column(String),
-    /// One code would mean two things.
-    #[error("the FHIR mapping lists the code {0} twice")]
+    /// An entry for a code could never match, because an earlier one always does.
+    #[error("the FHIR mapping lists the code {0} twice; give the earlier entry a `category` of its own")]
     Repeated(String),
 }
 
@@ -54,6 +53,7 @@ struct File {
 struct Entry {
     column: String,
     loinc: Vec<String>,
+    category: Option<String>,
     units: HashMap<String, Conversion>,
 }
 
@@ -66,13 +66,14 @@ enum Conversion {
 
 struct Rule {
     column: usize,
+    category: Option<String>,
     units: HashMap<String, Conversion>,
 }
 
 /// Which LOINC codes are which columns, and how their units convert.
 pub struct Mapping {
     rules: Vec<Rule>,
-    rule_of_code: HashMap<String, usize>,
+    rules_of_code: HashMap<String, Vec<usize>>,
 }
 
 impl Default for Mapping {
@@ -99,15 +100,18 @@ impl Mapping {
         if format != FORMAT {
             return Err(MappingError::Format(format));
         }
-        let mut mapping = Self { rules: Vec::new(), rule_of_code: HashMap::new() };
-        for Entry { column, loinc, units } in toml::from_str::<File>(text)?.measurement {
+        let mut mapping = Self { rules: Vec::new(), rules_of_code: HashMap::new() };
+        for Entry { column, loinc, category, units } in toml::from_str::<File>(text)?.measurement {
             let column = column_index(&column).ok_or(MappingError::Column(column))?;
             for code in loinc {
-                if mapping.rule_of_code.insert(code.clone(), mapping.rules.len()).is_some() {
+                let earlier = mapping.rules_of_code.entry(code.clone()).or_default();
+                let hides_this = |rule: &Rule| rule.category.is_none() || rule.category == category;
+                if earlier.iter().any(|&rule| mapping.rules.get(rule).is_none_or(hides_this)) {
                     return Err(MappingError::Repeated(code));
                 }
+                earlier.push(mapping.rules.len());
             }
-            mapping.rules.push(Rule { column, units });
+            mapping.rules.push(Rule { column, category, units });
         }
         Ok(mapping)
     }
@@ -115,12 +119,15 @@ impl Mapping {
     /// The column and the value in the model's unit; `None` if the model has no use for this code.
     pub(crate) fn convert(
         &self,
+        observation: &Observation,
         code: &Concept,
         quantity: &Quantity,
     ) -> Result<Option<(usize, f32)>, ChartError> {
-        let first = code.codes_in(LOINC).filter_map(|code| self.rule_of_code.get(code)).min();
+        let listed = code.codes_in(LOINC).filter_map(|code| self.rules_of_code.get(code)).flatten();
+        let applies = |rule: &Rule| rule.category.as_ref().is_none_or(|name| observation.has_category(name));
+        let first = listed.filter(|&&rule| applies(&self.rules[rule])).min();
         let (Some(&rule), Some(value)) = (first, quantity.value) else { return Ok(None) };
-        let Rule { column, units } = &self.rules[rule];
+        let Rule { column, units, .. } = &self.rules[rule];
         let name = MEASUREMENTS[*column];
         let converted = match units.get(quantity.unit()) {
             Some(Conversion::Factor(times)) => value * times,

@@ -4,7 +4,9 @@ use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Deserialize;
 
+pub(crate) const LOINC: &str = "http://loinc.org";
 const UCUM: &str = "http://unitsofmeasure.org";
+const NAME_CHARS_MAX: usize = 160;
 
 /// Any resource.
 #[derive(Deserialize)]
@@ -84,6 +86,8 @@ impl Encounter {
 #[serde(rename_all = "camelCase")]
 pub struct Observation {
     status: Option<String>,
+    #[serde(default)]
+    category: Vec<Concept>,
     code: Concept,
     #[serde(default)]
     pub(crate) subject: Reference,
@@ -112,6 +116,12 @@ impl Observation {
         matches!(self.status.as_deref(), Some("entered-in-error" | "cancelled"))
     }
 
+    /// Whatever the system: the standard one has had two addresses, and some servers give none.
+    pub(crate) fn has_category(&self, code: &str) -> bool {
+        let mut codings = self.category.iter().flat_map(|category| &category.coding);
+        codings.any(|coding| coding.code.as_deref() == Some(code))
+    }
+
     /// When it held true, if that is known to the second.
     pub(crate) fn time(&self) -> Option<Timestamp> {
         let period =
@@ -119,11 +129,12 @@ impl Observation {
         self.effective_date_time.as_ref().or(self.effective_instant.as_ref()).or(period)?.parse().ok()
     }
 
-    /// Its own value and its components', as blood pressure has them.
-    pub(crate) fn quantities(&self) -> impl Iterator<Item = (&Concept, &Quantity)> {
+    /// Its own value and its components', as blood pressure has them. None where that is not a quantity.
+    pub(crate) fn quantities(&self) -> impl Iterator<Item = (&Concept, Option<&Quantity>)> {
         let components = self.component.iter().map(|component| (&component.code, &component.value_quantity));
-        let all = std::iter::once((&self.code, &self.value_quantity)).chain(components);
-        all.filter_map(|(code, quantity)| Some((code, quantity.as_ref()?)))
+        let is_panel = self.value_quantity.is_none() && !self.component.is_empty();
+        let own = (!is_panel).then_some((&self.code, &self.value_quantity));
+        own.into_iter().chain(components).map(|(code, quantity)| (code, quantity.as_ref()))
     }
 }
 
@@ -162,6 +173,18 @@ impl Concept {
     pub(crate) fn codes_in(&self, system: &'static str) -> impl Iterator<Item = &str> {
         let codings = self.coding.iter().filter(move |coding| coding.system.as_deref() == Some(system));
         codings.filter_map(|coding| coding.code.as_deref())
+    }
+
+    /// For a report: its LOINC code, or else `system|code`. Text for people is left out, as it may name one.
+    pub(crate) fn name(&self) -> String {
+        let other = || {
+            let named = |Coding { system, code }: &Coding| {
+                Some(format!("{}|{}", system.as_deref().unwrap_or_default(), code.as_ref()?))
+            };
+            self.coding.iter().find_map(named).unwrap_or("(uncoded)".into())
+        };
+        let name = self.codes_in(LOINC).next().map_or_else(other, String::from);
+        name.chars().filter(char::is_ascii_graphic).take(NAME_CHARS_MAX).collect()
     }
 }
 

@@ -90,6 +90,16 @@ fn panels_and_double_codes_are_understood() {
 }
 
 #[test]
+fn a_saturation_is_pulse_oximetry_among_vital_signs_and_a_blood_gas_at_the_laboratory() {
+    let observations = [("vital-signs", 97.0), ("laboratory", 93.0)].map(|(code, value)| {
+        let system = "http://terminology.hl7.org/CodeSystem/observation-category";
+        let category = json!([{"coding": [{"system": system, "code": code}]}]);
+        with(observation("08:00", &["2708-6"], value, "%"), "category", category)
+    });
+    check(HEALTHY, &observations, Ok(&["1: O2Sat=97 SaO2=93"]));
+}
+
+#[test]
 fn what_is_withdrawn_unmapped_or_unlabelled_is_left_out() {
     let pulse = observation("08:00", &["8867-4"], 80.0, "/min");
     let observations = [
@@ -143,6 +153,7 @@ fn a_hospital_can_edit_the_mapping() {
         ("format = 1", "format = 2", "format 2"),
         ("\"HR\"", "\"Pulse\"", "`Pulse`"),
         ("9279-1", "8867-4", "twice"),
+        ("category = \"vital-signs\"", "", "2708-6 twice"),
     ] {
         let error = Mapping::parse(&DEFAULT_MAPPING.replace(from, to)).err().unwrap().to_string();
         assert!(error.contains(complaint), "{error}");

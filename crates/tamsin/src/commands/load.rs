@@ -1,5 +1,6 @@
 //! `tamsin load`.
 
+use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -149,6 +150,16 @@ fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: &Mapping) -> Result<Vec<
         eprintln!(
             "Skipping {} observations of encounters that have no label.",
             export.unlabelled_observations
+        );
+    }
+    if !export.skipped_codes.is_empty() {
+        eprintln!("Skipping values whose code is not in the mapping, or that are not numbers:");
+        let mut skipped = Vec::from_iter(export.skipped_codes);
+        skipped.sort_by_key(|(_, count)| Reverse(*count));
+        skipped.iter().for_each(|(code, count)| eprintln!("{count:>10}  {code}"));
+        ensure!(
+            !export.stays.is_empty(),
+            "nothing was loaded: every value was skipped; add your codes to fhir.toml, and name it with --fhir-mapping"
         );
     }
     Ok(export.stays)
