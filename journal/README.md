@@ -36,6 +36,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 
 - [Certificates and the roll call](certificates-and-the-roll-call.md): proving who did not hold the patient.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
+- [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.
 - [A name that pins the keys](a-name-that-pins-the-keys.md): one flipped bit made erasures erase nobody.
 - [Invitations](invitations.md): letting a hospital in without trusting the hubs.

@@ -10,6 +10,8 @@ turn for room, for 20 s at most. Tables are parsed and scored on a pool of at mo
 Single predictions stay on the thread that read them. One global limit was ruled out on paper: 5,000 erasures waiting
 to be complete would take every place from the predictions.
 
+*Room is no longer reserved for the declared length: see [slow clients give way](slow-clients-give-way.md).*
+
 **Measurements.** A 32-core Xeon VM, very busy with other work (load average 90 to 170); release build, shortly after
 5a6b234; one site with 550,000 records and the default learner. A Go client sent 1,000 predictions a second of 24 hours
 each, for 8 s, while others sent a 52 MB CSV file again and again. Each alternative was a one-line change to

@@ -2,9 +2,7 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::request::Parts;
@@ -18,11 +16,9 @@ use tamsin_node::access::Caller;
 use tamsin_records::{Batch, Format, Labels, PatientId, ROWS_MAX, parse_within};
 
 use crate::lane::{Pass, Room, SMALL_BODY_BYTES};
+use crate::pace::Pace;
 use crate::problem::{Refusal, Result};
 use crate::{pools, taster};
-
-/// A sender that stalls must not keep its room from others for long.
-const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 
 /// How much more memory a byte of Parquet typically takes than a byte of CSV, once read.
 const PARQUET_WEIGHT: usize = 6;
@@ -79,22 +75,21 @@ impl Upload {
     async fn read(request: Request, weight: usize) -> Result<Self> {
         let (parts, mut body) = request.into_parts();
         let lane = &pass(&parts.extensions)?.lane;
-        let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
-        if declared.is_some_and(|length| length > BODY_BYTES_MAX) {
+        if body.size_hint().lower() > BODY_BYTES_MAX as u64 {
             return Err(Refusal::TooLarge);
         }
-        let mut room = Room::default();
-        lane.widen(&mut room, declared.unwrap_or(0) * weight).await?;
-        let mut bytes = Vec::with_capacity(declared.unwrap_or(0));
-        while let Some(chunk) = next_chunk(&mut body).await? {
+        let (mut bytes, mut room, mut pace) = (Vec::new(), Room::default(), Pace::new(lane));
+        while let Some(frame) = pace.wait(body.frame()).await? {
+            let frame = frame.map_err(|_| Refusal::Malformed("the body was cut short".into()))?;
+            let chunk = frame.into_data().unwrap_or_default();
+            pace.credit(chunk.len());
             if bytes.len() + chunk.len() > BODY_BYTES_MAX {
                 return Err(Refusal::TooLarge);
             }
+            lane.widen(&mut room, bytes.len() + chunk.len()).await?;
             bytes.extend_from_slice(&chunk);
-            if declared.is_none() && bytes.len() > SMALL_BODY_BYTES {
-                lane.widen(&mut room, BODY_BYTES_MAX).await?;
-            }
         }
+        lane.widen(&mut room, bytes.len() * weight).await?;
         Ok(Self { bytes: bytes.into(), room })
     }
 
@@ -106,12 +101,6 @@ impl Upload {
         }
         pools::urgent(move || Ok((parse(&bytes)?, room))).await
     }
-}
-
-async fn next_chunk(body: &mut Body) -> Result<Option<Bytes>> {
-    let frame = tokio::time::timeout(SILENCE_LIMIT, body.frame()).await.map_err(|_| Refusal::TooSlow)?;
-    let frame = frame.transpose().map_err(|_| Refusal::Malformed("the body was cut short".into()))?;
-    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
 /// The media type with its parameters, which is empty if none is stated; `None` if the body is compressed.

@@ -1,9 +1,12 @@
 //! Who may call a group of routes, and how much of the site that group may occupy.
 //!
 //! Each lane has bounds of its own, so a flood of loads cannot crowd out an erasure, nor a storm of erasures
-//! a prediction.
+//! a prediction. Within a lane, a body has room only for the bytes that it has sent, and one that comes slowly
+//! keeps its place only until somebody else wants it.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -11,29 +14,42 @@ use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use futures_util::poll;
 use tamsin_client::shapes::BODY_BYTES_MAX;
 use tamsin_node::access::{Caller, Gate, Role};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tamsin_node::crowd::Standing;
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::task::unconstrained;
+use tokio::time::timeout;
 
-use crate::pools;
 use crate::problem::{Refusal, Result};
+use crate::{pace, pools};
 
 /// Bodies up to this size are bounded by their number alone.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 
-/// What the larger bodies of one lane may add up to: one of the largest, and room beside it.
-const ROOM_BYTES: usize = 96 << 20;
+/// The room that a lane's bodies share as they arrive, and the most of it that one may take.
+const SHARED_BYTES: usize = 32 << 20;
+const SHARE_BYTES_MAX: usize = 12 << 20;
 
 /// A room of this size passes to the next request only once its memory has gone back to the system.
 const TRIMMED_BYTES: usize = 16 << 20;
 
 /// How long a large body waits for room before it is refused.
-const PATIENCE: Duration = Duration::from_secs(20);
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+
+/// How long a request waits for a place: just long enough for a slow sender to give up its own.
+const PLACE_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Lane {
     roles: &'static [Role],
-    requests: Semaphore,
-    room: Arc<Semaphore>,
+    requests: Arc<Semaphore>,
+    shared: Arc<Semaphore>,
+    /// Room for one body of any size. Its holder needs no more, so half-read bodies never wait for each other
+    /// in a circle.
+    reserve: Arc<Semaphore>,
+    /// How many requests wait for a place or for room.
+    waiting: watch::Sender<usize>,
 }
 
 /// What a handler knows of a request that its lane admitted.
@@ -45,21 +61,21 @@ pub struct Pass {
 
 /// A share of a lane's memory, given back on drop. Every request starts with enough for a small body.
 #[derive(Default)]
-pub struct Room(Vec<OwnedSemaphorePermit>);
+pub struct Room(Option<OwnedSemaphorePermit>);
 
 impl Room {
     pub fn bytes(&self) -> usize {
-        SMALL_BODY_BYTES + self.0.iter().map(OwnedSemaphorePermit::num_permits).sum::<usize>()
+        SMALL_BODY_BYTES + self.0.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
     }
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
         if self.bytes() >= TRIMMED_BYTES {
-            let shares = std::mem::take(&mut self.0);
+            let share = self.0.take();
             pools::detached(move || {
                 return_freed_memory();
-                drop(shares);
+                drop(share);
             });
         }
     }
@@ -78,7 +94,13 @@ fn return_freed_memory() {
 impl Lane {
     /// A lane for callers with any of `roles`, which takes `max_requests` at a time.
     pub fn new(roles: &'static [Role], max_requests: usize) -> Self {
-        Self { roles, requests: Semaphore::new(max_requests), room: Arc::new(Semaphore::new(ROOM_BYTES)) }
+        Self {
+            roles,
+            requests: Arc::new(Semaphore::new(max_requests)),
+            shared: Arc::new(Semaphore::new(SHARED_BYTES)),
+            reserve: Arc::new(Semaphore::new(BODY_BYTES_MAX)),
+            waiting: watch::Sender::new(0),
+        }
     }
 
     /// Lets requests reach `routes` only through this lane.
@@ -89,15 +111,65 @@ impl Lane {
     /// Waits its turn for `room` to grow to `bytes`, or to the size of the largest body.
     pub async fn widen(&self, room: &mut Room, bytes: usize) -> Result<()> {
         let lacking = bytes.min(BODY_BYTES_MAX).saturating_sub(room.bytes());
-        if lacking > 0 {
-            let turn = tokio::time::timeout(PATIENCE, self.room.clone().acquire_many_owned(lacking as u32));
-            room.0.push(turn.await.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)?);
+        if lacking == 0 {
+            return Ok(());
         }
+        let grow = async {
+            tokio::select! {
+                biased;
+                more = self.shared.clone().acquire_many_owned(lacking as u32), if bytes <= SHARE_BYTES_MAX => {
+                    more.map(|mut share| {
+                        room.0.take().into_iter().for_each(|earlier| share.merge(earlier));
+                        share
+                    })
+                }
+                all = self.reserve.clone().acquire_many_owned(BODY_BYTES_MAX as u32) => all,
+            }
+        };
+        room.0 = Some(self.wait(ROOM_PATIENCE, grow).await?);
         Ok(())
+    }
+
+    /// Returns once some request is waiting for a place or for room.
+    pub async fn contended(&self) {
+        _ = self.waiting.subscribe().wait_for(|&count| count > 0).await;
+    }
+
+    async fn wait<T>(
+        &self,
+        patience: Duration,
+        turn: impl Future<Output = Result<T, AcquireError>>,
+    ) -> Result<T> {
+        // The runtime's own pauses of a busy task must not look like contention.
+        let mut turn = pin!(unconstrained(turn));
+        let taken = match poll!(&mut turn) {
+            Poll::Ready(taken) => taken,
+            Poll::Pending => {
+                let _waiting = Waiting::new(&self.waiting);
+                timeout(patience, turn).await.map_err(|_| Refusal::Overloaded)?
+            }
+        };
+        taken.map_err(|_| Refusal::Overloaded)
     }
 
     pub fn role_names(&self) -> String {
         self.roles.iter().map(Role::to_string).collect::<Vec<_>>().join(" or ")
+    }
+}
+
+/// Counts a request as waiting, until it is dropped.
+struct Waiting<'a>(&'a watch::Sender<usize>);
+
+impl<'a> Waiting<'a> {
+    fn new(count: &'a watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
     }
 }
 
@@ -111,9 +183,12 @@ async fn admit(
     if !lane.roles.iter().any(|role| caller.may(*role)) {
         return Err(Refusal::Forbidden(lane.role_names()));
     }
-    let _place = lane.requests.try_acquire().map_err(|_| Refusal::Overloaded)?;
+    if let Some(connection) = request.extensions().get::<Arc<Standing>>() {
+        connection.vouch();
+    }
+    let place = lane.wait(PLACE_PATIENCE, lane.requests.clone().acquire_owned()).await?;
     request.extensions_mut().insert(Pass { caller, lane: lane.clone() });
-    Ok(next.run(request).await)
+    Ok(pace::deliver(next.run(request).await, lane, place))
 }
 
 fn bearer(request: &Request) -> Option<&str> {

@@ -9,6 +9,7 @@ mod hub;
 mod lane;
 mod metrics;
 mod openapi;
+mod pace;
 mod pools;
 mod problem;
 mod routes;

@@ -14,10 +14,9 @@ use hyper::Request;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
+use tamsin_node::crowd::{Crowd, Standing, file_limit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
@@ -25,7 +24,7 @@ use tower_service::Service;
 use crate::Error;
 use crate::problem::Refusal;
 
-const CONNECTIONS_MAX: u64 = 16_384;
+const CONNECTIONS_MAX: usize = 16_384;
 const BACKLOG: u32 = 4096;
 const STREAMS_MAX: u32 = 1024;
 const READ_BUFFER_BYTES_MAX: usize = 128 << 10;
@@ -45,25 +44,27 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
     bind().map_err(|error| Error::Listen(address, error))
 }
 
-/// Serves for ever. Connections beyond the limit wait in the kernel's backlog.
+/// Serves for ever. At the limit, each new connection takes the place of a stale one.
 pub async fn serve(listener: TcpListener, tls: &ServerConfig, router: Router) -> ! {
     let router =
         router.fallback(async || Refusal::NoRoute).method_not_allowed_fallback(async || Refusal::WrongMethod);
     let mut tls = tls.clone();
     tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     let acceptor = TlsAcceptor::from(Arc::new(tls));
-    let places = Arc::new(Semaphore::new(connection_limit() as usize));
+    // Clients get half of the process's files at most, so that they cannot keep a purge from its own.
+    let crowd = Crowd::new(CONNECTIONS_MAX.min(file_limit() / 2));
     loop {
-        let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
         match listener.accept().await {
             Ok((stream, _)) => {
-                let connection = converse(stream, acceptor.clone(), router.clone());
+                let place = crowd.enter();
+                let connection = converse(stream, acceptor.clone(), router.clone(), place.standing());
                 tokio::spawn(async move {
-                    if let Err(error) = connection.await {
+                    if let Some(Err(error)) = place.hold(connection).await {
                         tracing::debug!(%error, "a connection ended badly");
                     }
-                    drop(place);
                 });
+                // Whoever was evicted must get to close its socket, however fast the next ones come.
+                tokio::task::yield_now().await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -73,14 +74,12 @@ pub async fn serve(listener: TcpListener, tls: &ServerConfig, router: Router) ->
     }
 }
 
-/// Clients get half of the process's files at most, so that no crowd of them can keep a purge from its own.
-fn connection_limit() -> u64 {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    getrlimit(Resource::Nofile).current.map_or(CONNECTIONS_MAX, |files| CONNECTIONS_MAX.min(files / 2))
-}
-
-async fn converse(stream: TcpStream, acceptor: TlsAcceptor, router: Router) -> Result<(), axum::BoxError> {
+async fn converse(
+    stream: TcpStream,
+    acceptor: TlsAcceptor,
+    router: Router,
+    standing: Arc<Standing>,
+) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     let stream = timeout(HANDSHAKE_LIMIT, acceptor.accept(stream)).await??;
     let mut http = auto::Builder::new(TokioExecutor::new());
@@ -88,7 +87,8 @@ async fn converse(stream: TcpStream, acceptor: TlsAcceptor, router: Router) -> R
     http.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_LIMIT).max_concurrent_streams(STREAMS_MAX);
 
     let used = AtomicBool::new(false);
-    let service = hyper::service::service_fn(|request: Request<Incoming>| {
+    let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(standing.clone());
         used.store(true, Ordering::Relaxed);
         router.clone().call(request.map(|body| DiscardOnDrop(Some(body))))
     });

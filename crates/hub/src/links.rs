@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_node::Trust;
+use tamsin_node::crowd::Crowd;
 use tamsin_node::link::{FrameReader, FrameWriter, Listener};
 use tamsin_node::wire::{self, Inbox};
 use tamsin_protocol::hub::{self as rules, LinkId};
 use tamsin_protocol::{SiteId, ToHub};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::Hub;
@@ -39,7 +40,7 @@ pub(crate) async fn accept_all(
     learners: Arc<Learners>,
     inputs: mpsc::Sender<Input>,
 ) {
-    let lobby = Arc::new(Semaphore::new(STRANGERS_MAX));
+    let lobby = Crowd::new(STRANGERS_MAX);
     for id in 0.. {
         let (key, reader, writer) = listener.accept().await;
         let link = Link {
@@ -49,25 +50,27 @@ pub(crate) async fn accept_all(
             learners: Arc::clone(&learners),
             inputs: inputs.clone(),
         };
-        tokio::spawn(link.serve(reader, writer, Arc::clone(&lobby)));
+        tokio::spawn(link.serve(reader, writer, lobby.clone()));
     }
 }
 
 impl Link {
-    async fn serve(self, reader: FrameReader, writer: FrameWriter, lobby: Arc<Semaphore>) {
+    async fn serve(self, reader: FrameReader, writer: FrameWriter, lobby: Crowd) {
         let (key, hub) = (self.key, Hub { inputs: self.inputs.clone() });
         let find = move |rules: &rules::Hub| {
             rules.state().members().find(|(_, member)| member.key == key).map(|(site, _)| site)
         };
         let Some(site) = hub.inspect(find).await else { return };
-        let Ok(_place) = site.is_none().then(|| lobby.try_acquire_owned()).transpose() else { return };
 
         let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
         _ = self.inputs.send(Input::Connected(self.id, Box::new(key), outbox)).await;
         let receiving = async {
             match site {
                 Some(site) => self.receive_all(site, reader).await,
-                None => timeout(STRANGER_STAY, self.receive_application(reader)).await?,
+                None => {
+                    let stay = timeout(STRANGER_STAY, self.receive_application(reader));
+                    lobby.enter().hold(stay).await.ok_or(io::ErrorKind::TimedOut)??
+                }
             }
         };
         let ended = tokio::select! {

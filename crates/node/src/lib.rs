@@ -10,6 +10,7 @@ pub mod access;
 mod checksums;
 pub mod clock;
 mod config;
+pub mod crowd;
 mod directory;
 mod error;
 mod files;

@@ -21,6 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::SiteConfig;
+use crate::crowd::{Crowd, file_limit};
 
 /// The longest frame that either end accepts.
 pub const FRAME_BYTES_MAX: usize = 256 << 20;
@@ -96,6 +97,7 @@ pub async fn connect(
 pub struct Listener {
     socket: TcpListener,
     acceptor: TlsAcceptor,
+    crowd: Crowd,
     handshakes: JoinSet<io::Result<(VerifyingKey, FrameReader, FrameWriter)>>,
 }
 
@@ -109,6 +111,7 @@ impl Listener {
             // Every site dials at once when another hub fails, which would overflow the usual backlog.
             socket: socket.listen(PENDING_HANDSHAKES_MAX as u32)?,
             acceptor: handshake::server(identity).map_err(io::Error::other)?.into(),
+            crowd: Crowd::new(PENDING_HANDSHAKES_MAX.min(file_limit() / 4)),
             handshakes: JoinSet::new(),
         })
     }
@@ -119,7 +122,7 @@ impl Listener {
     }
 
     /// The next peer that has proved to own its key. Whether that key belongs to a site is for the caller
-    /// to decide. Handshakes run side by side, so a slow one delays nobody. Safe to cancel.
+    /// to decide. Handshakes run side by side, and slow ones make way for new ones. Safe to cancel.
     pub async fn accept(&mut self) -> (VerifyingKey, FrameReader, FrameWriter) {
         loop {
             tokio::select! {
@@ -127,8 +130,11 @@ impl Listener {
                     Ok(link) => return link,
                     Err(error) => tracing::debug!(%error, "a link's handshake failed"),
                 },
-                accepted = self.socket.accept(), if self.handshakes.len() < PENDING_HANDSHAKES_MAX => match accepted {
-                    Ok((socket, _)) => drop(self.handshakes.spawn(greet(self.acceptor.clone(), socket))),
+                accepted = self.socket.accept() => match accepted {
+                    Ok((socket, _)) => {
+                        let greeting = self.crowd.enter().hold(greet(self.acceptor.clone(), socket));
+                        self.handshakes.spawn(async { greeting.await.ok_or(io::ErrorKind::TimedOut)? });
+                    }
                     Err(error) => {
                         // Usually the process is out of descriptors, and trying again at once would spin.
                         tracing::warn!(%error, "cannot accept a link");

@@ -17,6 +17,7 @@ mod keys;
 mod membership;
 mod resharding;
 mod secrecy;
+mod slow_clients;
 mod support;
 mod traces;
 mod up;
