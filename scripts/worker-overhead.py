@@ -3,7 +3,7 @@
     target/venv/bin/python scripts/worker-overhead.py target/release/tamsin [--slices 50]
 
 A site with one training thread retrains from nothing, and so does the loop, on the very same slices.
-The site's time has everything in it: reading records, features, Arrow, restoring, saving, exporting and the disk.
+The site's time has everything in it: reading records, features, Arrow, restoring, saving, exporting, the sample and the disk.
 Starting the worker and importing PyTorch are left out on both sides.
 """
 
@@ -91,7 +91,8 @@ def main(folder):
         run("model", "switch", "net", "--wait")
         run("learner", "install", worker, "net/site-1")
         with open(folder / "requests", "rb") as overheard:
-            requests = list(iter(lambda: receive(overheard), None))
+            # Every second request is for the sample model.
+            requests = list(iter(lambda: receive(overheard), None))[::2]
         in_loop(requests[:2])
 
         print(f"{len(records) // len(requests)} rows a slice; microseconds a row in the site and in the loop")

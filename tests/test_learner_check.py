@@ -72,3 +72,13 @@ def test_the_fingerprint_covers_modules_beside_the_learner_and_their_libraries(t
 
     (tmp_path / "layers.py").write_text("import torch\nWIDTH = 2")
     assert {item for item, _ in before.items() ^ fingerprint(tmp_path / "net.py").items()} == {"layers.py"}
+
+
+def test_the_fingerprint_covers_your_modules_elsewhere_on_the_path(tmp_path, monkeypatch):
+    (tmp_path / "net.py").write_text("import shared_layers")
+    (tmp_path / "lib").mkdir()
+    monkeypatch.syspath_prepend(tmp_path / "lib")
+    (tmp_path / "lib/shared_layers.py").write_text("WIDTH = 1")
+    before = fingerprint(tmp_path / "net.py")
+    (tmp_path / "lib/shared_layers.py").write_text("WIDTH = 2")
+    assert fingerprint(tmp_path / "net.py") != before

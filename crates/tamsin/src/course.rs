@@ -46,6 +46,10 @@ impl CourseArgs {
         let mut recipe = match (&self.worker, self.learner.as_deref(), &present) {
             (Some(worker), ..) => learner::vet(worker, &features)?.recipe(seed),
             (_, name, Some(present)) if name.is_none_or(|name| name == present.recipe.learner) => {
+                anyhow::ensure!(
+                    present.recipe.learner != tamsin_worker::LEARNER || present.recipe.features == features,
+                    "your learner has to be checked on the new features; say how to start it with --worker"
+                );
                 present.recipe.clone()
             }
             (_, Some(tamsin_worker::LEARNER), _) => {

@@ -6,6 +6,7 @@ use tamsin_learn::features::Features;
 use tamsin_records::Row;
 
 use crate::process::{Audience, Origin, Trained, Worker};
+use crate::sample::Sample;
 use crate::serving::read_network;
 use crate::slice::Slice;
 use crate::{Identity, Launch};
@@ -54,7 +55,8 @@ pub fn check(
             findings.push(Finding { trial, fault: run()? });
         }
     }
-    Ok((identity, findings))
+    // Last of all, so that the trials found their workers fresh.
+    Ok((identity.with_sample(Sample::new(features).digest(&mut second)?), findings))
 }
 
 /// Starting a worker takes far longer than its trial.

@@ -9,6 +9,7 @@ use tamsin_protocol::{Contribution, Digest, Part, Recipe};
 use tamsin_records::Row;
 
 use crate::process::{Audience, Origin, Trained, Worker};
+use crate::sample::Sample;
 use crate::serving::{Networks, read_network};
 use crate::slice::Slice;
 use crate::{Identity, Launch};
@@ -50,6 +51,7 @@ impl<'a> Checkpoint<'a> {
 pub struct WorkerLearner {
     identity: Digest,
     wanted: Identity,
+    sample: Sample,
     site_folder: Option<PathBuf>,
     /// At most one for each thread that trains. Starting PyTorch takes seconds, so they are kept.
     idle: Mutex<Vec<Worker>>,
@@ -63,6 +65,7 @@ impl WorkerLearner {
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&recipe.name().0]),
             wanted: Identity::in_recipe(recipe)?,
+            sample: Sample::new(&features),
             site_folder: site_folder.map(Path::to_owned),
             idle: Mutex::default(),
             networks: Networks::new(Arc::clone(&features)),
@@ -86,11 +89,11 @@ impl WorkerLearner {
             installed.map_err(|error| Error::Training(error.to_string()))?.flatten().ok_or_else(|| {
                 let label = self.wanted.label();
                 Error::Training(format!(
-                    "this site cannot start the learner {label}; run `tamsin learner install` here"
+                    "this site cannot start the learner {label}; run `tamsin learner install` here, with the recipe's weights and features"
                 ))
             })?;
         let (worker, found) = Worker::start(&launch, Audience::Site)?;
-        self.wanted.require(&found).map(|()| worker)
+        self.wanted.clone().without_sample().require(&found).map(|()| worker)
     }
 }
 
@@ -114,6 +117,8 @@ impl Learner for WorkerLearner {
         let Trained { state, onnx } = worker.train(before.origin(), &slice.arrow, seed)?;
         read_network(&onnx, &self.features)
             .map_err(|why| Error::Training(format!("the learner's model cannot be served: {why}")))?;
+        // Not just at the start: each slice gets a new learner, which may read its weights afresh.
+        self.wanted.require(&self.wanted.clone().with_sample(self.sample.digest(&mut worker)?))?;
         self.idle().push(worker);
         Ok(Checkpoint { rows: before.rows + slice.rows, state: &state, onnx: &onnx }.encode())
     }

@@ -10,6 +10,7 @@ mod check;
 mod launch;
 mod learner;
 mod process;
+mod sample;
 mod serving;
 mod slice;
 
@@ -18,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tamsin_learn::features::DEFAULT_FEATURES;
+use tamsin_learn::features::{DEFAULT_FEATURES, Features};
 use tamsin_learn::{Error, Learner};
 use tamsin_protocol::{Digest, Recipe};
 
@@ -26,6 +27,7 @@ pub use self::check::{Finding, check};
 pub use self::launch::Launch;
 use self::learner::WorkerLearner;
 use self::process::{Audience, Worker};
+use self::sample::Sample;
 
 /// The name under which recipes ask for a learner that runs in workers.
 pub const LEARNER: &str = "python";
@@ -36,14 +38,26 @@ pub const LEARNER: &str = "python";
 pub struct Identity {
     /// The learner's name, for people.
     pub name: String,
-    /// A hash for each of the learner's source files, and a version for each library.
+    /// A hash for each of the learner's source files, a version for each library, and a digest of its sample model.
     pub fingerprint: BTreeMap<String, String>,
 }
 
 impl Identity {
-    /// Starts a worker to ask it.
-    pub fn of(launch: &Launch) -> Result<Self, Error> {
-        Worker::start(launch, Audience::Author).map(|(_, identity)| identity)
+    /// Starts a worker, to ask it and to see what it makes of these features.
+    pub fn of(launch: &Launch, features: &Features) -> Result<Self, Error> {
+        let (mut worker, claimed) = Worker::start(launch, Audience::Author)?;
+        Ok(claimed.with_sample(Sample::new(features).digest(&mut worker)?))
+    }
+
+    fn with_sample(mut self, digest: String) -> Self {
+        self.fingerprint.insert(sample::ITEM.into(), digest);
+        self
+    }
+
+    /// What a worker can say of itself before it has trained anything.
+    fn without_sample(mut self) -> Self {
+        self.fingerprint.remove(sample::ITEM);
+        self
     }
 
     /// A recipe for exactly this code, with the features that ship with Tamsin.
@@ -81,7 +95,7 @@ impl Identity {
             return Ok(());
         }
         Err(Error::Training(format!(
-            "the learner has changed: {}. Put it back, and bring in new code with `tamsin model propose`",
+            "the learner has changed: {}. Put back its code, weights and data, and bring in new ones with `tamsin model propose`",
             changes.join("; ")
         )))
     }

@@ -1,4 +1,7 @@
-"""Names a learner's code and libraries, so that a site notices when they change."""
+"""Names a learner's code and libraries, so that a site notices when they change.
+
+Weights and other data are pinned by their effect instead: see crates/worker/src/sample.rs.
+"""
 
 import ast
 import hashlib
@@ -12,29 +15,39 @@ _OWN_FILES = ["learner.py", "pytorch.py", "worker.py"]
 
 
 def fingerprint(file: Path) -> dict[str, str]:
-    """Hashes `file` and the modules beside it that it imports, and gives the versions of what they import."""
-    sources: dict[Path, bytes] = {}
+    """Hashes `file` and the modules of your own that it imports, and gives the versions of the libraries."""
+    # A version says nothing of a module that lies elsewhere, on PYTHONPATH or installed for editing.
+    elsewhere = [path for path in map(Path, sys.path) if path.name not in ("site-packages", "dist-packages")]
+    sources: dict[str, bytes] = {}
     libraries = {"numpy"}
-    pending = [file]
+    pending = [(file.name, file)]
     while pending:
-        source = pending.pop()
-        if source in sources:
+        name, source = pending.pop()
+        if name in sources:
             continue
-        sources[source] = source.read_bytes()
-        for module in _imports(sources[source]):
+        sources[name] = source.read_bytes()
+        for module in _imports(sources[name]):
             top = module.partition(".")[0]
-            beside = [*file.parent.glob(f"{top}.py"), *file.parent.glob(f"{top}/**/*.py")]
-            if beside:
-                pending += beside
+            is_provided = top == "tamsin" or top in sys.stdlib_module_names
+            if own := _find(top, [file.parent] if is_provided else [file.parent, *elsewhere]):
+                pending += own
             else:
                 libraries |= {"torch", "onnx"} if module == "tamsin.pytorch" else {top}
 
-    found = {str(source.relative_to(file.parent)): _hash(text) for source, text in sources.items()}
+    found = {name: _hash(text) for name, text in sources.items()}
     found["python"] = f"{sys.version_info.major}.{sys.version_info.minor}"
     for module in libraries - sys.stdlib_module_names:
         found |= _versions(module)
     found["tamsin"] = _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in _OWN_FILES))
     return found
+
+
+def _find(module: str, folders: list[Path]) -> list[tuple[str, Path]]:
+    """The source files of a module or package, from the first folder that has it."""
+    for folder in folders:
+        if files := [*folder.glob(f"{module}.py"), *folder.glob(f"{module}/**/*.py")]:
+            return [(str(file.relative_to(folder)), file) for file in files]
+    return []
 
 
 def _imports(source: bytes) -> Iterator[str]:

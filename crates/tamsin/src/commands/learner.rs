@@ -46,6 +46,9 @@ enum Action {
         /// The folders of sites on this machine
         #[arg(value_name = "DIR/SITE", required = true)]
         sites: Vec<PathBuf>,
+        /// The features that it is to train on [default: the features that ship with Tamsin]
+        #[arg(long, value_name = "FILE")]
+        features: Option<PathBuf>,
     },
 }
 
@@ -54,9 +57,9 @@ pub fn run(args: Args) -> Result<()> {
         Action::Check { worker, features, json } => {
             check(&worker, &self::features(features.as_deref())?, json)
         }
-        Action::Install { worker, sites } => {
+        Action::Install { worker, sites, features } => {
             sites.iter().try_for_each(|site| SiteConfig::open(site).map(drop))?;
-            let identity = Identity::of(&worker)?;
+            let identity = Identity::of(&worker, &Features::parse(&self::features(features.as_deref())?)?)?;
             for site in &sites {
                 worker.install(site, &identity)?;
                 println!("{} can now train {}", site.display(), identity.label());

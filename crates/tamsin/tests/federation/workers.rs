@@ -125,6 +125,19 @@ async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -
 }
 
 #[tokio::test]
+async fn a_site_refuses_other_pretrained_weights_even_from_a_worker_that_is_running() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let pretrain = |weight| fs::write(flaky.file("pretrained.txt"), weight);
+    pretrain("0.01")?;
+    let cluster = Region::launch_larger(flaky.spec(1)).await?;
+    pretrain("0.02")?;
+    erase_through_trouble(&cluster, 0, "the learner has changed: sample model is", || pretrain("0.01"))
+        .await?;
+    assert_eq!(cluster.twin_without(&cluster.first(1)).await?.settle().await?, cluster.settle().await?);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Result<()> {
     let flaky = Flaky::new()?;
     let cluster = Region::launch_larger(Spec::new(2)).await?;

@@ -14,6 +14,8 @@ class Flaky(tamsin.Learner):
     def __init__(self, inputs, seed):
         # The weights, and their momentum.
         self.state = np.random.default_rng(seed).normal(0, 0.01, (2, len(inputs))).astype(np.float32)
+        if (pretrained := Path(__file__).with_name("pretrained.txt")).exists():
+            self.state[0] += np.loadtxt(pretrained, np.float32)
 
     def train(self, data, seed):
         print("chatter about", data.inputs[0])
