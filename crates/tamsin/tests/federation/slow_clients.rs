@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use http_body_util::channel::Channel;
 use reqwest::Body;
-use tamsin_client::shapes::{BODY_BYTES_MAX, State};
+use tamsin_client::shapes::State;
 use tamsin_client::{Client, Method, retry};
 use tamsin_node::wire::Inbox;
 use tamsin_node::{SiteConfig, link};
@@ -27,11 +27,14 @@ use crate::support::stays;
 /// Shorter than any time after which a node would drop a slow peer anyway.
 const PROMPTLY: Duration = Duration::from_secs(8);
 
-/// Starts an upload that declares the largest size, sends `burst` bytes, and then drips until the task ends.
+/// Two of these would fill all of a lane's room, if declaring were enough.
+const DECLARED_BYTES: usize = (48 << 20) + (64 << 10);
+
+/// Starts an upload that declares a large size, sends `burst` bytes, and then drips until the task ends.
 async fn drip(tasks: &mut JoinSet<()>, site: &Client, (path, media_type): (&str, &str), burst: usize) {
     let (mut sender, body) = Channel::<Bytes, Infallible>::new(1);
     let request = site.request(Method::POST, path).header("content-type", media_type);
-    let reply = request.header("content-length", BODY_BYTES_MAX).body(Body::wrap(body)).send();
+    let reply = request.header("content-length", DECLARED_BYTES).body(Body::wrap(body)).send();
     tasks.spawn(async { _ = reply.await });
     for chunk in Bytes::from(vec![b' '; burst]).chunks(1 << 16).chain([&b" "[..]; 2]) {
         _ = sender.send_data(Bytes::copy_from_slice(chunk)).await;
@@ -58,7 +61,7 @@ async fn dripping_uploads_keep_no_room_from_others() -> Result<()> {
         for &burst in bursts {
             drip(&mut tasks, site, ERASURES, burst).await;
         }
-        site.erase(&ids, State::Accepted).await?;
+        timeout(PROMPTLY, site.erase(&ids, State::Accepted)).await??;
     }
     Ok(())
 }
