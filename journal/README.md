@@ -11,6 +11,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [Noise against differencing](noise-against-differencing.md): where it goes, and what no affordable noise hides.
 - [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
+- [Pin a learner's effect](pin-the-effect.md): other pretrained weights had the same fingerprint.
 - [Changing the model](changing-the-model.md): a candidate must not be able to hurt other hospitals.
 - [A full retrain in an evaluation](evaluation.md): read the sites' files, as an audit does.
 

@@ -1,5 +1,7 @@
 # Learners in Python: who serves the models, and what a worker costs
 
+*The fingerprint has since gained a sample model, which adds to the overhead measured here: see [pin a learner's effect](pin-the-effect.md).*
+
 All figures are from a 32-core Xeon VM that was busy with other work (load average 30 to 170), with the example
 network (239 inputs, 16 units). The design landed in d74abc5.
 
