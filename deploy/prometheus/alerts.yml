@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: A hub is down or behind.
 
+      - alert: TamsinLedgerDamaged
+        expr: tamsin_ledger_damaged == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A hub's copy of the ledger is damaged, and no other hub has repaired it.
+
       - alert: TamsinLedgerHalted
         expr: max(tamsin_halted) == 1
         labels: {severity: critical}

@@ -51,6 +51,18 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
         health.halted,
     );
     scrape.gauge("ledger_position", "Entries of the ledger that this hub has read", health.position);
+    let integrity = health.integrity;
+    scrape.gauge(
+        "ledger_damaged",
+        "Whether this hub's archive has damage that is not yet repaired",
+        integrity.damaged,
+    );
+    scrape.counter("ledger_scrubs", "Times that this hub has verified its whole archive", integrity.passes);
+    scrape.counter(
+        "ledger_repairs",
+        "Segments of this hub's archive that were repaired from other hubs",
+        integrity.repairs,
+    );
     // Part of the ledger would show erasures as open that were complete long ago.
     if health.caught_up {
         scrape.backlog(&health.backlog);

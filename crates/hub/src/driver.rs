@@ -174,6 +174,7 @@ impl Driver {
             caught_up: self.caught_up,
             halted: self.rules.state().is_halted(),
             hubs_voting: self.ledger.voting(),
+            integrity: self.ledger.integrity(),
             position: self.rules.state().position(),
             backlog: self.rules.overview(clock::now(), clock::wall_ms()).backlog(),
         }

@@ -66,6 +66,8 @@ pub struct Health {
     pub halted: bool,
     /// How many hubs are up, caught up and voting, as last heard.
     pub hubs_voting: u32,
+    /// What the scrub has found in its copy of the ledger.
+    pub integrity: tamsin_ledger::Integrity,
     /// The last entry that it has read.
     pub position: Position,
     /// Erasures, counted as far as it has read.

@@ -1,4 +1,4 @@
-//! Reads and writes the ledger, trying again until there is an outcome.
+//! Reads and writes the ledger, trying again until there is an outcome or an error that time will not cure.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -67,12 +67,33 @@ async fn persist<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> 
     loop {
         tries += 1;
         match attempt().await {
-            ended @ (Ok(_) | Err(Error::Rewound)) => return ended,
+            Ok(outcome) => return Ok(outcome),
+            Err(error) if !error.is_transient() => return Err(error),
             Err(error) if tries % TRIES_PER_WARNING == 0 => {
                 tracing::warn!(%error, "the ledger is not answering")
             }
             Err(error) => tracing::debug!(%error, "the ledger did not answer"),
         }
         sleep(RETRY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_ledger::{Backend, ENTRY_BYTES_MAX, Settings};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_entry_that_is_too_large_is_not_tried_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = Settings { dir: dir.path().into(), backend: Backend::Embedded };
+        let ledger = tamsin_ledger::open(settings).await.unwrap();
+        let (entry, tries) = (Bytes::from(vec![0; ENTRY_BYTES_MAX + 1]), std::cell::Cell::new(0));
+        let attempt = || {
+            assert_eq!(tries.replace(1), 0, "it was tried again");
+            ledger.append(1, entry.clone())
+        };
+        assert!(matches!(persist(attempt).await, Err(Error::TooLarge { .. })));
     }
 }

@@ -6,19 +6,47 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::task::JoinSet;
 
-use crate::archive::{Archive, Role};
-use crate::{Error, Fingerprint, Ledger, Outcome, Page, blocking, check_size};
+use crate::archive::{Anchor, Archive, Role};
+use crate::scrub::{Mender, Scrub};
+use crate::{Error, Fingerprint, Integrity, Ledger, Outcome, Page, blocking, check_size};
 
 pub(crate) struct Embedded {
     archive: Arc<Archive>,
     touches: AtomicU64,
+    scrub: Arc<Scrub>,
+    /// Dropping the set stops the scrub.
+    _workers: JoinSet<()>,
 }
 
 impl Embedded {
     pub(crate) async fn open(dir: PathBuf) -> Result<Self, Error> {
-        let archive = blocking(move || Archive::open(&dir, Role::Original)).await?;
-        Ok(Self { archive: Arc::new(archive), touches: AtomicU64::new(0) })
+        let archive = Arc::new(blocking(move || Archive::open(&dir, Role::Original)).await.map_err(lost)?);
+        let (scrub, mut workers) = (Arc::<Scrub>::default(), JoinSet::new());
+        workers.spawn({
+            let (scrub, archive) = (scrub.clone(), archive.clone());
+            async move { scrub.run(archive, &Operator).await }
+        });
+        Ok(Self { archive, touches: AtomicU64::new(0), scrub, _workers: workers })
+    }
+}
+
+/// A lone hub's only source of a sound file.
+struct Operator;
+
+impl Mender for Operator {
+    async fn mend(&self, _: Anchor) -> Result<(), Error> {
+        Err(Error::Unavailable("a lone hub has no other copy; put that file back from a backup".into()))
+    }
+
+    async fn tidy(&self) {}
+}
+
+fn lost(error: Error) -> Error {
+    match error {
+        Error::Damaged { path, position } => Error::Lost { path, position },
+        error => error,
     }
 }
 
@@ -31,9 +59,11 @@ impl Ledger for Embedded {
             let tip = archive.tip();
             let appended = tip.length + 1 == position && archive.append(tip, &entry)?;
             let written = appended || archive.holds(position, &entry)?;
+            archive.sync()?;
             Ok(if written { Outcome::Written } else { Outcome::Overtaken })
         })
         .await
+        .map_err(lost)
     }
 
     // The folder's lock rules out another writer, so there is nothing to prove on disk.
@@ -47,19 +77,23 @@ impl Ledger for Embedded {
 
     async fn read(&self, from: u64) -> Result<Page, Error> {
         let (archive, length) = (self.archive.clone(), self.archive.tip().length);
-        let entries = blocking(move || archive.page(from, length)).await?;
+        let entries = blocking(move || archive.page(from, length)).await.map_err(lost)?;
         Ok(Page { entries, length, pulse: length + self.touches.load(Ordering::Relaxed) })
     }
 
     fn archived(&self, position: u64) -> Result<Bytes, Error> {
-        self.archive.entry(position)
+        self.archive.entry(position).map_err(lost)
     }
 
     fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error> {
-        Ok(self.archive.tip_at(length)?.link)
+        Ok(self.archive.tip_at(length).map_err(lost)?.link)
     }
 
     fn voting(&self) -> u32 {
         1
+    }
+
+    fn integrity(&self) -> Integrity {
+        self.scrub.integrity()
     }
 }

@@ -14,7 +14,7 @@ pub enum Error {
     #[error("the ledger was rolled back while this hub was running")]
     Rewound,
     /// The entry is longer than [`ENTRY_BYTES_MAX`](crate::ENTRY_BYTES_MAX).
-    #[error("an entry of {bytes} bytes is too large for the ledger")]
+    #[error("an entry of {bytes} bytes is over the ledger's limit of {}", crate::ENTRY_BYTES_MAX)]
     TooLarge {
         /// The entry's length.
         bytes: usize,
@@ -25,13 +25,21 @@ pub enum Error {
         /// The position asked for.
         position: u64,
     },
-    /// An entry that was once whole on disk no longer is.
+    /// An entry that was once whole on disk no longer is. Other hubs' copies are being asked for.
+    #[error("ledger entry {position} in {} is damaged", path.display())]
+    Damaged {
+        /// The segment file.
+        path: PathBuf,
+        /// The first entry that cannot be read.
+        position: u64,
+    },
+    /// The same on a lone hub, which has nobody to ask.
     #[error(
-        "ledger entry {position} in {} is damaged. A hub with peers fetches it again by itself; \
-         on a single hub, restore the data folder from a backup or empty it, then run `tamsin recover`",
+        "ledger entry {position} in {} is damaged, and a lone hub has no other copy. Put that file back from \
+         a backup; or restore or empty the whole data folder, then run `tamsin recover`",
         path.display()
     )]
-    Damaged {
+    Lost {
         /// The segment file.
         path: PathBuf,
         /// The first entry that cannot be read.
@@ -59,6 +67,21 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+}
+
+impl Error {
+    /// Whether the same call may succeed later, with nothing done but to wait or to make room on the disk.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Unavailable(_) | Self::NotArchived { .. } | Self::Damaged { .. } | Self::Io { .. } => true,
+            Self::Rewound
+            | Self::TooLarge { .. }
+            | Self::Lost { .. }
+            | Self::UnknownFormat { .. }
+            | Self::Locked(_)
+            | Self::Settings(_) => false,
+        }
+    }
 }
 
 /// Adds the path to an I/O error.

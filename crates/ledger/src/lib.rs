@@ -5,10 +5,12 @@
 //! next entry through etcd.
 
 mod archive;
+mod checked;
 mod embedded;
 mod error;
 mod etcd;
 mod member;
+mod scrub;
 mod settings;
 
 use std::sync::Arc;
@@ -19,9 +21,10 @@ use bytes::Bytes;
 use embedded::Embedded;
 pub use error::Error;
 use etcd::Etcd;
+pub use scrub::Integrity;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
 
-/// The longest entry that a ledger accepts.
+/// The longest entry that a ledger accepts. A longer one gets [`Error::TooLarge`], and nothing is written.
 pub const ENTRY_BYTES_MAX: usize = 32 << 20;
 
 /// A hash of a whole log. Two logs with the same one have the same entries.
@@ -53,8 +56,8 @@ pub struct Page {
 pub trait Ledger: Send + Sync {
     /// Adds `entry` at `position`, if the log has exactly `position - 1` entries.
     ///
-    /// After an error the outcome is unknown. Repeating the call is safe, and says
-    /// [`Outcome::Written`] if these very bytes are at that position.
+    /// After a [transient](Error::is_transient) error the outcome is unknown. Repeating the call is safe, and
+    /// says [`Outcome::Written`] if these very bytes are at that position.
     async fn append(&self, position: u64, entry: Bytes) -> Result<Outcome, Error>;
 
     /// Proves that the log had exactly `length` entries at some moment during the call, by a write
@@ -72,6 +75,9 @@ pub trait Ledger: Send + Sync {
 
     /// How many hubs are up, caught up and voting, as last heard.
     fn voting(&self) -> u32;
+
+    /// What the scrub has found in this hub's archive.
+    fn integrity(&self) -> Integrity;
 }
 
 /// Opens the ledger, without waiting for other hubs: until it has caught up with them, its calls fail

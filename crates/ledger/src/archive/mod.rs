@@ -1,8 +1,12 @@
 //! A hub's own copy of the whole log, in append-only segment files.
 //!
 //! Opening reads only the newest segment, so it takes the same time for any length of log. Older
-//! entries are verified whenever they are read.
+//! entries are verified whenever they are read, and by the [scrub](crate::scrub). Damage never shortens
+//! the log: it is [mended](Archive::mend) in place.
 
+mod mend;
+mod recover;
+mod seal;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -20,10 +24,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::error::At;
-use segment::Segment;
+pub(crate) use mend::SegmentCopy;
+use recover::recover;
+use seal::{End, Seal};
 pub(crate) use segment::sync;
+use segment::{FIRST_RECORD, Segment};
 
-/// A segment that has reached this size takes no more entries.
+/// A segment that has reached this size takes no more entries. All hubs must agree on it, or they could
+/// not mend each other's files.
 const SEGMENT_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 /// A page takes no more entries once it has reached this size.
 const PAGE_BYTES: u64 = 4 << 20;
@@ -54,13 +62,23 @@ impl Tip {
 pub(crate) enum Role {
     /// Nobody does: each entry is synced before it counts, and damage is an error.
     Original,
-    /// Other hubs do: entries are synced on request, and damaged ones are dropped to be fetched again.
+    /// Other hubs do: entries are synced on request, and damaged ones wait to be mended.
     Replica,
 }
 
+/// The tip that a segment is known to end in.
+#[derive(Clone, Copy)]
+pub(crate) struct Anchor {
+    pub tip: Tip,
+    /// A cut changes the history, and so makes earlier anchors void.
+    cuts: u64,
+}
+
+/// Its locks are taken in the order of its fields.
 pub(crate) struct Archive {
     dir: PathBuf,
     role: Role,
+    seal: Mutex<Seal>,
     /// The newest segment. Held for the whole of a write, so that readers need not wait for the disk.
     writer: Mutex<File>,
     catalog: Mutex<Catalog>,
@@ -69,10 +87,11 @@ pub(crate) struct Archive {
 
 /// Where the entries are.
 struct Catalog {
-    tip: Tip,
+    end: End,
+    cuts: u64,
     /// Oldest first; never empty.
     segments: Vec<Segment>,
-    /// The offsets of the newest segment's records, and of its end.
+    /// The offsets of the newest segment's records, and of its end, as far as damage lets them be found.
     newest: Vec<u64>,
     /// The same for some older segments, by their first position.
     older: BTreeMap<u64, Vec<u64>>,
@@ -88,12 +107,17 @@ impl Archive {
             sync(parent)?;
         }
         let lock = lock(ledger_dir)?;
-        let (catalog, writer) = recover(&dir, role)?;
-        Ok(Self { dir, role, writer: Mutex::new(writer), catalog: Mutex::new(catalog), _lock: lock })
+        let mut seal = Seal::open(ledger_dir)?;
+        let (segments, end) = recover(&dir, role, seal.read())?;
+        seal.write(end)?;
+        sync(ledger_dir)?;
+        let mut catalog = Catalog { end, cuts: 0, segments, newest: Vec::new(), older: BTreeMap::new() };
+        let writer = Mutex::new(catalog.reopen()?);
+        Ok(Self { dir, role, seal: Mutex::new(seal), writer, catalog: Mutex::new(catalog), _lock: lock })
     }
 
     pub fn tip(&self) -> Tip {
-        locked(&self.catalog).tip
+        locked(&self.catalog).end.tip
     }
 
     /// The tip that the log had at `length` entries.
@@ -108,22 +132,17 @@ impl Archive {
     /// Adds `entry` if the log ends at `after`, and says whether it did.
     pub fn append(&self, after: Tip, entry: &[u8]) -> Result<bool, Error> {
         let mut file = locked(&self.writer);
-        let (tip, mut end) = {
-            let catalog = locked(&self.catalog);
-            (catalog.tip, catalog.end())
-        };
+        let End { tip, offset: mut end, .. } = locked(&self.catalog).end;
         if tip != after {
             return Ok(false);
         }
         if end >= SEGMENT_BYTES {
             file.sync_data().at(&self.dir)?;
             let segment = Segment::create(&self.dir, tip)?;
-            let offsets = segment.index()?;
-            *file = File::options().write(true).open(&segment.path).at(&segment.path)?;
+            (*file, end) = (segment.writer()?, FIRST_RECORD);
             let mut catalog = locked(&self.catalog);
+            (catalog.end, catalog.newest) = (End { tip, segment: segment.first, offset: end }, vec![end]);
             catalog.segments.push(segment);
-            catalog.newest = offsets;
-            end = catalog.end();
         }
         let tip = tip.after(entry);
         let record = segment::record(entry, tip);
@@ -136,33 +155,103 @@ impl Archive {
         }
         written.at(&self.dir)?;
         let mut catalog = locked(&self.catalog);
-        catalog.tip = tip;
-        catalog.newest.push(end + record.len() as u64);
+        let offset = end + record.len() as u64;
+        catalog.end = End { tip, offset, ..catalog.end };
+        if catalog.newest.last() == Some(&end) {
+            catalog.newest.push(offset);
+        }
         Ok(true)
     }
 
-    /// Makes the entries so far durable, without holding up appends.
+    /// Makes the entries so far durable and seals them, without holding up appends. Only from then on is
+    /// their loss told from a crash in mid-write.
     pub fn sync(&self) -> Result<(), Error> {
-        let file = locked(&self.writer).try_clone();
-        file.and_then(|file| file.sync_data()).at(&self.dir)
+        let mut seal = locked(&self.seal);
+        let (file, end) = {
+            let writer = locked(&self.writer);
+            (writer.try_clone(), locked(&self.catalog).end)
+        };
+        if self.role == Role::Replica {
+            file.and_then(|file| file.sync_data()).at(&self.dir)?;
+        }
+        seal.write(end)
     }
 
-    /// Shortens the log to `length` entries or fewer, by whole segments if it must. What is cut is
-    /// renamed and not deleted, in case no other hub turns out to have it.
+    /// Shortens the log to `length` entries, or to fewer if the last of those cannot be read. What is cut
+    /// is kept beside the archive, in case no other hub turns out to have it.
     pub fn cut(&self, length: u64) -> Result<(), Error> {
-        let mut file = locked(&self.writer);
+        let (mut seal, mut file) = (locked(&self.seal), locked(&self.writer));
         let mut catalog = locked(&self.catalog);
-        for segment in Segment::list(&self.dir)?.iter().rev() {
-            if segment.first > length {
-                segment.set_aside()?;
-            } else {
-                segment.keep_through(length)?;
-                break;
-            }
+        let end = catalog.readable_end(length)?;
+        let (kept, dropped): (Vec<_>, Vec<_>) =
+            catalog.segments.iter().cloned().partition(|segment| segment.first <= end.segment);
+        file.sync_data().at(&self.dir)?;
+        seal.write(end)?;
+        catalog.cuts += 1;
+        dropped.iter().rev().try_for_each(Segment::set_aside)?;
+        let newest = Segment::at(&self.dir, end.segment);
+        newest.end_at(end.offset)?;
+        if end.tip.length == 0 {
+            Segment::create(&self.dir, end.tip)?;
         }
-        sync(&self.dir)?;
-        (*catalog, *file) = recover(&self.dir, self.role)?;
+        (catalog.end, catalog.segments) = (end, if kept.is_empty() { vec![newest] } else { kept });
+        *file = catalog.reopen()?;
         Ok(())
+    }
+
+    /// The anchor of the newest entries.
+    pub fn anchor(&self) -> Anchor {
+        let catalog = locked(&self.catalog);
+        Anchor { tip: catalog.end.tip, cuts: catalog.cuts }
+    }
+
+    /// Verifies the segment that ends at `anchor`. Returns the anchor of the one before and how many bytes
+    /// were read, or nothing if the anchor is void.
+    pub fn check(&self, anchor: Anchor) -> Result<Option<(Anchor, usize)>, Error> {
+        let segment = locked(&self.catalog).holder(anchor.tip.length).clone();
+        let bytes = segment.load()?;
+        let start = if segment.first <= anchor.tip.length {
+            segment.verify(&bytes, anchor.tip)
+        } else {
+            Err(Segment::at(&self.dir, 1).damaged(1))
+        };
+        let mut catalog = locked(&self.catalog);
+        if catalog.cuts != anchor.cuts {
+            return Ok(None);
+        }
+        // An index made while the disk misread must not outlast the trouble.
+        catalog.older.remove(&segment.first);
+        Ok(Some((Anchor { tip: start?, ..anchor }, bytes.len())))
+    }
+
+    /// The segment that should have the entry at `position`, unchecked.
+    pub fn copy(&self, position: u64) -> Result<SegmentCopy, Error> {
+        if position > self.tip().length {
+            return Err(Error::NotArchived { position });
+        }
+        let segment = locked(&self.catalog).holder(position).clone();
+        Ok(SegmentCopy { first: segment.first, bytes: segment.load()?.into() })
+    }
+
+    /// Restores the segment that ends at `anchor`, and says whether `copies` and what is left of this hub's
+    /// own were enough. It writes only bytes that are proved to have been there, so a crash does no harm.
+    pub fn mend(&self, anchor: Anchor, mut copies: Vec<SegmentCopy>) -> Result<bool, Error> {
+        copies.push(self.copy(anchor.tip.length)?);
+        let Some(whole) = mend::piece_together(&copies, anchor.tip) else { return Ok(false) };
+        let (segment, mut file) = (Segment::at(&self.dir, whole.first), locked(&self.writer));
+        if locked(&self.catalog).cuts != anchor.cuts {
+            return Ok(false);
+        }
+        fs::create_dir_all(&self.dir).at(&self.dir)?;
+        let mended = segment.writer()?;
+        mended.write_all_at(&whole.bytes, 0).and_then(|()| mended.sync_data()).at(&segment.path)?;
+        sync(&self.dir)?;
+        let mut catalog = locked(&self.catalog);
+        if let Err(place) = catalog.segments.binary_search_by_key(&whole.first, |segment| segment.first) {
+            catalog.segments.insert(place, segment);
+        }
+        *file = catalog.reopen()?;
+        Ok(true)
     }
 
     pub fn entry(&self, position: u64) -> Result<Bytes, Error> {
@@ -190,13 +279,37 @@ impl Archive {
 }
 
 impl Catalog {
-    fn end(&self) -> u64 {
-        self.newest[self.newest.len() - 1]
+    /// Forgets what was known of the files' contents, and opens the newest for writing.
+    fn reopen(&mut self) -> Result<File, Error> {
+        let newest = self.holder(u64::MAX);
+        let file = newest.writer()?;
+        self.newest = newest.index()?;
+        self.older.clear();
+        Ok(file)
+    }
+
+    /// The segment that has entry `position`, or a neighbour if that file is gone.
+    fn holder(&self, position: u64) -> &Segment {
+        &self.segments[self.segments.partition_point(|segment| segment.first <= position).saturating_sub(1)]
+    }
+
+    /// The end of the last sound entry among the first `length`.
+    fn readable_end(&mut self, length: u64) -> Result<End, Error> {
+        for position in (1..=length.min(self.end.tip.length)).rev() {
+            let end = self.locate(position, position).and_then(|(segment, offsets)| {
+                let tip = segment.read(position, &offsets)?[0].1;
+                Ok(End { tip, segment: segment.first, offset: offsets[1] })
+            });
+            if !matches!(end, Err(Error::Damaged { .. })) {
+                return end;
+            }
+        }
+        Ok(End { tip: Tip::default(), segment: 1, offset: FIRST_RECORD })
     }
 
     /// The segment that has entry `from`, and the bounds of a page of its records up to `to`.
     fn locate(&mut self, from: u64, to: u64) -> Result<(Segment, Vec<u64>), Error> {
-        if !(1..=self.tip.length).contains(&from) {
+        if !(1..=self.end.tip.length).contains(&from) {
             return Err(Error::NotArchived { position: from });
         }
         let later = self.segments.partition_point(|segment| segment.first <= from);
@@ -232,28 +345,6 @@ fn lock(dir: &Path) -> Result<File, Error> {
             Err(TryLockError::Error(cause)) => return Err(cause).at(dir),
         }
     }
-}
-
-/// Finds the end of the log, and cuts off what a crash left beyond it.
-fn recover(dir: &Path, role: Role) -> Result<(Catalog, File), Error> {
-    let mut segments = Segment::list(dir)?;
-    let (path, scan) = loop {
-        let Some(newest) = segments.last() else {
-            segments.push(Segment::create(dir, Tip::default())?);
-            continue;
-        };
-        match (newest.scan(), role) {
-            (Ok(scan), Role::Original) if scan.damaged => return Err(newest.damaged(scan.tip.length + 1)),
-            (Err(Error::Damaged { .. }), Role::Replica) => newest.set_aside()?,
-            (scan, _) => break (newest.path.clone(), scan?),
-        }
-        segments.pop();
-    };
-    let catalog = Catalog { tip: scan.tip, segments, newest: scan.offsets, older: BTreeMap::new() };
-    let file = File::options().write(true).open(&path).at(&path)?;
-    // The sync also covers an entry that the last process wrote but did not live to sync.
-    file.set_len(catalog.end()).and_then(|()| file.sync_data()).at(&path)?;
-    Ok((catalog, file))
 }
 
 /// Every change under these locks is made whole or not at all, so a panic elsewhere spoils nothing.

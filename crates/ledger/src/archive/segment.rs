@@ -9,11 +9,12 @@
 //! the link that it builds on is always the 32 bytes before it, so one read fetches and verifies an entry.
 
 use std::fs::{self, File};
-use std::io::{BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 
 use super::{LINK_BYTES, Link, Tip};
 use crate::Error;
@@ -22,24 +23,15 @@ use crate::error::At;
 const MAGIC: &[u8; 8] = b"TAMSINLG";
 const FORMAT: u32 = 1;
 const HEADER_BYTES: usize = 16;
-const FIRST_RECORD: u64 = (HEADER_BYTES + LINK_BYTES) as u64;
-/// The least that a disk writes whole.
-const SECTOR_BYTES: usize = 512;
+pub(super) const FIRST_RECORD: u64 = (HEADER_BYTES + LINK_BYTES) as u64;
+/// The unit in which a disk fails to read.
+const BLOCK_BYTES: usize = 4 << 10;
 
 /// A segment file. The position of its first entry is its name.
 #[derive(Clone)]
 pub(super) struct Segment {
     pub first: u64,
     pub path: PathBuf,
-}
-
-/// What reading a whole segment found.
-pub(super) struct Scan {
-    /// Where each good record starts, and then where the last one ends.
-    pub offsets: Vec<u64>,
-    pub tip: Tip,
-    /// Whether what follows the good records is more than a write that never finished.
-    pub damaged: bool,
 }
 
 impl Segment {
@@ -55,35 +47,57 @@ impl Segment {
         Ok(segments)
     }
 
-    /// Durably creates the empty segment that follows `tip`. It appears whole or not at all.
-    pub fn create(dir: &Path, tip: Tip) -> Result<Self, Error> {
-        let first = tip.length + 1;
-        let path = dir.join(format!("{first:020}.log"));
-        let draft = dir.join("draft");
-        fs::write(&draft, [&header(*MAGIC, FORMAT)[..], &tip.link].concat()).at(&draft)?;
-        sync(&draft)?;
-        fs::rename(&draft, &path).at(&path)?;
-        sync(dir)?;
-        Ok(Self { first, path })
+    /// The segment that starts at `first`, whether or not its file exists.
+    pub fn at(dir: &Path, first: u64) -> Self {
+        Self { first, path: dir.join(format!("{first:020}.log")) }
     }
 
-    /// Verifies every record, up to the first bad one.
-    pub fn scan(&self) -> Result<Scan, Error> {
-        let bytes = fs::read(&self.path).at(&self.path)?;
-        let mut tip = self.start(&bytes)?;
-        let mut offsets = vec![FIRST_RECORD];
-        let mut offset = FIRST_RECORD as usize;
-        while let Some((entry, next)) = parse_record(&bytes[offset..], tip) {
-            offset += record_bytes(entry.len());
-            offsets.push(offset as u64);
-            tip = next;
+    /// Durably creates the empty segment that follows `tip`. It appears whole or not at all.
+    pub fn create(dir: &Path, tip: Tip) -> Result<Self, Error> {
+        let (segment, draft) = (Self::at(dir, tip.length + 1), dir.join("draft"));
+        fs::write(&draft, start(tip)).at(&draft)?;
+        sync(&draft)?;
+        fs::rename(&draft, &segment.path).at(&segment.path)?;
+        sync(dir)?;
+        Ok(segment)
+    }
+
+    /// Opens the file for writing, and makes an empty one if it is gone.
+    pub fn writer(&self) -> Result<File, Error> {
+        File::options().write(true).create(true).truncate(false).open(&self.path).at(&self.path)
+    }
+
+    /// The file as the disk has it: empty if it is gone, and with zeros for blocks that cannot be read.
+    pub fn load(&self) -> Result<Vec<u8>, Error> {
+        let file = match File::open(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            file => file.at(&self.path)?,
+        };
+        // The kernel's cache would hide rot on the disk.
+        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        let mut bytes = vec![0; file.metadata().at(&self.path)?.len() as usize];
+        if file.read_exact_at(&mut bytes, 0).is_err() {
+            for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+                _ = file.read_exact_at(block, offset);
+            }
         }
-        Ok(Scan { offsets, tip, damaged: !is_torn(&bytes[offset..], tip) })
+        Ok(bytes)
+    }
+
+    /// Checks that the file's `bytes` lead to `end`, and returns the tip that they start from.
+    pub fn verify(&self, bytes: &[u8], end: Tip) -> Result<Tip, Error> {
+        let start = self.start(bytes)?;
+        let (mut tip, mut rest) = (start, &bytes[FIRST_RECORD as usize..]);
+        while tip.length < end.length {
+            let (entry, next) = parse_record(rest, tip).ok_or_else(|| self.damaged(tip.length + 1))?;
+            (rest, tip) = (&rest[record_bytes(entry.len())..], next);
+        }
+        if tip == end { Ok(start) } else { Err(self.damaged(end.length)) }
     }
 
     /// Where each record starts, and then where the last one ends, going by the headers alone.
     pub fn index(&self) -> Result<Vec<u64>, Error> {
-        let mut file = BufReader::new(File::open(&self.path).at(&self.path)?);
+        let mut file = BufReader::new(self.reader(self.first)?);
         let mut offset = file.seek(SeekFrom::Start(FIRST_RECORD)).at(&self.path)?;
         let mut offsets = vec![offset];
         let mut header = [0; HEADER_BYTES];
@@ -101,7 +115,7 @@ impl Segment {
     pub fn read(&self, from: u64, offsets: &[u64]) -> Result<Vec<(Bytes, Tip)>, Error> {
         let [start, .., end] = *offsets else { return Err(self.damaged(from)) };
         let mut bytes = vec![0; (end - start) as usize + LINK_BYTES];
-        let file = File::open(&self.path).at(&self.path)?;
+        let file = self.reader(from)?;
         file.read_exact_at(&mut bytes, start - LINK_BYTES as u64).map_err(|_| self.damaged(from))?;
         let bytes = Bytes::from(bytes);
         let (link, mut rest) = bytes.split_first_chunk().ok_or_else(|| self.damaged(from))?;
@@ -115,16 +129,40 @@ impl Segment {
         Ok(entries)
     }
 
-    /// Takes the whole segment out of the archive.
+    /// Takes the whole segment out of the archive, but not off the disk.
     pub fn set_aside(&self) -> Result<(), Error> {
-        fs::rename(&self.path, self.path.with_extension("cut")).at(&self.path)
+        match fs::rename(&self.path, self.unused_name(0)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            renamed => renamed.at(&self.path),
+        }
     }
 
-    /// Takes the entries after `position` out of the archive.
-    pub fn keep_through(&self, position: u64) -> Result<(), Error> {
-        let Some(&end) = self.index()?.get((position + 1 - self.first) as usize) else { return Ok(()) };
-        fs::copy(&self.path, self.path.with_extension("cut")).at(&self.path)?;
-        File::options().write(true).open(&self.path).and_then(|file| file.set_len(end)).at(&self.path)
+    /// Durably makes the file end at `offset`. Whatever lay beyond is first saved beside it.
+    pub fn end_at(&self, offset: u64) -> Result<(), Error> {
+        let (file, dir) = (self.writer()?, self.path.parent().expect("a segment is in a folder"));
+        if file.metadata().at(&self.path)?.len() > offset {
+            let aside = self.unused_name(offset);
+            let saved = fs::write(&aside, &self.load()?[offset as usize..]);
+            // On a full disk, every further attempt would leave another useless piece.
+            saved.inspect_err(|_| _ = fs::remove_file(&aside)).at(&aside)?;
+            sync(&aside)?;
+            tracing::warn!(kept = %aside.display(), "cutting the end off this hub's archive");
+        }
+        sync(dir)?;
+        file.set_len(offset).and_then(|()| file.sync_data()).at(&self.path)
+    }
+
+    /// A name for the bytes from `offset` on, which no earlier cut has taken.
+    fn unused_name(&self, offset: u64) -> PathBuf {
+        let mut names = (1..u64::MAX).map(|n| self.path.with_extension(format!("from-{offset}.{n}.cut")));
+        names.find(|name| !name.exists()).expect("a folder is finite")
+    }
+
+    fn reader(&self, position: u64) -> Result<File, Error> {
+        match File::open(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(self.damaged(position)),
+            file => file.at(&self.path),
+        }
     }
 
     pub fn damaged(&self, position: u64) -> Error {
@@ -132,10 +170,9 @@ impl Segment {
     }
 
     /// The tip of the log before this segment.
-    fn start(&self, bytes: &[u8]) -> Result<Tip, Error> {
-        let link = bytes.get(HEADER_BYTES..).and_then(<[u8]>::first_chunk);
-        match (parse_header(bytes, *MAGIC), link) {
-            (Some(FORMAT), Some(link)) => Ok(Tip { length: self.first - 1, link: *link }),
+    pub fn start(&self, bytes: &[u8]) -> Result<Tip, Error> {
+        match (parse_header(bytes, *MAGIC), start_link(bytes)) {
+            (Some(FORMAT), Some(link)) => Ok(Tip { length: self.first - 1, link }),
             (Some(found), Some(_)) => {
                 Err(Error::UnknownFormat { what: self.path.display().to_string(), found })
             }
@@ -149,12 +186,21 @@ pub(crate) fn sync(path: &Path) -> Result<(), Error> {
     File::open(path).and_then(|file| file.sync_all()).at(path)
 }
 
+/// What comes before the first record of the segment that follows `tip`.
+pub(super) fn start(tip: Tip) -> Vec<u8> {
+    [&header(*MAGIC, FORMAT)[..], &tip.link].concat()
+}
+
+pub(super) fn start_link(segment: &[u8]) -> Option<Link> {
+    segment.get(HEADER_BYTES..)?.first_chunk().copied()
+}
+
 /// The record for the entry that led to `tip`.
 pub(super) fn record(entry: &[u8], tip: Tip) -> Vec<u8> {
     [&header(tip.length.to_le_bytes(), entry.len() as u32), entry, &tip.link].concat()
 }
 
-fn record_bytes(entry_bytes: usize) -> usize {
+pub(super) fn record_bytes(entry_bytes: usize) -> usize {
     HEADER_BYTES + entry_bytes + LINK_BYTES
 }
 
@@ -173,28 +219,9 @@ fn entry_length(bytes: &[u8], position: u64) -> Option<usize> {
 }
 
 /// The entry after `tip` and the tip after it, if `bytes` start with its record.
-fn parse_record(bytes: &[u8], tip: Tip) -> Option<(&[u8], Tip)> {
+pub(super) fn parse_record(bytes: &[u8], tip: Tip) -> Option<(&[u8], Tip)> {
     let length = entry_length(bytes, tip.length + 1)?;
     let (entry, rest) = bytes[HEADER_BYTES..].split_at_checked(length)?;
     let (link, next): (&Link, _) = (rest.first_chunk()?, tip.after(entry));
     (*link == next.link).then_some((entry, next))
-}
-
-/// Whether `rest`, which is not a good record, can be a write that a crash cut short. Such a write
-/// was never acknowledged and can be dropped; dropping anything else would lose entries in silence.
-fn is_torn(rest: &[u8], tip: Tip) -> bool {
-    match entry_length(rest, tip.length + 1).map(record_bytes) {
-        Some(bytes) if bytes > rest.len() => true,
-        // The file grew, but some sectors never reached the disk and read as zeros.
-        Some(bytes) if bytes == rest.len() => {
-            rest.ends_with(&[0; 4]) || rest.chunks(SECTOR_BYTES / 2).any(|run| run.iter().all(|&b| b == 0))
-        }
-        Some(_) => false,
-        None => {
-            let followed = (0..rest.len()).any(|at| entry_length(&rest[at..], tip.length + 2).is_some());
-            let body = rest.get(HEADER_BYTES..).and_then(<[u8]>::split_last_chunk::<LINK_BYTES>);
-            let whole = body.is_some_and(|(entry, link)| tip.after(entry).link == *link);
-            !followed && !whole
-        }
-    }
 }

@@ -15,6 +15,7 @@ fn written(length: u64) -> (TempDir, PathBuf) {
     for position in 1..=length {
         assert!(archive.append(archive.tip(), &entry(position)).unwrap());
     }
+    archive.sync().unwrap();
     let newest = Segment::list(&archive.dir).unwrap().pop().unwrap().path;
     (dir, newest)
 }
@@ -36,21 +37,154 @@ fn entries_survive_reopening_across_segments() {
     assert!((1..=200).all(|position| archive.entry(position).unwrap() == entry(position)));
 }
 
+/// Every way in which the record that starts at `start` can be left unfinished.
+fn torn(whole: &[u8], start: usize) -> impl Iterator<Item = Vec<u8>> {
+    (start..whole.len() - 4).flat_map(move |cut| {
+        [cut, whole.len()].map(|length| {
+            let mut bytes = whole[..cut].to_vec();
+            bytes.resize(length, 0);
+            bytes
+        })
+    })
+}
+
+/// The contents of all that has been cut from the archive with this segment.
+fn kept(segment: &Path) -> Vec<Vec<u8>> {
+    let files = fs::read_dir(segment.parent().unwrap()).unwrap().map(|file| file.unwrap().path());
+    files.filter(|path| path.extension().unwrap() == "cut").map(|path| fs::read(path).unwrap()).collect()
+}
+
+/// Scrubs `archive`, mending it from `peers`. Says whether it is sound in the end.
+fn scrub(archive: &Archive, peers: &[&Archive]) -> bool {
+    let mut anchor = archive.anchor();
+    while anchor.tip.length > 0 {
+        if archive.check(anchor).is_err() {
+            let copies = peers.iter().map(|peer| peer.copy(anchor.tip.length).unwrap()).collect();
+            if !archive.mend(anchor, copies).unwrap() {
+                return false;
+            }
+        }
+        anchor = archive.check(anchor).unwrap().unwrap().0;
+    }
+    true
+}
+
+fn replica(dir: &TempDir) -> Archive {
+    Archive::open(dir.path(), Role::Replica).unwrap()
+}
+
+fn flip(path: &Path, at: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[at] ^= 0x10;
+    fs::write(path, bytes).unwrap();
+}
+
 #[test]
 fn a_write_cut_short_at_any_byte_is_dropped() {
-    let (dir, path) = written(3);
-    let whole = fs::read(&path).unwrap();
-    let start = whole.len() - segment::record(&entry(3), Tip::default()).len();
-    for cut in start..whole.len() - 4 {
-        for zero_filled in [false, true] {
-            let mut bytes = whole[..cut].to_vec();
-            bytes.resize(if zero_filled { whole.len() } else { cut }, 0);
-            fs::write(&path, bytes).unwrap();
-            let archive = Archive::open(dir.path(), Role::Original).unwrap();
-            assert_eq!(archive.tip().length, 2, "cut at {cut}");
-            assert!(archive.append(archive.tip(), b"another").unwrap());
-        }
+    let (dir, path) = written(2);
+    let (whole, seal) = (fs::read(written(3).1).unwrap(), dir.path().join("archive.seal"));
+    let (start, sealed) = (fs::read(&path).unwrap().len(), fs::read(&seal).unwrap());
+    for bytes in torn(&whole, start) {
+        fs::write(&path, &bytes).unwrap();
+        fs::write(&seal, &sealed).unwrap();
+        let archive = Archive::open(dir.path(), Role::Original).unwrap();
+        assert_eq!(archive.tip().length, 2);
+        assert!(bytes.len() == start || kept(&path).contains(&bytes[start..].to_vec()));
+        assert!(archive.append(archive.tip(), b"another").unwrap());
     }
+}
+
+#[test]
+fn an_acknowledged_entry_is_never_taken_for_a_write_cut_short() {
+    let (dir, path) = written(3);
+    let refuses = || matches!(Archive::open(dir.path(), Role::Original), Err(Error::Damaged { .. }));
+    for bytes in torn(&fs::read(&path).unwrap(), 0) {
+        fs::write(&path, &bytes).unwrap();
+        assert!(refuses());
+        assert_eq!(fs::read(&path).unwrap(), bytes);
+    }
+    fs::remove_file(&path).unwrap();
+    assert!(refuses());
+}
+
+#[test]
+fn a_damaged_seal_costs_nothing_and_hides_nothing() {
+    let (dir, path) = written(3);
+    let seal = dir.path().join("archive.seal");
+    fs::remove_file(&seal).unwrap();
+    assert_eq!(Archive::open(dir.path(), Role::Original).unwrap().tip().length, 3);
+    flip(&path, 70);
+    flip(&seal, 5);
+    assert_eq!(replica(&dir).tip().length, 3);
+    fs::remove_file(&seal).unwrap();
+    assert!(matches!(Archive::open(dir.path(), Role::Original), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn a_flipped_bit_in_any_byte_is_mended_while_the_log_grows() {
+    let (peer, whole) = written(4);
+    let (peer, whole) = (replica(&peer), fs::read(whole).unwrap());
+    for at in 0..fs::read(written(3).1).unwrap().len() {
+        let (dir, path) = written(3);
+        flip(&path, at);
+        let archive = replica(&dir);
+        assert!(archive.append(archive.tip(), &entry(4)).unwrap());
+        assert!(archive.check(archive.anchor()).is_err() && scrub(&archive, &[&peer]), "flipped byte {at}");
+        assert_eq!(fs::read(&path).unwrap(), whole);
+        assert_eq!(read_all(&archive).unwrap(), (1..=4).map(entry).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn any_segments_that_are_gone_are_mended() {
+    let (peer, _) = written(200);
+    let peer = replica(&peer);
+    for lost in 1..1u32 << Segment::list(&peer.dir).unwrap().len() {
+        let (dir, newest) = written(200);
+        for (segment, bit) in Segment::list(newest.parent().unwrap()).unwrap().iter().zip(0..) {
+            if lost >> bit & 1 == 1 {
+                fs::remove_file(&segment.path).unwrap();
+            }
+        }
+        let archive = replica(&dir);
+        assert!(scrub(&archive, &[&peer]));
+        assert!(archive.append(archive.tip(), &entry(201)).unwrap());
+        assert_eq!(read_all(&archive).unwrap(), (1..=201).map(entry).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn one_entry_damaged_in_every_copy_is_mended_unless_in_the_same_place() {
+    for (places, curable) in [([65, 66, 67], true), ([65, 65, 120], true), ([65, 65, 65], false)] {
+        let hubs = places.map(|at| {
+            let (dir, path) = written(3);
+            flip(&path, at);
+            (replica(&dir), dir)
+        });
+        assert_eq!(scrub(&hubs[0].0, &[&hubs[1].0, &hubs[2].0]), curable, "{places:?}");
+        assert_eq!(hubs[0].0.tip().length, 3);
+    }
+}
+
+#[test]
+fn a_copy_from_another_history_is_never_taken() {
+    let [(dir, path), (sound, _), (other, _)] = [3, 3, 2].map(written);
+    let (sound, other) = (replica(&sound), replica(&other));
+    other.append(other.tip(), b"abandoned").unwrap();
+    flip(&path, fs::read(&path).unwrap().len() - 40);
+    let archive = replica(&dir);
+    assert!(!scrub(&archive, &[&other]));
+    assert!(scrub(&archive, &[&other, &sound]));
+    assert_eq!(archive.entry(3).unwrap(), entry(3));
+}
+
+#[test]
+fn every_cut_keeps_its_own_copy() {
+    let (dir, path) = written(200);
+    let archive = replica(&dir);
+    [199, 197, 100, 99, 0].into_iter().for_each(|length| archive.cut(length).unwrap());
+    let kept = kept(&path).concat();
+    assert!((1..=200).map(entry).all(|entry| kept.windows(entry.len()).any(|window| window == entry)));
 }
 
 #[test]

@@ -43,9 +43,6 @@ impl CatchUp {
         target: Tip,
         survey: &mut Survey,
     ) -> Result<bool, Error> {
-        if self.repair(replica, survey).await? {
-            return Ok(false);
-        }
         if before.length > target.length {
             abandon(replica, target.length).await?;
         }
@@ -96,7 +93,7 @@ impl CatchUp {
         let tip = replica.archive.tip();
         match survey.relay.take().filter(|relay| relay.after == tip) {
             Some(Relay { page: Some(page), .. }) => {
-                let entries = replica.store.open_relay(page).await;
+                let entries = replica.store.open(page).await;
                 replica.store.clear_relay(replica.hub).await?;
                 replica.extend(tip, entries?).await?;
             }
@@ -127,18 +124,6 @@ impl CatchUp {
         self.step_back = self.step_back.saturating_mul(2).max(1);
         abandon(replica, replica.archive.tip().length.saturating_sub(self.step_back)).await
     }
-
-    /// Drops a damaged entry and all after it, once a peer is known to have them.
-    async fn repair(&mut self, replica: &Replica, survey: &Survey) -> Result<bool, Error> {
-        let Some(position) = replica.view().damaged else { return Ok(false) };
-        if peers(replica, survey, |mark| mark.safe >= position).next().is_none() {
-            return Ok(false);
-        }
-        tracing::warn!(position, "a ledger entry is damaged on this hub's disk; fetching it again");
-        cut(replica, position - 1).await?;
-        replica.view().damaged = None;
-        Ok(true)
-    }
 }
 
 /// The other hubs whose marks pass `test`.
@@ -156,12 +141,7 @@ async fn abandon(replica: &Replica, length: u64) -> Result<(), Error> {
         // The chain has just been shown wrong, and nobody knows yet from where.
         (view.caught_up, view.verified) = (false, 0);
     }
-    cut(replica, length).await
-}
-
-async fn cut(replica: &Replica, length: u64) -> Result<(), Error> {
     replica.on_disk(move |archive| archive.cut(length)).await?;
-    let mut view = replica.view();
-    view.verified = view.verified.min(replica.archive.tip().length);
+    replica.view().verified = 0;
     Ok(())
 }

@@ -6,7 +6,8 @@
 
 mod catch_up;
 pub(crate) mod client;
-mod store;
+mod loan;
+pub(crate) mod store;
 mod upkeep;
 pub(crate) mod wire;
 
@@ -20,15 +21,17 @@ use tokio::task::JoinSet;
 
 use crate::archive::{Archive, Role, Tip, locked};
 use crate::member::{Signals, Supervisor};
+use crate::scrub::Scrub;
 use crate::{
-    Address, Error, External, Fingerprint, Ledger, Member, Outcome, Page, Tls, blocking, check_size,
+    Address, Error, External, Fingerprint, Integrity, Ledger, Member, Outcome, Page, Tls, blocking,
+    check_size,
 };
 use client::Client;
 use store::{Head, Store, Swap};
 
 pub(crate) struct Etcd {
     replica: Arc<Replica>,
-    /// Upkeep, and the member's supervisor if there is one. Dropping the set stops them.
+    /// Upkeep, the scrub, the lender, and the member's supervisor if there is one. Dropping the set stops them.
     workers: JoinSet<()>,
 }
 
@@ -39,6 +42,7 @@ struct Replica {
     store: Store,
     archive: Arc<Archive>,
     member: Option<Arc<Signals>>,
+    scrub: Scrub,
     view: Mutex<View>,
 }
 
@@ -51,8 +55,6 @@ struct View {
     /// The most that `verified` has been since catching up: the caller may have built on these.
     handed_out: u64,
     rewound: bool,
-    /// The first entry found damaged, which upkeep will fetch again.
-    damaged: Option<u64>,
     pulse: u64,
     voting: u32,
 }
@@ -61,7 +63,7 @@ struct View {
 enum Pulled {
     /// The archive is as long as the member's log, or at least longer than it was.
     Progress,
-    /// etcd no longer has the next entry.
+    /// etcd no longer has the next entry, or not undamaged.
     Trimmed,
     /// etcd's next entry does not follow from the archive's last.
     Diverged,
@@ -86,9 +88,20 @@ impl Etcd {
 
     fn start(hub: u8, hubs: u8, client: Client, archive: Archive, member: Option<Arc<Signals>>) -> Self {
         let (store, archive) = (Store(client), Arc::new(archive));
-        let replica = Arc::new(Replica { hub, hubs, store, archive, member, view: Mutex::default() });
+        let replica = Arc::new(Replica {
+            hub,
+            hubs,
+            store,
+            archive,
+            member,
+            scrub: Scrub::default(),
+            view: Mutex::default(),
+        });
         let mut workers = JoinSet::new();
         workers.spawn(upkeep::run(replica.clone()));
+        workers.spawn(loan::lend(replica.clone()));
+        let scrubbed = replica.clone();
+        workers.spawn(async move { scrubbed.scrub.run(scrubbed.archive.clone(), &*scrubbed).await });
         Self { replica, workers }
     }
 }
@@ -134,6 +147,10 @@ impl Ledger for Etcd {
 
     fn voting(&self) -> u32 {
         self.replica.view().voting
+    }
+
+    fn integrity(&self) -> Integrity {
+        self.replica.scrub.integrity()
     }
 }
 
@@ -192,6 +209,9 @@ impl Replica {
             return Ok(Pulled::Trimmed);
         }
         for (to, parcel) in recent {
+            if to.length != tip.length + 1 {
+                break;
+            }
             let entry = self.store.unwrap(parcel).await?;
             if tip.after(&entry) != to {
                 return Ok(Pulled::Diverged);
@@ -272,9 +292,8 @@ impl Replica {
     }
 
     fn note_damage<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
-        if let Err(Error::Damaged { position, .. }) = result {
-            let mut view = self.view();
-            view.damaged = Some(view.damaged.map_or(position, |earlier| earlier.min(position)));
+        if let Err(Error::Damaged { .. }) = result {
+            self.scrub.hurry();
         }
         result
     }

@@ -8,6 +8,12 @@
 //! | `relay/HUB/`                 | a [`Relay`] of old entries for that hub                  |
 //! | `part/POSITION/DIGEST/N`     | a piece of an entry too large for one request            |
 //! | `relay/HUB/DIGEST/N`         | the same for a relay                                     |
+//! | `loan/HUB`                   | that hub's [`Loan`], while it repairs a segment          |
+//! | `lent/HUB/copy/LENDER`       | another hub's copy of that segment                       |
+//! | `lent/HUB/part/...`          | the pieces of those copies                               |
+//! | `beat/HUB`                   | the last beat of that hub's member                       |
+//!
+//! etcd's database has no checksums, so every value carries one; parts are named by their whole's.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,11 +24,11 @@ use serde::{Deserialize, Serialize};
 
 use super::client::Client;
 use super::wire::{Compact, Compare, KeyValue, Op, Txn};
-use crate::Error;
-use crate::archive::Tip;
+use crate::archive::{SegmentCopy, Tip};
+use crate::{Error, checked};
 
-/// The first byte of every value but a part.
-const FORMAT: u8 = 1;
+/// The first byte under the checksum of every value but a part.
+const FORMAT: u8 = 2;
 /// etcd refuses requests over 1.5 MiB unless told otherwise.
 pub(super) const PART_BYTES: usize = 1 << 20;
 const ENTRIES_PER_READ: u64 = 64;
@@ -62,6 +68,16 @@ pub(super) struct Relay {
     pub after: Tip,
     /// A page of entries; `None` if the log never had that tip.
     pub page: Option<Parcel>,
+}
+
+/// A request to all the other hubs for their copies of a segment.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Loan {
+    pub borrower: u8,
+    /// An entry in the segment.
+    pub position: u64,
+    /// Tells a repeated request from the one already answered.
+    pub nonce: u64,
 }
 
 /// Bytes of any size.
@@ -113,11 +129,11 @@ impl Store {
         self.0.call(Txn { compare: vec![Compare::absent(head_key())], ..create }).await.map(drop)
     }
 
-    /// The head and some of the entries from position `from` on, possibly stale.
+    /// The head and some of the entries from position `from` on, possibly stale. Damaged ones are left out.
     pub async fn recent(&self, from: u64) -> Result<(Option<Head>, Vec<(Tip, Parcel)>), Error> {
         let entries = entry_key(from)..entry_key(from + ENTRIES_PER_READ);
         let reply = self.0.call(Txn::of([Op::get(head_key()), Op::range(entries)])).await?;
-        Ok((head(reply.found(0))?, reply.found(1).iter().map(decode).collect::<Result<_, _>>()?))
+        Ok((head(reply.found(0))?, sound(reply.found(1))))
     }
 
     /// Publishes this hub's mark and reads the rest. One transaction does both, because etcd 3.4 can
@@ -132,11 +148,13 @@ impl Store {
         let reply = self.0.call(Txn::of(ops)).await?;
         let mut marks = BTreeMap::new();
         for found in reply.found(2) {
-            if let Some(hub) = found.key.rsplit('/').next().and_then(|hub| hub.parse().ok()) {
-                marks.insert(hub, (decode(found)?, found.mod_revision));
+            if let Some(hub) = found.key.rsplit('/').next().and_then(|hub| hub.parse().ok())
+                && let Ok(mark) = decode(found)
+            {
+                marks.insert(hub, (mark, found.mod_revision));
             }
         }
-        let relay = reply.found(3).first().map(decode).transpose()?;
+        let relay = sound(reply.found(3)).pop();
         Ok(Survey { head: head(reply.found(1))?, marks, relay, revision: reply.header.revision })
     }
 
@@ -148,12 +166,48 @@ impl Store {
         self.0.call(Txn::of([Op::put(relay_key(hub), encode(&Relay { after, page }))])).await.map(drop)
     }
 
-    pub async fn open_relay(&self, page: Parcel) -> Result<Vec<Bytes>, Error> {
-        decode(&KeyValue { key: "a relay".into(), value: self.unwrap(page).await?, mod_revision: 0 })
+    /// The page in a relay, or the copy in a loan.
+    pub async fn open<T: DeserializeOwned>(&self, parcel: Parcel) -> Result<T, Error> {
+        decode(&KeyValue { key: "a parcel".into(), value: self.unwrap(parcel).await?, mod_revision: 0 })
     }
 
     pub async fn clear_relay(&self, hub: u8) -> Result<(), Error> {
         self.0.call(Txn::of([Op::delete(under(&relay_key(hub)))])).await.map(drop)
+    }
+
+    pub async fn ask_loan(&self, loan: Loan) -> Result<(), Error> {
+        let ops =
+            [Op::delete(under(&lent_key(loan.borrower))), Op::put(loan_key(loan.borrower), encode(&loan))];
+        self.0.call(Txn::of(ops)).await.map(drop)
+    }
+
+    /// The loans that are asked for, possibly stale.
+    pub async fn loans(&self) -> Result<Vec<Loan>, Error> {
+        Ok(sound(self.0.call(Txn::of([Op::range(under("tamsin/loan/"))])).await?.found(0)))
+    }
+
+    /// Answers a loan. If it has ended meanwhile, nothing is left behind.
+    pub async fn lend(&self, loan: Loan, lender: u8, copy: &SegmentCopy) -> Result<(), Error> {
+        let lent = lent_key(loan.borrower);
+        let parts = format!("{lent}part/{lender}/{}/", loan.nonce);
+        let parcel = self.wrap(parts.clone(), encode(copy)).await?;
+        let answer = Txn {
+            compare: vec![Compare::equal(loan_key(loan.borrower), encode(&loan))],
+            success: vec![Op::put(format!("{lent}copy/{lender}"), encode(&(lender, parcel)))],
+            failure: vec![Op::delete(under(&parts))],
+        };
+        self.0.call_patiently(answer).await.map(drop)
+    }
+
+    /// The answers so far to a hub's loan, each with its lender.
+    pub async fn lent(&self, borrower: u8) -> Result<Vec<(u8, Parcel)>, Error> {
+        let copies = Op::range(under(&format!("{}copy/", lent_key(borrower))));
+        Ok(sound(self.0.call_patiently(Txn::of([copies])).await?.found(0)))
+    }
+
+    pub async fn end_loan(&self, borrower: u8) -> Result<(), Error> {
+        let ops = [lent_key(borrower), loan_key(borrower)].map(|prefix| Op::delete(under(&prefix)));
+        self.0.call(Txn::of(ops)).await.map(drop)
     }
 
     /// Deletes the entries up to `position`, and the parts of appends there that won or lost.
@@ -197,7 +251,7 @@ impl Store {
     }
 }
 
-fn head_key() -> String {
+pub(crate) fn head_key() -> String {
     "tamsin/head".into()
 }
 
@@ -213,8 +267,16 @@ fn relay_key(hub: u8) -> String {
     format!("tamsin/relay/{hub}/")
 }
 
+fn loan_key(borrower: u8) -> String {
+    format!("tamsin/loan/{borrower}/")
+}
+
+fn lent_key(borrower: u8) -> String {
+    format!("tamsin/lent/{borrower}/")
+}
+
 /// The keys that start with `prefix`.
-fn under(prefix: &str) -> Range<String> {
+pub(crate) fn under(prefix: &str) -> Range<String> {
     prefix.to_owned()..format!("{prefix}~")
 }
 
@@ -222,14 +284,25 @@ fn head(found: &[KeyValue]) -> Result<Option<Head>, Error> {
     found.first().map(|found| Ok(Head { tip: decode(found)?, pulse: found.mod_revision as u64 })).transpose()
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT]).expect("these types always serialize").into()
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    let body: Bytes = postcard::to_extend(value, Vec::new()).expect("these types always serialize").into();
+    checked::encode(&(FORMAT, body)).into()
 }
 
 fn decode<T: DeserializeOwned>(found: &KeyValue) -> Result<T, Error> {
-    let (&format, body) = found.value.split_first().unwrap_or((&0, &[]));
+    let damaged = || Error::Unavailable(format!("{} is damaged in etcd", found.key));
+    let (format, body): (u8, Bytes) = checked::decode(&found.value).ok_or_else(damaged)?;
     if format != FORMAT {
         return Err(Error::UnknownFormat { what: format!("{} in etcd", found.key), found: format.into() });
     }
-    postcard::from_bytes(body).map_err(|_| Error::Unavailable(format!("{} is damaged in etcd", found.key)))
+    postcard::from_bytes(&body).map_err(|_| damaged())
+}
+
+pub(crate) fn is_damaged(found: &KeyValue) -> bool {
+    checked::decode::<(u8, Bytes)>(&found.value).is_none()
+}
+
+/// The values that are not damaged.
+pub(crate) fn sound<T: DeserializeOwned>(found: &[KeyValue]) -> Vec<T> {
+    found.iter().filter_map(|found| decode(found).ok()).collect()
 }

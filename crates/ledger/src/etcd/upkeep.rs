@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::Replica;
@@ -54,6 +53,8 @@ pub(super) async fn run(replica: Arc<Replica>) {
         upkeep.replica.view().voting = upkeep.voters().count() as u32;
         let busy = !upkeep.level || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
         if let Err(error) = &round {
+            // A hub that cannot write its archive is falling behind, whatever the last good round found.
+            upkeep.level &= !matches!(error, Error::Io { .. });
             if complained_at.elapsed() > COMPLAIN_EVERY {
                 tracing::warn!(%error, "cannot keep up with the ledger");
                 complained_at = Instant::now();
@@ -95,10 +96,8 @@ impl Upkeep {
             replica.on_disk(Archive::sync).await?;
             self.synced = tip;
         }
-        let votes = replica.member.as_ref().is_none_or(|member| member.voting.load(Ordering::Relaxed));
-        let view = replica.view();
-        let intact = view.damaged.map_or(tip.length, |position| position - 1);
-        let safe = view.verified.min(tip.length).min(intact);
+        let votes = replica.member.as_ref().is_none_or(|member| member.is_voting());
+        let safe = replica.view().verified.min(tip.length);
         Ok(Mark { tip, safe, voting: votes && self.level, want: self.catch_up.want() })
     }
 

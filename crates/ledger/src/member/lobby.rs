@@ -1,24 +1,31 @@
-//! How a hub without a usable member says so.
+//! How hubs speak while their members are not running.
 //!
-//! Silence cannot mean "I have no data": the hub may just be cut off. So a waiting hub listens on the
-//! client port that its member is not using, and completes TLS handshakes for a protocol name that etcd
-//! never offers. The handshake is the whole message.
+//! Silence cannot mean "I have no data": the hub may just be cut off. So such a hub listens on the client
+//! port that its member is not using, and completes TLS handshakes for a protocol name that etcd never
+//! offers. From a hub that has no member, the handshake is the whole message. One that is about to resume
+//! its member goes on to trade [words](Word) with the caller.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::beats::{Beats, Word};
+use crate::archive::locked;
 use crate::settings::Pem;
 use crate::{Address, Error};
 
 const WAITING: &[u8] = b"tamsin-waiting/1";
+const RESUMING: &[u8] = b"tamsin-resuming/1";
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(1);
 const HANDSHAKES_MAX: usize = 64;
 
@@ -27,6 +34,8 @@ const HANDSHAKES_MAX: usize = 64;
 pub(super) enum Presence {
     /// The hub, which has no member and will not start its old one again.
     Waiting,
+    /// The hub, which has a member but is consulting the others before it starts it.
+    Resuming,
     /// Its member, which has been part of a quorum since it started.
     Serving,
     Silent,
@@ -34,43 +43,56 @@ pub(super) enum Presence {
 
 #[derive(Clone)]
 pub(super) struct Lobby {
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
     connector: TlsConnector,
+    beats: Arc<Mutex<Beats>>,
 }
 
 impl Lobby {
-    pub fn new(pem: &Pem) -> Result<Self, Error> {
-        Self::configure(pem)
+    pub fn new(pem: &Pem, beats: Arc<Mutex<Beats>>) -> Result<Self, Error> {
+        Self::configure(pem, beats)
             .map_err(|error| Error::Settings(format!("cannot use the ledger's TLS files: {error}")))
     }
 
-    fn configure(pem: &Pem) -> Result<Self, Box<dyn std::error::Error>> {
+    fn configure(pem: &Pem, beats: Arc<Mutex<Beats>>) -> Result<Self, Box<dyn std::error::Error>> {
         let chain = CertificateDer::pem_slice_iter(&pem.certificate).collect::<Result<Vec<_>, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(&pem.key)?;
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem.ca).flatten());
         #[allow(deprecated, reason = "the provider that replaces ring needs cmake to build")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        // A caller's word can make this hub give up its member, so only hubs may call.
+        let callers =
+            WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone()).build()?;
+        let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
+            .with_client_cert_verifier(callers)
             .with_single_cert(chain.clone(), key.clone_key())?;
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        server.alpn_protocols = vec![WAITING.to_vec()];
-        client.alpn_protocols = vec![WAITING.to_vec(), b"http/1.1".to_vec(), b"h2".to_vec()];
-        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        client.alpn_protocols = [WAITING, RESUMING, b"http/1.1", b"h2"].map(<[u8]>::to_vec).into();
+        Ok(Self { server: server.into(), connector: Arc::new(client).into(), beats })
     }
 
-    /// Tells everyone who connects that this hub is waiting, until dropped.
-    pub async fn announce(&self, listener: TcpListener) -> std::convert::Infallible {
-        let mut handshakes = JoinSet::new();
+    /// Tells everyone who connects that this hub is resuming, or else waiting, until dropped.
+    pub async fn announce(&self, listener: TcpListener, presence: Presence) -> std::convert::Infallible {
+        let resuming = presence == Presence::Resuming;
+        let mut server = ServerConfig::clone(&self.server);
+        server.alpn_protocols = vec![if resuming { RESUMING } else { WAITING }.to_vec()];
+        let (acceptor, mut handshakes) = (TlsAcceptor::from(Arc::new(server)), JoinSet::new());
+        let answer = |stream| {
+            let (lobby, handshake) = (self.clone(), acceptor.accept(stream));
+            timeout(HANDSHAKE_LIMIT, async move {
+                let stream = handshake.await?;
+                if resuming { lobby.trade(stream).await } else { Ok(()) }
+            })
+        };
         loop {
             tokio::select! {
                 accepted = listener.accept(), if handshakes.len() < HANDSHAKES_MAX => match accepted {
-                    Ok((stream, _)) => drop(handshakes.spawn(timeout(HANDSHAKE_LIMIT, self.acceptor.accept(stream)))),
+                    Ok((stream, _)) => drop(handshakes.spawn(answer(stream))),
                     Err(_) => tokio::time::sleep(HANDSHAKE_LIMIT).await,
                 },
                 Some(_) = handshakes.join_next() => {}
@@ -82,23 +104,40 @@ impl Lobby {
     pub async fn look(&self, hubs: &[Address]) -> Vec<Presence> {
         let mut looks = JoinSet::new();
         for (index, address) in hubs.iter().cloned().enumerate() {
-            let connector = self.connector.clone();
-            looks.spawn(async move { (index, timeout(HANDSHAKE_LIMIT, knock(connector, address)).await) });
+            let lobby = self.clone();
+            looks.spawn(async move { (index, lobby.knock(&address).await) });
         }
         let mut seen = vec![Presence::Silent; hubs.len()];
         for (index, presence) in looks.join_all().await {
-            seen[index] = presence.ok().flatten().unwrap_or(Presence::Silent);
+            seen[index] = presence;
         }
         seen
     }
-}
 
-async fn knock(connector: TlsConnector, address: Address) -> Option<Presence> {
-    let stream = TcpStream::connect((address.host.as_str(), address.client_port)).await.ok()?;
-    let stream = connector.connect(ServerName::try_from(address.host).ok()?, stream).await.ok()?;
-    Some(if stream.get_ref().1.alpn_protocol() == Some(WAITING) {
-        Presence::Waiting
-    } else {
-        Presence::Serving
-    })
+    /// Looks at one hub, and trades words with it if it is resuming.
+    pub async fn knock(&self, address: &Address) -> Presence {
+        let knock = async {
+            let stream = TcpStream::connect((address.host.as_str(), address.client_port)).await.ok()?;
+            let name = ServerName::try_from(address.host.clone()).ok()?;
+            let stream = self.connector.connect(name, stream).await.ok()?;
+            match stream.get_ref().1.alpn_protocol() {
+                Some(WAITING) => Some(Presence::Waiting),
+                Some(RESUMING) => self.trade(stream).await.ok().map(|()| Presence::Resuming),
+                _ => Some(Presence::Serving),
+            }
+        };
+        timeout(HANDSHAKE_LIMIT, knock).await.ok().flatten().unwrap_or(Presence::Silent)
+    }
+
+    /// Each side speaks before it listens, so a hub that has heard another has also told it.
+    async fn trade(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let said = postcard::to_extend(&locked(&self.beats).word(), Vec::new()).map_err(io::Error::other)?;
+        stream.write_all(&[&(said.len() as u16).to_be_bytes()[..], &said].concat()).await?;
+        stream.flush().await?;
+        let mut heard = vec![0; stream.read_u16().await?.into()];
+        stream.read_exact(&mut heard).await?;
+        let word: Word = postcard::from_bytes(&heard).map_err(io::Error::other)?;
+        locked(&self.beats).hear(word);
+        Ok(())
+    }
 }

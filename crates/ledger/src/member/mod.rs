@@ -2,7 +2,8 @@
 //!
 //! | this hub's member data | the other hubs                        | what happens                         |
 //! |------------------------|---------------------------------------|--------------------------------------|
-//! | its own                | anything but the next line            | it resumes                           |
+//! | its own                | have a quorum, or make one with it    | it resumes, once those in reach have had their say |
+//! | its own                | remember a later state of it          | it was rolled back, and counts as a copy |
 //! | its own                | a majority are waiting in the lobby   | no quorum can return, so it joins them |
 //! | none, a copy, or bad   | have a quorum                         | it is replaced by a learner, which votes once it has caught up |
 //! | none, a copy, or bad   | have none                             | it waits in the lobby                |
@@ -11,20 +12,22 @@
 //! The last line is both the first start and the recovery from a lost majority. They need not be told
 //! apart, because a new cluster takes the ledger over from the longest archive.
 
+mod beats;
 mod lobby;
 mod process;
 mod stamp;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
+use crate::archive::locked;
 use crate::error::At;
 use crate::etcd::client::Client;
 use crate::etcd::wire::{
@@ -32,6 +35,7 @@ use crate::etcd::wire::{
 };
 use crate::settings::Pem;
 use crate::{Address, Error, Member, blocking, majority};
+use beats::Beats;
 use lobby::{Lobby, Presence};
 use process::{Bootstrap, Exit, Process, Program, listen_ip};
 
@@ -40,18 +44,24 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// A member that stays out of a working quorum for this long is stuck, or belongs to an older cluster.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
-const RENEW_STAMP_EVERY: Duration = Duration::from_secs(10);
 const CLAIM_LEAD_EVERY: Duration = Duration::from_secs(3);
 /// A member that fails this often in a row without ever voting has data that etcd cannot use.
 const FAILURES_MAX: u32 = 5;
+const MAJORITY_LOST: &str = "a majority of the hubs have lost theirs";
 
 /// What the supervisor and the ledger tell each other.
 #[derive(Default)]
 pub(crate) struct Signals {
     /// The member is a voter and has a leader.
-    pub voting: AtomicBool,
+    voting: AtomicBool,
     /// This hub has written since the supervisor last looked.
     pub writing: AtomicBool,
+}
+
+impl Signals {
+    pub fn is_voting(&self) -> bool {
+        self.voting.load(Ordering::Relaxed)
+    }
 }
 
 pub(crate) struct Supervisor {
@@ -62,6 +72,7 @@ pub(crate) struct Supervisor {
     program: Program,
     client: Client,
     lobby: Lobby,
+    beats: Arc<Mutex<Beats>>,
     signals: Arc<Signals>,
 }
 
@@ -80,11 +91,14 @@ impl Supervisor {
         pem: &Pem,
         client: Client,
     ) -> Result<Self, Error> {
+        let own = usize::from(settings.hub - 1);
+        let beats = Arc::new(Mutex::new(Beats::new(own, vec![0; settings.members.len()])));
         let supervisor = Self {
-            own: usize::from(settings.hub - 1),
+            own,
             dir: ledger_dir.join("etcd"),
             program: Program::find(&settings.program).await?,
-            lobby: Lobby::new(pem)?,
+            lobby: Lobby::new(pem, beats.clone())?,
+            beats,
             signals: Arc::default(),
             settings,
             client,
@@ -117,38 +131,50 @@ impl Supervisor {
 
     /// One life of the member.
     async fn run_member(&self, failures: &mut u32) -> Result<(), Error> {
-        let resuming = stamp::is_original(&self.dir);
-        let bootstrap = if resuming { self.resume().await } else { self.enrol().await? };
+        let hubs = self.settings.members.len();
+        let stamped = stamp::read(&self.dir).filter(|beats| beats.len() == hubs);
+        *locked(&self.beats) = Beats::new(self.own, stamped.clone().unwrap_or(vec![0; hubs]));
+        let bootstrap = match stamped {
+            None => self.enrol().await?,
+            Some(_) => match self.resume().await? {
+                Ok(bootstrap) => bootstrap,
+                Err(reason) => return self.give_up(reason).await,
+            },
+        };
         self.check_ports().await?;
         let mut process = Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;
         let ending = tokio::select! {
             exit = process.exited() => Ok(exit),
-            reason = self.watch(resuming) => Err(reason),
+            reason = self.watch() => Err(reason),
+            reason = self.keep_beating() => Err(reason),
+            never = self.spread_word() => match never {},
         };
         drop(process);
         *failures = if self.signals.voting.swap(false, Ordering::Relaxed) { 0 } else { *failures + 1 };
         let reason = match ending {
-            Ok(exit) => self.judge(exit, *failures).await,
+            Ok(exit) => self.judge(exit, failures).await,
             Err(reason) => Some(reason),
         };
         match reason {
-            Some(reason) => {
-                tracing::warn!("giving up this hub's etcd member: {reason}");
-                self.on_disk(stamp::revoke).await
-            }
+            Some(reason) => self.give_up(reason).await,
             None => Ok(()),
         }
     }
 
-    /// Gives the others the chance to commit a write before this member is heard again. If they do, a
-    /// majority without it has all that it ever acknowledged. Then even a rollback that the stamp cannot
-    /// see, such as that of a whole virtual disk, loses nothing.
-    async fn resume(&self) -> Bootstrap {
-        let seen = self.lobby.look(&self.settings.members).await;
-        if self.is_majority(&seen, Presence::Serving) {
-            self.quorum(&seen).await;
-        }
-        Bootstrap { members: self.name(self.own), new_token: None }
+    async fn give_up(&self, reason: &str) -> Result<(), Error> {
+        tracing::warn!("giving up this hub's etcd member: {reason}");
+        self.on_disk(stamp::revoke).await
+    }
+
+    /// Waits in the lobby until the member may start again, or there is a reason to give it up.
+    async fn resume(&self) -> Result<Result<Bootstrap, &'static str>, Error> {
+        let listener = self.bind(self.address().client_port).await?;
+        let verdict = tokio::select! {
+            never = self.lobby.announce(listener, Presence::Resuming) => match never {},
+            never = self.spread_word() => match never {},
+            verdict = self.consult() => verdict,
+        };
+        Ok(verdict.map(|()| Bootstrap { members: self.name(self.own), new_token: None }))
     }
 
     /// Waits in the lobby until a member without data may start.
@@ -157,7 +183,7 @@ impl Supervisor {
         tracing::info!("this hub has no etcd member yet: waiting for a quorum to join, or for all the hubs");
         let listener = self.bind(self.address().client_port).await?;
         let bootstrap = tokio::select! {
-            never = self.lobby.announce(listener) => match never {},
+            never = self.lobby.announce(listener, Presence::Waiting) => match never {},
             bootstrap = self.await_admission() => bootstrap,
         };
         self.on_disk(set_aside).await?;
@@ -203,8 +229,8 @@ impl Supervisor {
     }
 
     /// Looks after the running member. Returns only with a reason to give it up.
-    async fn watch(&self, resumed: bool) -> &'static str {
-        let (mut stamped_at, mut claimed_at) = (None::<Instant>, Instant::now());
+    async fn watch(&self) -> &'static str {
+        let mut claimed_at = Instant::now();
         let mut stuck = Duration::ZERO;
         loop {
             let start = Instant::now();
@@ -213,18 +239,12 @@ impl Supervisor {
             let status = status.ok().filter(|status| status.leader != 0);
             let voting = status.as_ref().is_some_and(|status| !status.is_learner);
             // The stamp comes before the signal: a member that the ledger counts on must be able to resume.
-            if voting && stamped_at.is_none_or(|at| at.elapsed() > RENEW_STAMP_EVERY) {
-                match self.on_disk(stamp::renew).await {
-                    Ok(()) => stamped_at = Some(Instant::now()),
-                    Err(error) => tracing::warn!(%error, "cannot stamp this hub's etcd member"),
-                }
-            }
-            let can_resume = resumed || stamped_at.is_some();
+            let can_resume = locked(&self.beats).is_stamped();
             self.signals.voting.store(voting && can_resume, Ordering::Relaxed);
             let Some(status) = status else {
                 let seen = self.lobby.look(&self.settings.members).await;
                 if self.is_majority(&seen, Presence::Waiting) {
-                    return "a majority of the hubs have lost theirs";
+                    return MAJORITY_LOST;
                 }
                 // A voter's data is precious while the others have no quorum, however long that lasts.
                 let excused = can_resume && self.quorum(&seen).await.is_none();
@@ -253,16 +273,20 @@ impl Supervisor {
     }
 
     /// Why a member that has exited should not be resumed, if there is a reason.
-    async fn judge(&self, exit: Exit, failures: u32) -> Option<&'static str> {
+    async fn judge(&self, exit: Exit, failures: &mut u32) -> Option<&'static str> {
         if exit.killed {
             tracing::warn!("this hub's etcd member was killed; starting it again");
             return None;
         }
         tracing::warn!("this hub's etcd member stopped, saying:\n{}", exit.last_words);
         sleep(RETRY_AFTER).await;
-        if exit.last_words.contains("Was the raft log corrupted, truncated, or lost?") {
+        if exit.last_words.contains("no space left on device") {
+            // Its data is sound, and may hold entries that no archive has had room for.
+            *failures = 0;
+            None
+        } else if exit.last_words.contains("Was the raft log corrupted, truncated, or lost?") {
             Some("it has forgotten entries that it acknowledged")
-        } else if failures >= FAILURES_MAX {
+        } else if *failures >= FAILURES_MAX {
             Some("it keeps failing")
         } else {
             let seen = self.lobby.look(&self.settings.members).await;

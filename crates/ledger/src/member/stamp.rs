@@ -4,6 +4,8 @@
 //! has forgotten some, and nothing *in* it can say so. But a copy is made of new files: the stamp is a
 //! file that records its own inode number and birth time, which copying cannot carry over. It survives
 //! crashes and power loss, so a whole cluster still restarts by itself.
+//!
+//! It also holds the hubs' [beats](super::beats), which expose the copies that do keep their inodes.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -11,26 +13,35 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use crate::Error;
+use serde::{Deserialize, Serialize};
+
 use crate::archive::sync;
 use crate::error::At;
+use crate::{Error, checked};
 
 const NAME: &str = "stamp";
 
-/// Whether `dir` is the very folder that was last [stamped](renew).
-pub(super) fn is_original(dir: &Path) -> bool {
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Identity {
+    format: u8,
+    inode: u64,
+    born_ns: u128,
+}
+
+/// The beats that were last [stamped](renew), if `dir` is that very folder.
+pub(super) fn read(dir: &Path) -> Option<Vec<u64>> {
     let path = dir.join(NAME);
-    let check = || io::Result::Ok(fs::read_to_string(&path)? == identity(&File::open(&path)?)?);
-    check().unwrap_or(false)
+    let (stamped, beats): (Identity, _) = checked::decode(&fs::read(&path).ok()?)?;
+    (stamped == identity(&File::open(&path).ok()?).ok()?).then_some(beats)
 }
 
 /// Replaces the stamp with a new file, so that even a restore that overwrites only the files that
 /// differ has to replace it.
-pub(super) fn renew(dir: &Path) -> Result<(), Error> {
+pub(super) fn renew(dir: &Path, beats: Vec<u64>) -> Result<(), Error> {
     let draft = dir.join("stamp.draft");
     let write = || {
         let mut file = File::create(&draft)?;
-        file.write_all(identity(&file)?.as_bytes())?;
+        file.write_all(&checked::encode(&(identity(&file)?, beats)))?;
         file.sync_all()?;
         fs::rename(&draft, dir.join(NAME))
     };
@@ -46,8 +57,8 @@ pub(super) fn revoke(dir: &Path) -> Result<(), Error> {
     }
 }
 
-fn identity(file: &File) -> io::Result<String> {
+fn identity(file: &File) -> io::Result<Identity> {
     let metadata = file.metadata()?;
     let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(format!("format 1\ninode {}\nborn_ns {}\n", metadata.ino(), born.unwrap_or_default().as_nanos()))
+    Ok(Identity { format: 2, inode: metadata.ino(), born_ns: born.unwrap_or_default().as_nanos() })
 }

@@ -5,29 +5,10 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use rustix::process::Signal;
 use tamsin_ledger::{Backend, Error};
 
-use crate::hubs::{Hubs, back_up, entries, large_entry, restore, until};
-
-/// Appends `count` entries through one hub, and adds them to `log`.
-async fn grow(hubs: &Hubs, hub: usize, log: &mut Vec<Bytes>, label: &str, count: usize) {
-    let more = entries(label, count);
-    hubs.append(hub, log.len(), &more).await;
-    log.extend(more);
-}
-
-/// Watches for several elections' time that a hub neither writes nor reads.
-async fn stays_unavailable(hubs: &Hubs, hub: usize, length: usize) {
-    let start = Instant::now();
-    while start.elapsed() < Duration::from_secs(5) {
-        let touch = hubs.get(hub).touch(length as u64).await;
-        assert!(matches!(touch, Err(Error::Unavailable(_))), "{touch:?}");
-        assert!(matches!(hubs.get(hub).read(1).await, Err(Error::Unavailable(_))));
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-}
+use crate::hubs::{Hubs, back_up, grow, large_entry, restore, stays_unavailable, until};
 
 #[tokio::test]
 async fn the_first_start_waits_for_every_hub() {

@@ -188,6 +188,24 @@ impl Drop for Hubs {
     }
 }
 
+/// Appends `count` entries through one hub, and adds them to `log`.
+pub async fn grow(hubs: &Hubs, hub: usize, log: &mut Vec<Bytes>, label: &str, count: usize) {
+    let more = entries(label, count);
+    hubs.append(hub, log.len(), &more).await;
+    log.extend(more);
+}
+
+/// Watches for several elections' time that a hub neither writes nor reads.
+pub async fn stays_unavailable(hubs: &Hubs, hub: usize, length: usize) {
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(5) {
+        let touch = hubs.get(hub).touch(length as u64).await;
+        assert!(matches!(touch, Err(Error::Unavailable(_))), "{touch:?}");
+        assert!(matches!(hubs.get(hub).read(1).await, Err(Error::Unavailable(_))));
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 /// `count` entries that no other `label` has.
 pub fn entries(label: &str, count: usize) -> Vec<Bytes> {
     (0..count).map(|number| format!("{label} {number}").into()).collect()

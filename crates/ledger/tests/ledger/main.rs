@@ -5,4 +5,6 @@
 mod contract;
 mod faults;
 mod hubs;
+mod rollback;
+mod rot;
 mod timing;

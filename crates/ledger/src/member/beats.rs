@@ -1,0 +1,220 @@
+//! Telling, from what the other hubs remember, that this hub's disk was rolled back.
+//!
+//! A snapshot of a whole disk brings the [stamp](super::stamp) back as it was, so nothing on this hub
+//! can tell. But a voting member counts beats, one a second: it saves each in its stamp and only then
+//! publishes it, and every hub saves the highest beat that it has heard of every other. A hub that hears
+//! of a later beat of its own than its disk has must have forgotten something.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::lobby::Presence;
+use super::{ASK_LIMIT, LOOK_EVERY, MAJORITY_LOST, Supervisor, stamp};
+use crate::archive::locked;
+use crate::etcd::store::{encode, head_key, is_damaged, sound, under};
+use crate::etcd::wire::{Op, Txn, TxnReply};
+use crate::{Error, blocking, majority};
+
+const BEAT_EVERY: Duration = Duration::from_secs(1);
+/// How long the rest of the hubs have to speak up once a majority has.
+const GRACE: Duration = Duration::from_secs(1);
+const ROLLED_BACK: &str = "its disk was rolled back: another hub remembers a later state of it";
+
+/// What one hub tells another.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Word {
+    from: usize,
+    /// Whether the speaker has a member that it could start again.
+    stamped: bool,
+    latest: Vec<u64>,
+}
+
+/// What this hub knows of everyone's beats.
+pub(super) struct Beats {
+    own: usize,
+    /// The latest beat heard of each hub.
+    latest: Vec<u64>,
+    /// This hub's last beat according to its disk; 0 for a member that has none yet.
+    saved: u64,
+    /// The hubs that have had their say, this one among them.
+    heard: BTreeSet<usize>,
+}
+
+impl Beats {
+    pub fn new(own: usize, latest: Vec<u64>) -> Self {
+        Self { saved: latest[own], heard: [own].into(), own, latest }
+    }
+
+    pub fn word(&self) -> Word {
+        Word { from: self.own, stamped: self.is_stamped(), latest: self.latest.clone() }
+    }
+
+    pub fn hear(&mut self, word: Word) {
+        // A hub whose member has never voted remembers nothing, and cannot help to make a majority.
+        if word.stamped {
+            self.heard.insert(word.from);
+        }
+        word.latest.into_iter().enumerate().for_each(|(hub, beat)| self.note(hub, beat));
+    }
+
+    /// Whether the member has a stamp, and so could be started again.
+    pub fn is_stamped(&self) -> bool {
+        self.saved > 0
+    }
+
+    fn note(&mut self, hub: usize, beat: u64) {
+        if let Some(latest) = self.latest.get_mut(hub) {
+            *latest = beat.max(*latest);
+        }
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        let behind = self.is_stamped() && self.latest[self.own] > self.saved;
+        if behind { Err(ROLLED_BACK) } else { Ok(()) }
+    }
+}
+
+impl Supervisor {
+    /// Holds a member back until the other hubs have said what they remember of it. Fails with a reason
+    /// to give it up.
+    pub(super) async fn consult(&self) -> Result<(), &'static str> {
+        tokio::select! {
+            verdict = self.await_quorum() => verdict?,
+            () = self.await_words() => {}
+        }
+        locked(&self.beats).check()
+    }
+
+    /// If the others can commit a write without this member, they have all that it ever acknowledged, and
+    /// etcd has its last beat.
+    async fn await_quorum(&self) -> Result<(), &'static str> {
+        loop {
+            let seen = self.lobby.look(&self.settings.members).await;
+            if self.is_majority(&seen, Presence::Waiting) {
+                return Err(MAJORITY_LOST);
+            }
+            for via in (0..seen.len()).filter(|&hub| seen[hub] == Presence::Serving) {
+                if self.read_beats(via).await.is_ok() {
+                    return Ok(());
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// With no quorum, the hubs tell each other directly. Waiting for a majority costs nothing, since the
+    /// member could do nothing without one.
+    async fn await_words(&self) {
+        let (hubs, mut majority_at) = (self.settings.members.len(), None);
+        loop {
+            let (heard, behind) = {
+                let beats = locked(&self.beats);
+                (beats.heard.len(), beats.check().is_err())
+            };
+            let waited =
+                heard >= majority(hubs) && majority_at.get_or_insert_with(Instant::now).elapsed() > GRACE;
+            if behind || heard == hubs || waited {
+                return;
+            }
+            sleep(LOOK_EVERY / 4).await;
+        }
+    }
+
+    /// While this hub's member is not voting, keeps offering its word to any hub that is about to resume.
+    pub(super) async fn spread_word(&self) -> Infallible {
+        // One task for each, so that a hub that does not answer keeps no other waiting.
+        let mut tasks = JoinSet::new();
+        for peer in (0..self.settings.members.len()).filter(|&hub| hub != self.own) {
+            let (lobby, signals) = (self.lobby.clone(), self.signals.clone());
+            let address = self.settings.members[peer].clone();
+            tasks.spawn(async move {
+                loop {
+                    if !signals.is_voting() {
+                        lobby.knock(&address).await;
+                    }
+                    sleep(LOOK_EVERY).await;
+                }
+            });
+        }
+        std::future::pending().await
+    }
+
+    /// Beats while the member votes. Returns only with a reason to give it up.
+    pub(super) async fn keep_beating(&self) -> &'static str {
+        loop {
+            // Only a voter that has a leader takes a write.
+            let Ok(reply) = self.read_beats(self.own).await else {
+                sleep(LOOK_EVERY).await;
+                continue;
+            };
+            if let Err(reason) = locked(&self.beats).check() {
+                return reason;
+            }
+            if reply.found(2).iter().any(is_damaged) {
+                return "its database is damaged";
+            }
+            if let Err(error) = self.beat().await {
+                tracing::warn!(%error, "cannot stamp this hub's etcd member");
+            }
+            sleep(BEAT_EVERY).await;
+            if self.is_outvoted().await {
+                return "its database differs from those of a majority";
+            }
+        }
+    }
+
+    /// Notes the published beats, and reads the ledger's head as well. The write keeps both from being stale.
+    async fn read_beats(&self, via: usize) -> Result<TxnReply, Error> {
+        let probe = Op::put("tamsin/probe".into(), Bytes::new());
+        let read = Txn::of([probe, Op::range(under("tamsin/beat/")), Op::get(head_key())]);
+        let reply = self.client.ask(via, read, ASK_LIMIT).await?;
+        let mut beats = locked(&self.beats);
+        sound(reply.found(1)).into_iter().for_each(|(hub, beat)| beats.note(hub, beat));
+        Ok(reply)
+    }
+
+    async fn beat(&self) -> Result<(), Error> {
+        let (dir, mut latest) = (self.dir.clone(), locked(&self.beats).latest.clone());
+        latest[self.own] += 1;
+        let beat = latest[self.own];
+        blocking(move || stamp::renew(&dir, latest)).await?;
+        {
+            let mut beats = locked(&self.beats);
+            beats.saved = beat;
+            beats.note(self.own, beat);
+        }
+        // If this fails, so does the member's voting, and then the beat travels by word.
+        let publish = Txn::of([Op::put(self.beat_key(), encode(&(self.own, beat)))]);
+        _ = self.client.ask(self.own, publish, ASK_LIMIT).await;
+        Ok(())
+    }
+
+    /// Whether a majority has this hub's last beat at another revision than its own member has. Every
+    /// member applies the same writes, so revisions part ways, and for good, only if rot in a database made
+    /// a comparison come out differently. etcd itself does not notice.
+    async fn is_outvoted(&self) -> bool {
+        let hubs = self.settings.members.len();
+        let mut asks = JoinSet::new();
+        for hub in 0..hubs {
+            let (client, read) = (self.client.clone(), Txn::of([Op::get(self.beat_key())]));
+            asks.spawn(async move {
+                let reply = client.ask(hub, read, BEAT_EVERY / 2).await.ok()?;
+                Some((hub, reply.found(0).first()?.clone()))
+            });
+        }
+        let found: Vec<_> = asks.join_all().await.into_iter().flatten().collect();
+        let Some((_, own)) = found.iter().find(|(hub, _)| *hub == self.own) else { return false };
+        let same_beat = found.iter().filter(|(_, other)| other.value == own.value);
+        same_beat.filter(|(_, other)| other.mod_revision != own.mod_revision).count() >= majority(hubs)
+    }
+
+    fn beat_key(&self) -> String {
+        format!("tamsin/beat/{}", self.settings.hub)
+    }
+}

@@ -1,0 +1,100 @@
+//! Disks that go back in time as under a snapshot, where every file is still the file that it was.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use crate::hubs::{Hubs, grow, stays_unavailable, until};
+
+/// Each file's path, a second link that keeps its inode alive, and its contents.
+struct Snapshot(Vec<(PathBuf, PathBuf, Vec<u8>)>);
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+impl Snapshot {
+    fn take(folder: &Path) -> Self {
+        let keep = |path: PathBuf| {
+            let link = folder.with_extension(path.metadata().unwrap().ino().to_string());
+            fs::hard_link(&path, &link).unwrap();
+            let bytes = fs::read(&path).unwrap();
+            (path, link, bytes)
+        };
+        Self(files(folder).into_iter().map(keep).collect())
+    }
+
+    fn roll_back(self, folder: &Path) {
+        files(folder).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        for (path, link, bytes) in self.0 {
+            fs::write(&link, bytes).unwrap();
+            fs::rename(link, path).unwrap();
+        }
+    }
+}
+
+/// Waits until every running hub has stamped its member thrice, and so has saved a new beat of each other.
+async fn beats_pass(hubs: &Hubs) {
+    for _ in 0..3 {
+        for hub in hubs.all() {
+            let stamp = || fs::read(hubs.folder(hub).join("etcd/stamp")).unwrap();
+            let before = stamp();
+            until("it beats", async || (stamp() != before).then_some(())).await;
+        }
+    }
+}
+
+/// Hubs 0 and 1 acknowledge entries that 2 never had. Then all stop, and 1 is rolled back to before those.
+async fn forgetful() -> (Hubs, Vec<Bytes>) {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "everywhere", 5).await;
+    hubs.stop(1).await;
+    let snapshot = Snapshot::take(&hubs.folder(1));
+    hubs.start_all().await;
+    beats_pass(&hubs).await;
+    hubs.stop(2).await;
+    grow(&hubs, 0, &mut log, "on two hubs", 5).await;
+    hubs.stop_all().await;
+    snapshot.roll_back(&hubs.folder(1));
+    (hubs, log)
+}
+
+#[tokio::test]
+async fn a_hub_rolled_back_in_place_cannot_outvote_what_it_forgot() {
+    for order in [[1, 2], [2, 1]] {
+        let (mut hubs, log) = forgetful().await;
+        for hub in order {
+            hubs.start(hub).await;
+        }
+        stays_unavailable(&hubs, 2, 5).await;
+        hubs.start_all().await;
+        hubs.expect_everywhere(&log).await;
+    }
+}
+
+#[tokio::test]
+async fn a_hub_rolled_back_in_place_rejoins_a_quorum_as_a_learner() {
+    let (mut hubs, log) = forgetful().await;
+    hubs.start(0).await;
+    hubs.start(2).await;
+    hubs.expect(2, &log).await;
+    hubs.start_all().await;
+    assert!(hubs.folder(1).join("etcd.replaced").exists(), "its old member voted");
+    hubs.expect(1, &log).await;
+}
+
+#[tokio::test]
+async fn a_hub_that_only_crashed_keeps_its_member() {
+    let mut hubs = Hubs::with_members(3).await;
+    for stopped in [0..1, 1..3, 0..3] {
+        beats_pass(&hubs).await;
+        for hub in stopped {
+            hubs.stop(hub).await;
+        }
+        hubs.start_all().await;
+    }
+    assert!(hubs.all().all(|hub| !hubs.folder(hub).join("etcd.replaced").exists()));
+}
