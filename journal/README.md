@@ -31,6 +31,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
+- [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
 
 ## Proof and security

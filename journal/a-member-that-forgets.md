@@ -1,5 +1,8 @@
 # An etcd member that comes back empty, or as an old copy
 
+*Partly overturned by [Rot and rollbacks at the hubs](rot-and-rollbacks.md): peers now remember counts as well, and block-level
+rollbacks are tested.*
+
 ## The problem
 
 A hub's `data/` may be emptied or replaced by an older copy between runs, and the hub is not told. Raft assumes that

@@ -14,6 +14,7 @@ mod scrub;
 mod settings;
 
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -100,6 +101,11 @@ async fn blocking<T: Send + 'static>(
 
 fn check_size(entry: &[u8]) -> Result<(), Error> {
     if entry.len() > ENTRY_BYTES_MAX { Err(Error::TooLarge { bytes: entry.len() }) } else { Ok(()) }
+}
+
+/// A number that this hub has not used before.
+fn nonce() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
 }
 
 /// The fewest of `hubs` that make a quorum.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use tokio::time::sleep;
 
@@ -13,14 +13,13 @@ use super::Replica;
 use super::store::Loan;
 use crate::archive::Anchor;
 use crate::scrub::Mender;
-use crate::{Error, blocking};
+use crate::{Error, blocking, nonce};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 impl Mender for Replica {
     async fn mend(&self, anchor: Anchor) -> Result<(), Error> {
-        let nonce = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
-        self.store.ask_loan(Loan { borrower: self.hub, position: anchor.tip.length, nonce }).await?;
+        self.store.ask_loan(Loan { borrower: self.hub, position: anchor.tip.length, nonce: nonce() }).await?;
         let mut copies = BTreeMap::new();
         loop {
             sleep(LOOK_EVERY).await;

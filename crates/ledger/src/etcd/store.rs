@@ -12,6 +12,7 @@
 //! | `lent/HUB/copy/LENDER`       | another hub's copy of that segment                       |
 //! | `lent/HUB/part/...`          | the pieces of those copies                               |
 //! | `beat/HUB`                   | the last beat of that hub's member                       |
+//! | `compare/HUB`                | the write by which that hub last checked its member      |
 //!
 //! etcd's database has no checksums, so every value carries one; parts are named by their whole's.
 

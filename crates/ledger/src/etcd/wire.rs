@@ -51,6 +51,7 @@ messages! {
     Range {
         key: String = (string, tag = 1),
         range_end: String = (string, tag = 2),
+        revision: i64 = (int64, tag = 4),
         serializable: bool = (bool, tag = 7),
     }
     RangeReply {
@@ -148,9 +149,13 @@ impl Op {
     /// Reads the keys in `keys`. It is up to date in a transaction that also writes; otherwise it is
     /// answered by one member alone, and may be stale.
     pub fn range(keys: std::ops::Range<String>) -> Self {
-        Self {
-            request: Some(Request::Range(Range { key: keys.start, range_end: keys.end, serializable: true })),
-        }
+        Self::range_at(keys, 0)
+    }
+
+    /// The same as of a `revision`, of which 0 is the latest.
+    pub fn range_at(keys: std::ops::Range<String>, revision: i64) -> Self {
+        let range = Range { key: keys.start, range_end: keys.end, revision, serializable: true };
+        Self { request: Some(Request::Range(range)) }
     }
 
     pub fn get(key: String) -> Self {

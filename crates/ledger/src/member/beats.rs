@@ -17,8 +17,8 @@ use tokio::time::sleep;
 use super::lobby::Presence;
 use super::{ASK_LIMIT, LOOK_EVERY, MAJORITY_LOST, Supervisor, stamp};
 use crate::archive::locked;
-use crate::etcd::store::{encode, head_key, is_damaged, sound, under};
-use crate::etcd::wire::{Op, Txn, TxnReply};
+use crate::etcd::store::{encode, sound, under};
+use crate::etcd::wire::{Op, Txn};
 use crate::{Error, blocking, majority};
 
 const BEAT_EVERY: Duration = Duration::from_secs(1);
@@ -149,34 +149,28 @@ impl Supervisor {
     pub(super) async fn keep_beating(&self) -> &'static str {
         loop {
             // Only a voter that has a leader takes a write.
-            let Ok(reply) = self.read_beats(self.own).await else {
+            if self.read_beats(self.own).await.is_err() {
                 sleep(LOOK_EVERY).await;
                 continue;
-            };
+            }
             if let Err(reason) = locked(&self.beats).check() {
                 return reason;
-            }
-            if reply.found(2).iter().any(is_damaged) {
-                return "its database is damaged";
             }
             if let Err(error) = self.beat().await {
                 tracing::warn!(%error, "cannot stamp this hub's etcd member");
             }
             sleep(BEAT_EVERY).await;
-            if self.is_outvoted().await {
-                return "its database differs from those of a majority";
-            }
         }
     }
 
-    /// Notes the published beats, and reads the ledger's head as well. The write keeps both from being stale.
-    async fn read_beats(&self, via: usize) -> Result<TxnReply, Error> {
+    /// Notes the published beats. The write keeps them from being stale.
+    async fn read_beats(&self, via: usize) -> Result<(), Error> {
         let probe = Op::put("tamsin/probe".into(), Bytes::new());
-        let read = Txn::of([probe, Op::range(under("tamsin/beat/")), Op::get(head_key())]);
+        let read = Txn::of([probe, Op::range(under("tamsin/beat/"))]);
         let reply = self.client.ask(via, read, ASK_LIMIT).await?;
         let mut beats = locked(&self.beats);
         sound(reply.found(1)).into_iter().for_each(|(hub, beat)| beats.note(hub, beat));
-        Ok(reply)
+        Ok(())
     }
 
     async fn beat(&self) -> Result<(), Error> {
@@ -190,31 +184,9 @@ impl Supervisor {
             beats.note(self.own, beat);
         }
         // If this fails, so does the member's voting, and then the beat travels by word.
-        let publish = Txn::of([Op::put(self.beat_key(), encode(&(self.own, beat)))]);
+        let publish =
+            Txn::of([Op::put(format!("tamsin/beat/{}", self.settings.hub), encode(&(self.own, beat)))]);
         _ = self.client.ask(self.own, publish, ASK_LIMIT).await;
         Ok(())
-    }
-
-    /// Whether a majority has this hub's last beat at another revision than its own member has. Every
-    /// member applies the same writes, so revisions part ways, and for good, only if rot in a database made
-    /// a comparison come out differently. etcd itself does not notice.
-    async fn is_outvoted(&self) -> bool {
-        let hubs = self.settings.members.len();
-        let mut asks = JoinSet::new();
-        for hub in 0..hubs {
-            let (client, read) = (self.client.clone(), Txn::of([Op::get(self.beat_key())]));
-            asks.spawn(async move {
-                let reply = client.ask(hub, read, BEAT_EVERY / 2).await.ok()?;
-                Some((hub, reply.found(0).first()?.clone()))
-            });
-        }
-        let found: Vec<_> = asks.join_all().await.into_iter().flatten().collect();
-        let Some((_, own)) = found.iter().find(|(hub, _)| *hub == self.own) else { return false };
-        let same_beat = found.iter().filter(|(_, other)| other.value == own.value);
-        same_beat.filter(|(_, other)| other.mod_revision != own.mod_revision).count() >= majority(hubs)
-    }
-
-    fn beat_key(&self) -> String {
-        format!("tamsin/beat/{}", self.settings.hub)
     }
 }

@@ -13,6 +13,7 @@
 //! apart, because a new cluster takes the ledger over from the longest archive.
 
 mod beats;
+mod compare;
 mod lobby;
 mod process;
 mod stamp;
@@ -21,7 +22,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::net::TcpListener;
@@ -34,7 +35,7 @@ use crate::etcd::wire::{
     self, MemberAdd, MemberList, MemberPromote, MemberRemove, MoveLeader, Op, Status, Txn,
 };
 use crate::settings::Pem;
-use crate::{Address, Error, Member, blocking, majority};
+use crate::{Address, Error, Member, blocking, majority, nonce};
 use beats::Beats;
 use lobby::{Lobby, Presence};
 use process::{Bootstrap, Exit, Process, Program, listen_ip};
@@ -132,6 +133,8 @@ impl Supervisor {
     /// One life of the member.
     async fn run_member(&self, failures: &mut u32) -> Result<(), Error> {
         let hubs = self.settings.members.len();
+        // Until it has been compared with the others, this hub's own member is the last to be asked.
+        self.client.prefer((self.own + 1) % hubs);
         let stamped = stamp::read(&self.dir).filter(|beats| beats.len() == hubs);
         *locked(&self.beats) = Beats::new(self.own, stamped.clone().unwrap_or(vec![0; hubs]));
         let bootstrap = match stamped {
@@ -147,6 +150,7 @@ impl Supervisor {
             exit = process.exited() => Ok(exit),
             reason = self.watch() => Err(reason),
             reason = self.keep_beating() => Err(reason),
+            reason = self.keep_comparing() => Err(reason),
             never = self.spread_word() => match never {},
         };
         drop(process);
@@ -195,8 +199,7 @@ impl Supervisor {
             let seen = self.lobby.look(&self.settings.members).await;
             if self.own == 0 && seen.iter().all(|&hub| hub == Presence::Waiting) {
                 tracing::info!("all the hubs are waiting: starting a new etcd cluster");
-                let token = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-                return Bootstrap { members: self.name(0), new_token: Some(token.to_string()) };
+                return Bootstrap { members: self.name(0), new_token: Some(nonce().to_string()) };
             }
             if let Some(quorum) = self.quorum(&seen).await {
                 match self.join(quorum, &seen).await {
@@ -262,7 +265,6 @@ impl Supervisor {
                 self.ask_any_peer(MemberPromote { id }).await;
                 continue;
             }
-            self.client.prefer(self.own);
             // With etcd's leader on the hub that writes, an append crosses the network once, not twice.
             let writing = self.signals.writing.swap(false, Ordering::Relaxed);
             if writing && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {

@@ -2,7 +2,7 @@
 //! of these also checks that nothing wrong is handed out on the way.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -187,6 +187,31 @@ async fn a_damaged_entry_is_fetched_again() {
     File::options().write(true).open(segment).unwrap().write_all_at(b"?", 66).unwrap();
     assert!(matches!(hubs.get(0).archived(1), Err(Error::Damaged { position: 1, .. })));
     hubs.expect(0, &log).await;
+}
+
+/// The members are the only holders of entries for which the archives had no room.
+#[tokio::test]
+async fn members_that_find_their_disks_full_are_kept_and_resume() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "before", 5).await;
+    hubs.stop_all().await;
+    let [program, full, failures] =
+        ["sh", "full", "failures"].map(|extension| hubs.folder(0).with_extension(extension));
+    let fail = format!("echo >> {failures:?}; echo 'failed to save: no space left on device' >&2; exit 1");
+    let script =
+        format!("#!/bin/sh\nif [ $1 != --help -a -e {full:?} ]; then {fail}; fi\nexec etcd \"$@\"\n");
+    fs::write(&program, script).unwrap();
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(&full, "").unwrap();
+    hubs.use_program(&program);
+    for hub in hubs.all() {
+        hubs.start(hub).await;
+    }
+    until("they have failed 30 times", async || (failures.metadata().ok()?.len() >= 30).then_some(())).await;
+    fs::remove_file(&full).unwrap();
+    hubs.start_all().await;
+    assert!(hubs.all().all(|hub| !hubs.folder(hub).join("etcd.replaced").exists()));
+    grow(&hubs, 0, &mut log, "after", 1).await;
 }
 
 #[tokio::test]

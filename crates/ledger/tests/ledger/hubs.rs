@@ -83,6 +83,14 @@ impl Hubs {
         Settings { dir: self.folder(hub), backend: self.backends[hub].clone() }
     }
 
+    /// Has the hubs run another program as their members, from their next start.
+    pub fn use_program(&mut self, program: &Path) {
+        for backend in &mut self.backends {
+            let Backend::Member(member) = backend else { panic!("these hubs run no members") };
+            member.program = program.into();
+        }
+    }
+
     pub async fn start(&mut self, hub: usize) {
         self.ledgers[hub] = Some(tamsin_ledger::open(self.settings(hub)).await.unwrap());
     }

@@ -11,6 +11,7 @@ mod exactness;
 mod failures;
 mod history;
 mod http;
+mod hub_disks;
 mod interface;
 mod intruders;
 mod keys;
