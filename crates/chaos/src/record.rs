@@ -14,6 +14,9 @@ pub(crate) const FORMAT: u32 = 1;
 /// Microseconds since 1970, counted from the run's start on one clock that never jumps.
 pub type Micros = u64;
 
+/// Later than anything in a record.
+pub const NEVER: Micros = Micros::MAX;
+
 /// A site's number, counted from 1.
 pub type Site = usize;
 
@@ -45,6 +48,14 @@ pub enum Event {
     Call(Site, Span, Exchange),
     /// A fault.
     Outage(Outage),
+    /// The ledger lost entries, and was recovered.
+    Rollback(Rollback),
+    /// An operator changed the model or the membership, to this. The first is how the federation began.
+    Change(Span, Arrangement),
+    /// A node was started with a bit flipped in a file that it trusts.
+    Damaged(Damaged),
+    /// Something that the documents tell an operator to do did not succeed, or a node ended by itself.
+    Stuck(String),
     /// From this moment on, nothing is broken, and the federation has had its time to recover.
     Healed(Micros),
     /// What a copy that never held the erased patients answered to each question, as a batch.
@@ -87,6 +98,61 @@ pub enum Disk {
     OldCopy,
     /// All is gone.
     Emptied,
+    /// Bits have flipped in them.
+    Rotten,
+}
+
+/// Every hub came back empty or as an old copy, and an operator ran `tamsin recover`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rollback {
+    /// The hubs kept all that clients knew before this began, and nothing that was sent after it ended.
+    pub backup: Span,
+    /// When the hubs were started on those disks.
+    pub at: Micros,
+    /// When `tamsin recover` had succeeded.
+    pub recovered: Micros,
+    /// The site that it went on without, and from when that was started again until it was recovered too.
+    pub without: Option<(Site, Span)>,
+}
+
+/// The model and the membership in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrangement {
+    /// The recipes.
+    pub models: Models,
+    /// The hospitals.
+    pub sites: Sites,
+}
+
+/// The names of a federation's recipes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Models {
+    /// What predictions come from.
+    pub serving: Digest,
+    /// What trains beside it.
+    pub candidate: Option<Digest>,
+}
+
+/// Every hospital that was ever admitted, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sites {
+    /// Those that still belong.
+    pub members: Vec<Site>,
+    /// The others.
+    pub removed: Vec<Site>,
+}
+
+/// One run of a node with a damaged file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damaged {
+    /// Such as `site-3`.
+    pub node: String,
+    /// Such as `token.key`.
+    pub file: String,
+    /// From its start until it had ended.
+    pub span: Span,
+    /// What it logged, if it ended by itself.
+    pub refusal: Option<String>,
 }
 
 /// A request and its reply.
@@ -101,6 +167,12 @@ pub enum Exchange {
     Erase(Vec<Patient>, State, Reply<Vec<Receipt>>),
     /// The states of erasures, by either route. `None` is an unknown id.
     Lookup(Vec<Token>, Reply<Vec<Option<State>>>),
+    /// The sites that an erasure waits for.
+    WaitingFor(Token, Reply<Vec<Site>>),
+    /// The recipes in force.
+    Models(Reply<Models>),
+    /// The membership in force.
+    Sites(Reply<Sites>),
     /// An erasure's certificate, or why `tamsin verify` would refuse it.
     Certificate(Token, Reply<Result<Certified, String>>),
     /// Whether the site holds each of these patients.
@@ -140,7 +212,7 @@ pub struct Answer {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Delivery {
-    /// A stay that is new, or has new values.
+    /// A stay that is new, or has new values, or its next hours.
     Fresh(Patient),
     /// A stay exactly as this site last confirmed it.
     Repeat(Patient),
@@ -148,6 +220,8 @@ pub enum Delivery {
     Erased(Patient),
     /// Many stays again, because the site said that it lacked some.
     Resend,
+    /// Many stays of patients whom nobody will erase, with every hour and correction that this site confirmed.
+    Probe,
 }
 
 /// What a valid certificate says.
@@ -159,6 +233,14 @@ pub struct Certified {
     pub holders: Vec<Site>,
     /// The checkpoints that they deleted.
     pub retired: Vec<Digest>,
+    /// It says that the ledger lost entries, and that there may have been other holders.
+    #[serde(default)]
+    pub recovered: bool,
+}
+
+/// The number in a name such as `site-3`.
+pub(crate) fn site_number(node: &str) -> Option<Site> {
+    node.strip_prefix("site-")?.parse().ok()
 }
 
 /// Reads a whole record.

@@ -6,6 +6,6 @@ mod dice;
 mod drive;
 pub mod synth;
 
-pub use cluster::{Cluster, Spec, Usage};
+pub use cluster::{Cluster, SmallDisk, Spec, Usage};
 pub use dice::Dice;
 pub use drive::{PATIENCE, complete, erase, eventually, load, load_population, settle};

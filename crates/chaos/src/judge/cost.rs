@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 use tamsin_client::shapes::State;
 
-use super::history::{History, NEVER};
+use super::history::History;
 use crate::record::*;
 
 /// A request counts against the last fault that began before it, until this long after that fault ended.
@@ -46,7 +46,7 @@ pub(super) fn by_fault(history: &History) -> BTreeMap<String, Cost> {
     history.outages.iter().for_each(|outage| costs.entry(&outage.kind).or_default().0.times += 1);
     for (site, span, exchange) in &history.calls {
         let (Exchange::Predict(_, reply), (kind, down)) = (exchange, blame(span.0)) else { continue };
-        if !down.contains(site) {
+        if !down.contains(site) && !history.is_removed(*site, span.1) {
             let (cost, _) = costs.entry(kind).or_default();
             cost.predictions += 1;
             cost.predictions_failed += u64::from(!matches!(reply, Reply::Ok(_)));

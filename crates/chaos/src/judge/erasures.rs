@@ -12,8 +12,11 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
     states_only_move_forward(history, verdict);
     ids_match_patients(history, verdict);
     nothing_completes_without_a_holder(history, verdict);
+    a_site_left_out_holds_everyone(history, verdict);
     certificates_hold(history, verdict);
-    everything_completes(history, verdict);
+    if history.has_an_end() {
+        everything_completes(history, verdict);
+    }
 }
 
 fn states_only_move_forward(history: &History, verdict: &mut Verdict) {
@@ -24,9 +27,9 @@ fn states_only_move_forward(history: &History, verdict: &mut Verdict) {
     ];
     for &Sighting { site, span, id, state } in &history.sightings {
         for (known, promise) in rules {
-            let since = history.id_reached(id, known);
-            if since < span.0 {
+            if history.knowledge.must_show(id, known, span) {
                 verdict.check(promise, state >= Some(known), || {
+                    let since = history.knowledge.first(id, known);
                     format!("{id} was {known} at {since}, but site-{site} said {state:?} in {span:?}")
                 });
             }
@@ -63,14 +66,37 @@ fn nothing_completes_without_a_holder(history: &History, verdict: &mut Verdict) 
     }
 }
 
+/// Nobody knows whom it holds, so whatever the surviving ledger did not have complete must wait for it.
+fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
+    for rollback in &history.knowledge.rollbacks {
+        let Some((absent, back)) = rollback.without else { continue };
+        let lost = history.ids.iter().filter(|(patient, _)| history.requested(**patient) > rollback.backup.1);
+        let lost: HashSet<_> = lost.map(|(_, id)| id).collect();
+        let must_wait = |id, span: Span| lost.contains(id) && rollback.at < span.0 && span.1 < back.0;
+        for Sighting { site, span, id, state } in &history.sightings {
+            if must_wait(id, *span) {
+                verdict.check(Promise::NeverEarly, *state != Some(State::Complete), || {
+                    format!("site-{site} had {id} complete in {span:?}, after {rollback:?}")
+                });
+            }
+        }
+        for (site, span, exchange) in &history.calls {
+            let Exchange::WaitingFor(id, Reply::Ok(sites)) = exchange else { continue };
+            if must_wait(id, *span) {
+                verdict.check(Promise::NeverEarly, sites.contains(&absent), || {
+                    format!("site-{site} had {id} wait only for {sites:?} in {span:?}, after {rollback:?}")
+                });
+            }
+        }
+    }
+}
+
 fn certificates_hold(history: &History, verdict: &mut Verdict) {
     let patients: HashMap<_, _> = history.ids.iter().map(|(patient, id)| (id, *patient)).collect();
     // A load that was never confirmed may still have made its site a holder.
     let mut sent = HashSet::new();
-    for (site, _, exchange) in &history.calls {
-        if let Exchange::Load(Delivery::Fresh(patient), _) = exchange {
-            sent.insert((*patient, *site));
-        }
+    for &(site, span, exchange) in &history.calls {
+        sent.extend(history.may_have_stored(span, exchange).map(|patient| (patient, site)));
     }
     for (site, span, exchange) in &history.calls {
         let Exchange::Certificate(id, reply) = exchange else { continue };
@@ -80,13 +106,15 @@ fn certificates_hold(history: &History, verdict: &mut Verdict) {
                     sent.contains(&(patient, *site))
                         || history.holders.get(&patient).is_some_and(|holders| holders.contains_key(site))
                 };
-                certified.id == *id
-                    && certified.holders.iter().all(may_hold)
-                    && history.certain_holders(patient).all(|holder| certified.holders.contains(&holder))
+                let omits_none = match certified.recovered {
+                    true => history.knowledge.rollbacks.iter().any(|rollback| rollback.at < span.1),
+                    false => history.certain_holders(patient).all(|it| certified.holders.contains(&it)),
+                };
+                certified.id == *id && certified.holders.iter().all(may_hold) && omits_none
             }
             (Reply::Ok(_), _) => false,
-            (Reply::Refused(404, _), _) => history.id_reached(*id, State::Accepted) >= span.0,
-            (Reply::Refused(409, _), _) => history.id_reached(*id, State::Complete) >= span.0,
+            (Reply::Refused(404, _), _) => !history.knowledge.must_show(*id, State::Accepted, *span),
+            (Reply::Refused(409, _), _) => !history.knowledge.must_show(*id, State::Complete, *span),
             _ if history.is_after_healing(*span) => false,
             _ => continue,
         };

@@ -6,10 +6,8 @@ use std::hash::Hash;
 use tamsin_client::shapes::State;
 use tamsin_protocol::Token;
 
+use super::knowledge::Knowledge;
 use crate::record::*;
-
-/// Later than anything in a record.
-pub(super) const NEVER: Micros = Micros::MAX;
 
 /// A reply that told an erasure's state. `None` is "no such erasure".
 pub(super) struct Sighting {
@@ -25,6 +23,9 @@ pub(super) struct History<'a> {
     pub calls: Vec<(Site, Span, &'a Exchange)>,
     pub censuses: Vec<&'a Census>,
     pub outages: Vec<&'a Outage>,
+    pub changes: Vec<(Span, &'a Arrangement)>,
+    pub damaged: Vec<&'a Damaged>,
+    pub stuck: Vec<&'a str>,
     pub healed: Option<Micros>,
     pub twin: Option<&'a [Answer]>,
     /// When each patient's erasure was first sent.
@@ -33,8 +34,7 @@ pub(super) struct History<'a> {
     pub sightings: Vec<Sighting>,
     /// The sites that confirmed records of each patient, and since when.
     pub holders: HashMap<Patient, HashMap<Site, Micros>>,
-    /// When a reply first showed each erasure to be in a state, or beyond it.
-    reached: HashMap<(Token, State), Micros>,
+    pub knowledge: Knowledge<'a>,
 }
 
 fn keep_earliest<K: Eq + Hash>(times: &mut HashMap<K, Micros>, key: K, time: Micros) {
@@ -43,10 +43,14 @@ fn keep_earliest<K: Eq + Hash>(times: &mut HashMap<K, Micros>, key: K, time: Mic
 
 impl<'a> History<'a> {
     pub(super) fn of(events: &'a [Event]) -> Self {
-        let mut history = Self::default();
+        let rollbacks = events.iter().filter_map(|event| match event {
+            Event::Rollback(rollback) => Some(rollback),
+            _ => None,
+        });
+        let mut history = Self { knowledge: Knowledge::new(rollbacks.collect()), ..Self::default() };
         for event in events {
             match event {
-                Event::Format(_) => {}
+                Event::Format(_) | Event::Rollback(_) => {}
                 Event::Census(census) => {
                     history.censuses.push(census);
                     for (patient, _) in &census.placed {
@@ -55,11 +59,15 @@ impl<'a> History<'a> {
                 }
                 Event::Call(site, span, exchange) => history.learn(*site, *span, exchange),
                 Event::Outage(outage) => history.outages.push(outage),
+                Event::Change(span, arrangement) => history.changes.push((*span, arrangement)),
+                Event::Damaged(damaged) => history.damaged.push(damaged),
+                Event::Stuck(what) => history.stuck.push(what),
                 Event::Healed(at) => history.healed = Some(*at),
                 Event::Twin(answers) => history.twin = Some(answers),
             }
         }
         history.outages.sort_by_key(|outage| outage.span.0);
+        history.changes.sort_by_key(|(span, _)| span.0);
         history
     }
 
@@ -71,6 +79,7 @@ impl<'a> History<'a> {
                 let Reply::Ok(receipts) = reply else { return };
                 for (&patient, receipt) in patients.iter().zip(receipts) {
                     self.ids.entry(patient).or_insert(receipt.id);
+                    self.knowledge.acknowledge(receipt.id, site, span);
                     self.see(Sighting { site, span, id: receipt.id, state: Some(receipt.state) });
                 }
             }
@@ -90,20 +99,53 @@ impl<'a> History<'a> {
     fn see(&mut self, sighting: Sighting) {
         for state in [State::Accepted, State::Fenced, State::Complete] {
             if sighting.state >= Some(state) {
-                keep_earliest(&mut self.reached, (sighting.id, state), sighting.span.1);
+                self.knowledge.learn(sighting.id, state, sighting.span);
             }
         }
         self.sightings.push(sighting);
     }
 
-    /// When a client first knew that the erasure had reached `state`.
-    pub(super) fn id_reached(&self, id: Token, state: State) -> Micros {
-        self.reached.get(&(id, state)).copied().unwrap_or(NEVER)
+    /// When a client first knew that the patient's erasure had reached `state`.
+    pub(super) fn reached(&self, patient: Patient, state: State) -> Micros {
+        self.ids.get(&patient).map_or(NEVER, |&id| self.knowledge.first(id, state))
     }
 
-    /// The same, for a patient's erasure.
-    pub(super) fn reached(&self, patient: Patient, state: State) -> Micros {
-        self.ids.get(&patient).map_or(NEVER, |&id| self.id_reached(id, state))
+    /// Whether what `state` promises must be true of the patient throughout `span`.
+    pub(super) fn binds(&self, patient: Patient, state: State, span: Span) -> bool {
+        self.ids.get(&patient).is_some_and(|&id| self.knowledge.binds(id, state, span))
+    }
+
+    /// The patient of whom this call may have stored something new, whatever its reply.
+    pub(super) fn may_have_stored(&self, span: Span, exchange: &Exchange) -> Option<Patient> {
+        match *exchange {
+            Exchange::Load(Delivery::Fresh(patient), _) => Some(patient),
+            Exchange::Load(Delivery::Erased(patient), _) if !self.binds(patient, State::Accepted, span) => {
+                Some(patient)
+            }
+            _ => None,
+        }
+    }
+
+    /// What was in force throughout `span`, unless it was being changed.
+    pub(super) fn arrangement(&self, span: Span) -> Option<&'a Arrangement> {
+        let (change, arrangement) = self.changes.iter().rfind(|(change, _)| change.0 <= span.1)?;
+        (change.1 < span.0).then_some(*arrangement)
+    }
+
+    /// Whether the site's removal had begun by then.
+    pub(super) fn is_removed(&self, site: Site, at: Micros) -> bool {
+        self.changes.iter().any(|(change, it)| change.0 <= at && it.sites.removed.contains(&site))
+    }
+
+    /// Whether the site has a reason to deny its own admin: it was removed, or its list of tokens is damaged.
+    pub(super) fn may_deny(&self, site: Site, span: Span) -> bool {
+        let is_damaged = |it: &&Damaged| {
+            it.file == "access.toml"
+                && site_number(&it.node) == Some(site)
+                && it.span.0 < span.1
+                && span.0 < it.span.1
+        };
+        self.is_removed(site, span.1) || self.damaged.iter().any(is_damaged)
     }
 
     /// Until this moment, nobody had asked for the patient's erasure.
@@ -124,32 +166,41 @@ impl<'a> History<'a> {
         self.outages.iter().find(lost).map_or(NEVER, |outage| outage.span.0)
     }
 
+    /// A run that gets stuck has broken a promise already, and stops there.
+    pub(super) fn has_an_end(&self) -> bool {
+        self.stuck.is_empty()
+    }
+
     pub(super) fn is_after_healing(&self, span: Span) -> bool {
         self.healed.is_some_and(|healed| span.0 >= healed)
     }
 }
 
 /// What is undocumented about a reply, if anything is. Whether a 404 or 409 is *true* is for other rules.
-pub(super) fn oddity(exchange: &Exchange) -> Option<String> {
-    fn of<T>(reply: &Reply<T>, allowed: &[u16], well_formed: impl Fn(&T) -> bool) -> Option<String> {
+pub(super) fn oddity(exchange: &Exchange, may_deny: bool) -> Option<String> {
+    fn of<T>(reply: &Reply<T>, allowed: &[u16], well_formed: impl Fn(&T) -> bool) -> Option<(u16, String)> {
         match reply {
-            Reply::Ok(value) => (!well_formed(value)).then(|| "a list of the wrong length".into()),
+            Reply::Ok(value) => (!well_formed(value)).then(|| (200, "a list of the wrong length".into())),
             Reply::Refused(status, kind) => {
-                (*status != 503 && !allowed.contains(status)).then(|| format!("{status} {kind}"))
+                (*status != 503 && !allowed.contains(status)).then(|| (*status, kind.clone()))
             }
             Reply::Silence => None,
-            Reply::Garbled(reason) => Some(reason.clone()),
+            Reply::Garbled(reason) => Some((200, reason.clone())),
         }
     }
-    match exchange {
+    let (status, what) = match exchange {
         Exchange::Predict(_, reply) => of(reply, &[], |answer| !answer.risks.is_empty()),
         Exchange::Load(_, reply) => of(reply, &[], |_| true),
         Exchange::Erase(patients, _, reply) => of(reply, &[], |list| list.len() == patients.len()),
         Exchange::Lookup(ids, reply) => of(reply, &[], |list| list.len() == ids.len()),
+        Exchange::WaitingFor(_, reply) => of(reply, &[404], |_| true),
+        Exchange::Models(reply) => of(reply, &[], |_| true),
+        Exchange::Sites(reply) => of(reply, &[], |_| true),
         Exchange::Certificate(_, reply) => of(reply, &[404, 409], |_| true),
         Exchange::Placements(patients, reply) => of(reply, &[], |list| list.len() == patients.len()),
         Exchange::Status(reply) => of(reply, &[], |_| true),
         Exchange::Version(_, reply) => of(reply, &[404], |_| true),
         Exchange::Contribution(_, reply) => of(reply, &[404], |_| true),
-    }
+    }?;
+    (!(may_deny && [401, 403].contains(&status))).then(|| format!("{status} {what}"))
 }

@@ -3,9 +3,11 @@
 //! A client knows only that something happened *between* its request and the reply. So every rule orders two
 //! calls only if one's reply came before the other was sent, and a violation is never an accident of timing.
 
+mod arrangements;
 mod cost;
 mod erasures;
 mod history;
+mod knowledge;
 mod models;
 mod records;
 #[cfg(test)]
@@ -18,7 +20,7 @@ use serde::Serialize;
 
 use self::cost::Cost;
 use self::history::History;
-use crate::record::Event;
+use crate::record::{Damaged, Event};
 
 const EXAMPLES_MAX: usize = 5;
 
@@ -50,6 +52,10 @@ pub enum Promise {
     RecordsKept,
     /// A complete erasure has a valid certificate, which names exactly its holders.
     Certified,
+    /// The model and the membership are those last decided, and a removed hospital serves no client.
+    InForce,
+    /// A node that will not run with a damaged file names the file.
+    NamesDamage,
     /// A well-formed request succeeds, gets 503, or gets no reply.
     Documented,
     /// Once faults end, every erasure completes and every site serves.
@@ -112,9 +118,17 @@ pub fn judge(events: &[Event]) -> Verdict {
         costs: cost::by_fault(&history),
     };
     for (site, span, exchange) in &history.calls {
-        let oddity = history::oddity(exchange);
+        let oddity = history::oddity(exchange, history.may_deny(*site, *span));
         verdict.check(Promise::Documented, oddity.is_none(), || format!("site-{site}, {span:?}: {oddity:?}"));
     }
+    for Damaged { node, file, refusal, .. } in &history.damaged {
+        let Some(said) = refusal else { continue };
+        verdict.check(Promise::NamesDamage, said.contains(file), || format!("{node}, of {file}: {said}"));
+    }
+    for what in &history.stuck {
+        verdict.check(Promise::Recovers, false, || what.to_string());
+    }
+    arrangements::check(&history, &mut verdict);
     erasures::check(&history, &mut verdict);
     records::check(&history, &mut verdict);
     models::check(&history, &mut verdict);

@@ -19,8 +19,8 @@ use crate::record::*;
 struct Service {
     /// It existed by this time.
     first_reply: Micros,
-    /// A prediction that used it started this late.
-    last_start: Micros,
+    /// The last prediction to start that used it.
+    last: Span,
     /// Where.
     last_site: Site,
 }
@@ -28,8 +28,8 @@ struct Service {
 impl Service {
     fn merge(&mut self, other: Self) {
         self.first_reply = self.first_reply.min(other.first_reply);
-        if other.last_start > self.last_start {
-            (self.last_start, self.last_site) = (other.last_start, other.last_site);
+        if other.last.0 > self.last.0 {
+            (self.last, self.last_site) = (other.last, other.last_site);
         }
     }
 }
@@ -42,14 +42,16 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
     let served = trace(history, &versions, verdict);
     history.censuses.iter().for_each(|census| checkpoints_are_clean(history, census, &served, verdict));
     retired_checkpoints_stay_retired(history, &served, verdict);
-    the_end_is_the_twins(history, verdict);
+    if history.has_an_end() {
+        the_end_is_the_twins(history, verdict);
+    }
 }
 
 fn versions_are_functions(history: &History, verdict: &mut Verdict) -> HashMap<Digest, Service> {
     let (mut risks, mut versions) = (HashMap::new(), HashMap::new());
     for &(site, span, exchange) in &history.calls {
         let Exchange::Predict(question, Reply::Ok(answer)) = exchange else { continue };
-        let service = Service { first_reply: span.1, last_start: span.0, last_site: site };
+        let service = Service { first_reply: span.1, last: span, last_site: site };
         versions.entry(answer.version).or_insert(service).merge(service);
         let mut hours = answer.risks.iter().rev().enumerate();
         let kept = hours.all(|(hours_ago, risk)| {
@@ -63,7 +65,12 @@ fn versions_are_functions(history: &History, verdict: &mut Verdict) -> HashMap<D
 
 fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut Verdict) -> Served {
     let (mut seats, mut shards) = (HashMap::new(), HashMap::new());
-    for &(site, _, exchange) in &history.calls {
+    // Asking earlier is how we learn what a rollback is about to lose. It does not show that the answer lasts.
+    let mut known_at_the_end = HashSet::<&Digest>::new();
+    for &(site, span, exchange) in &history.calls {
+        if let Exchange::Version(name, Reply::Ok(_)) | Exchange::Contribution(name, Reply::Ok(_)) = exchange {
+            known_at_the_end.extend(history.is_after_healing(span).then_some(name));
+        }
         match exchange {
             Exchange::Version(name, Reply::Ok(version)) => _ = seats.insert(*name, &version.sites),
             Exchange::Contribution(name, Reply::Ok(contribution)) => {
@@ -74,12 +81,18 @@ fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut V
     }
     let mut served = Served::new();
     for (version, &service) in versions {
-        let seats = seats.get(version);
-        verdict.check(Promise::Traceable, seats.is_some(), || format!("nobody knows version {version}"));
-        for seat in seats.into_iter().copied().flatten() {
+        // Versions that only the lost entries named are unknown from then on.
+        let mut rollbacks = history.knowledge.rollbacks.iter();
+        let may_be_lost = rollbacks.any(|it| (it.backup.0..it.recovered).contains(&service.first_reply))
+            || !history.has_an_end();
+        let is_traced = |name| may_be_lost || known_at_the_end.contains(name);
+        verdict.check(Promise::Traceable, is_traced(version), || format!("nobody knows version {version}"));
+        for seat in seats.get(version).into_iter().copied().flatten() {
             let found = shards.get(&(seat.site.clone(), seat.contribution));
-            verdict
-                .check(Promise::Traceable, found.is_some(), || format!("{seat:?} of {version} is unknown"));
+            // A removed hospital answers no client.
+            let has_left = site_number(&seat.site).is_some_and(|site| history.is_removed(site, NEVER));
+            let kept = may_be_lost || has_left || (found.is_some() && is_traced(&seat.contribution));
+            verdict.check(Promise::Traceable, kept, || format!("{seat:?} of {version} is unknown"));
             let Some(&(site, shards)) = found else { continue };
             for shard in shards.iter().filter(|shard| shard.slices > 0) {
                 let checkpoints = served.entry((site, shard.shard, shard.slices)).or_default();
@@ -92,12 +105,14 @@ fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut V
 
 fn checkpoints_are_clean(history: &History, census: &Census, served: &Served, verdict: &mut Verdict) {
     let site = census.site;
-    // An emptied site trains on whatever has been sent again so far, and then time tells us nothing.
-    let emptied = history.first_loss(site, &[Disk::Emptied]);
-    let only_erasures_change_it = !history
+    // A site that lost records trains on whatever has been sent again so far, and then time tells us nothing.
+    let emptied = history.first_loss(site, &[Disk::Emptied, Disk::Rotten]);
+    // Until then, only erasures changed it.
+    let loads = history
         .calls
         .iter()
-        .any(|(at, _, exchange)| *at == site && matches!(exchange, Exchange::Load(Delivery::Fresh(_), _)));
+        .filter(|call| call.0 == site && history.may_have_stored(call.1, call.2).is_some());
+    let first_load = loads.map(|(_, span, _)| span.0).min().unwrap_or(NEVER);
     for (&(_, shard, slices), checkpoints) in served.range((site, 0, 0)..(site + 1, 0, 0)) {
         let covered = census.placed.iter().filter(|(_, at)| at.shard == shard && at.slice < slices);
         let mut erasures: Vec<_> = covered
@@ -112,14 +127,19 @@ fn checkpoints_are_clean(history: &History, census: &Census, served: &Served, ve
                 || format!("checkpoint {digest} (site-{site}, shard {shard}, {slices} slices, {service:?})");
             let asked = erasures.partition_point(|&(requested, ..)| requested <= service.first_reply);
             let (maybe_gone, seen) = erasures.split_at(asked);
-            let was_fenced = |&(_, fenced, _): &(Micros, Micros, Patient)| fenced < service.last_start;
+            let was_fenced = |&(.., patient): &(Micros, Micros, Patient)| {
+                history.binds(patient, State::Fenced, service.last)
+            };
             let owed = seen.iter().find(|erasure| was_fenced(erasure));
             verdict.check(Promise::Fenced, owed.is_none(), || {
                 format!("{} owes to (requested, fenced, patient) {owed:?}", name())
             });
             // If it keeps the promise, we know exactly whom it saw: everyone but the first `asked`.
-            if only_erasures_change_it && maybe_gone.iter().all(was_fenced) {
-                let other = *by_records.entry(asked).or_insert(digest);
+            if let Some(recipe) = switches_before(history, service)
+                && service.first_reply < first_load
+                && maybe_gone.iter().all(was_fenced)
+            {
+                let other = *by_records.entry((recipe, asked)).or_insert(digest);
                 verdict.check(Promise::Exact, other == digest, || {
                     format!("{} should be of the same records as {other} ({:?})", name(), checkpoints[other])
                 });
@@ -128,16 +148,27 @@ fn checkpoints_are_clean(history: &History, census: &Census, served: &Served, ve
     }
 }
 
+/// How many switches of the model came before a checkpoint's recipe, if its times of service tell.
+fn switches_before(history: &History, service: &Service) -> Option<usize> {
+    let switches =
+        history.changes.windows(2).filter(|pair| pair[0].1.models.serving != pair[1].1.models.serving);
+    let at_least = switches.clone().filter(|pair| pair[1].0.1 < service.last.0).count();
+    let at_most = switches.filter(|pair| pair[1].0.0 < service.first_reply).count();
+    (at_least >= at_most).then_some(at_most)
+}
+
 /// A holder's own word on what saw the patient. It also covers arrivals, and sites that were emptied.
 fn retired_checkpoints_stay_retired(history: &History, served: &Served, verdict: &mut Verdict) {
     let services: HashMap<_, _> = served.values().flatten().collect();
     for (.., exchange) in &history.calls {
         let Exchange::Certificate(id, Reply::Ok(Ok(certified))) = exchange else { continue };
-        let fenced = history.id_reached(*id, State::Fenced);
+        let fenced = history.knowledge.first(*id, State::Fenced);
         for (digest, service) in certified.retired.iter().filter_map(|it| services.get_key_value(it)) {
-            verdict.check(Promise::Fenced, service.last_start <= fenced, || {
-                format!("{id} was fenced at {fenced} and retired {digest}, which had {service:?}")
-            });
+            verdict.check(
+                Promise::Fenced,
+                !history.knowledge.binds(*id, State::Fenced, service.last),
+                || format!("{id} was fenced at {fenced} and retired {digest}, which had {service:?}"),
+            );
         }
     }
 }
@@ -155,7 +186,7 @@ fn the_end_is_the_twins(history: &History, verdict: &mut Verdict) {
         });
     }
     verdict.check(Promise::Recovers, history.healed.is_some(), || "the record ends before healing".into());
-    for Census { site, .. } in &history.censuses {
+    for Census { site, .. } in history.censuses.iter().filter(|it| !history.is_removed(it.site, NEVER)) {
         verdict
             .check(Promise::Recovers, answered.contains(site), || format!("site-{site} never served again"));
     }

@@ -1,29 +1,36 @@
-//! The load: clinicians who ask for predictions, privacy offices that erase and watch, and each hospital's EHR.
+//! The load: clinicians who ask for predictions, and privacy offices that erase and watch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tamsin_client::shapes::State;
 use tamsin_protocol::Token;
-use tamsin_records::Stay;
 use tamsin_testbed::Dice;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::ehr::{Chart, Ehr};
 use super::patients::QUESTIONS;
-use super::recorder::Recorder;
+use super::recorder::{NEWCOMERS_MAX, Recorder};
 use super::{Settings, lock};
 use crate::record::*;
 
 /// For each kind of request and each site, so that a frozen site holds up no other.
 const IN_FLIGHT_MAX: usize = 128;
 const IDS_A_POLL: usize = 2000;
-const STAYS_A_REQUEST: usize = 1000;
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub(super) const STORM_EVERY: Duration = Duration::from_secs(5);
+
+/// An erasure, and the site that acknowledged it.
+#[derive(Clone, Copy)]
+pub(super) struct Erased {
+    pub patient: Patient,
+    pub id: Token,
+    pub taker: Site,
+}
 
 /// What the clients remember between them.
 #[derive(Default)]
@@ -31,11 +38,17 @@ pub(super) struct Memory {
     /// Enrolled patients whom we may yet erase.
     pub victims: Vec<Patient>,
     /// Acknowledged erasures, repeats included.
-    pub erased: Vec<(Patient, Token)>,
+    pub erased: Vec<Erased>,
     /// Those not yet seen complete.
     pub open: BTreeSet<Token>,
-    /// Each confirmed arrival's site, and the stay as last confirmed.
-    pub arrivals: Vec<(Site, Patient, Stay)>,
+    /// The stays that each site has confirmed since the run began.
+    pub charts: HashMap<Site, Vec<Chart>>,
+    /// The sites whose removal has begun.
+    pub removed: Vec<Site>,
+    /// The site that a recovery is going on without.
+    pub left_out: Option<Site>,
+    /// The site whose lost records nobody sends again yet, because its backup is being fetched.
+    pub awaiting_backup: Option<Site>,
 }
 
 pub(super) struct Clients {
@@ -45,25 +58,19 @@ pub(super) struct Clients {
     pub stopping: AtomicBool,
     settings: Settings,
     /// Numbers arrivals and strangers.
-    newcomers: AtomicU32,
-}
-
-/// Even-numbered sites take new records. The others change by erasure alone, which lets the judge know exactly
-/// what each of their checkpoints should hold.
-fn admits_patients(site: Site) -> bool {
-    site.is_multiple_of(2)
+    numbered: AtomicU32,
 }
 
 impl Clients {
     pub(super) fn new(recorder: Recorder, settings: Settings, victims: Vec<Patient>) -> Arc<Self> {
         let memory = Mutex::new(Memory { victims, ..Memory::default() });
-        Arc::new(Self { recorder, memory, settings, stopping: false.into(), newcomers: 0.into() })
+        Arc::new(Self { recorder, memory, settings, stopping: false.into(), numbered: 0.into() })
     }
 
     /// The tasks end once [`Self::stopping`] is set and all that they began is acknowledged.
     pub(super) fn start(self: &Arc<Self>) -> JoinSet<()> {
         let Settings { predictions_a_second, erasures_a_second, .. } = self.settings;
-        let sites = self.recorder.sites().len() as f64;
+        let sites = self.recorder.site_count() as f64;
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().stream(0, predictions_a_second.into(), Self::predict));
         // Slow enough that its requests to a frozen site are still being sent after an erasure is fenced.
@@ -72,21 +79,36 @@ impl Clients {
         tasks.spawn(self.clone().stream(3, STORM_EVERY.as_secs_f64().recip(), Self::storm));
         tasks.spawn(self.clone().stream(4, 25.0, Self::poll));
         tasks.spawn(self.clone().stream(5, 30.0, Self::revisit));
-        for site in 1..=self.recorder.sites().len() {
-            tasks.spawn(self.clone().ehr(site));
+        tasks.spawn(self.clone().stream(8, 15.0, Self::oversee));
+        for site in 1..=self.recorder.site_count() + NEWCOMERS_MAX {
+            tasks.spawn(Ehr::new(self.clone(), site).run());
         }
         tasks
     }
 
-    fn dice(&self, purpose: u64, number: u64) -> Dice {
+    pub(super) fn dice(&self, purpose: u64, number: u64) -> Dice {
         Dice::new(&[self.settings.population.seed, purpose, number])
     }
 
-    fn any_site(&self, dice: &mut Dice) -> Site {
-        1 + dice.below(self.recorder.sites().len())
+    pub(super) fn any_site(&self, dice: &mut Dice) -> Site {
+        1 + dice.below(self.recorder.site_count())
     }
 
-    fn is_stopping(&self) -> bool {
+    /// The sites that have not been removed.
+    pub(super) fn members(&self) -> Vec<Site> {
+        (1..=self.recorder.site_count()).filter(|&site| !self.is_removed(site)).collect()
+    }
+
+    pub(super) fn is_removed(&self, site: Site) -> bool {
+        lock(&self.memory).removed.contains(&site)
+    }
+
+    /// For an arrival or a stranger.
+    pub(super) fn next_number(&self) -> u32 {
+        self.numbered.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(super) fn is_stopping(&self) -> bool {
         self.stopping.load(Ordering::Relaxed)
     }
 
@@ -95,8 +117,8 @@ impl Clients {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let room: Vec<_> =
-            self.recorder.sites().iter().map(|_| Arc::new(Semaphore::new(IN_FLIGHT_MAX))).collect();
+        let sites = 0..self.recorder.site_count() + NEWCOMERS_MAX;
+        let room: Vec<_> = sites.map(|_| Arc::new(Semaphore::new(IN_FLIGHT_MAX))).collect();
         let (began, mut running) = (Instant::now(), JoinSet::new());
         for number in (0..).take_while(|_| !self.is_stopping()) {
             sleep_until(began + Duration::from_secs_f64(number as f64 / a_second)).await;
@@ -124,7 +146,7 @@ impl Clients {
     }
 
     /// One who was erased lately, as often as one from any time.
-    fn any_erased(&self, dice: &mut Dice) -> Option<(Patient, Token)> {
+    fn any_erased(&self, dice: &mut Dice) -> Option<Erased> {
         let erased = &lock(&self.memory).erased;
         let among = if dice.chance(0.5) { erased.len().min(20) } else { erased.len() };
         erased.iter().rev().nth(dice.below(among)).copied()
@@ -132,8 +154,8 @@ impl Clients {
 
     async fn erase_one(self: Arc<Self>, site: Site, mut dice: Dice) {
         let patients = match dice.below(20) {
-            0 => vec![Patient::Stranger(self.newcomers.fetch_add(1, Ordering::Relaxed))],
-            1 | 2 => self.any_erased(&mut dice).iter().map(|erased| erased.0).collect(),
+            0 => vec![Patient::Stranger(self.next_number())],
+            1 | 2 => self.any_erased(&mut dice).iter().map(|erased| erased.patient).collect(),
             _ => self.take_victims(1),
         };
         self.erase(site, &patients, &mut dice).await;
@@ -148,18 +170,24 @@ impl Clients {
     }
 
     /// Tries one site after another until one acknowledges.
-    async fn erase(&self, mut site: Site, patients: &[Patient], dice: &mut Dice) {
+    pub(super) async fn erase(&self, mut site: Site, patients: &[Patient], dice: &mut Dice) -> Vec<Token> {
         let wait = [State::Accepted, State::Accepted, State::Fenced, State::Complete][dice.below(4)];
         while !patients.is_empty() {
             if let Some(receipts) = self.recorder.erase(site, patients, wait).await {
                 let mut memory = lock(&self.memory);
-                memory.erased.extend(patients.iter().zip(&receipts).map(|(&patient, it)| (patient, it.id)));
-                memory.open.extend(receipts.iter().map(|receipt| receipt.id));
-                return;
+                let ids: Vec<_> = receipts.iter().map(|receipt| receipt.id).collect();
+                memory.erased.extend(patients.iter().zip(&ids).map(|(&patient, &id)| Erased {
+                    patient,
+                    id,
+                    taker: site,
+                }));
+                memory.open.extend(&ids);
+                return ids;
             }
             sleep(RETRY_AFTER).await;
             site = self.any_site(dice);
         }
+        Vec::new()
     }
 
     /// The sooner we learn that an erasure is fenced, the more predictions are held to it.
@@ -176,88 +204,30 @@ impl Clients {
 
     /// Comes back to an acknowledged erasure in one of the ways that could show it undone.
     async fn revisit(self: Arc<Self>, site: Site, mut dice: Dice) {
-        let Some((patient, id)) = self.any_erased(&mut dice) else { return };
+        let Some(Erased { patient, id, taker }) = self.any_erased(&mut dice) else { return };
         match dice.below(4) {
             0 => _ = self.recorder.lookup(site, &[id]).await,
             1 => self.recorder.certificate(site, id).await,
-            2 => {
+            // A request that only an absent site remembers suppresses nothing. The load would be stored, and the
+            // judge would no longer know what that site's checkpoints should hold.
+            2 if lock(&self.memory).left_out != Some(taker) => {
                 let stay = self.recorder.patients.new_stay(patient);
                 self.recorder.load(site, Delivery::Erased(patient), &[stay]).await;
             }
             _ => {
                 let others = (0..50).filter_map(|_| self.any_erased(&mut dice));
-                let patients: Vec<_> = others.map(|(patient, _)| patient).collect();
+                let patients: Vec<_> = others.map(|erased| erased.patient).collect();
                 self.recorder.placements(site, &patients).await;
             }
         }
     }
 
-    /// The only writer of a site's records, so that their last values are never in doubt.
-    async fn ehr(self: Arc<Self>, site: Site) {
-        let mut dice = self.dice(6, site as u64);
-        while !self.is_stopping() {
-            sleep(Duration::from_secs_f32(dice.between(0.0, 0.5))).await;
-            if self.resend_if_asked(site).await && admits_patients(site) {
-                self.admit(site, &mut dice).await;
-            }
+    /// Asks what is in force, and whom an open erasure waits for.
+    async fn oversee(self: Arc<Self>, site: Site, mut dice: Dice) {
+        match (dice.below(3), self.any_erased(&mut dice)) {
+            (0, Some(erased)) => self.recorder.waiting_for(site, erased.id).await,
+            (1, _) => _ = self.recorder.models(site).await,
+            _ => _ = self.recorder.sites(site).await,
         }
-    }
-
-    /// Loads a new patient, who may be corrected, repeated, or erased while the load is under way.
-    async fn admit(&self, site: Site, dice: &mut Dice) {
-        let number = self.newcomers.fetch_add(1, Ordering::Relaxed);
-        let (patient, mut stay) =
-            (Patient::Arrival(number), self.recorder.patients.population.arrival(number).1);
-        let (corrected, erased, mut eraser) = (dice.chance(0.3), dice.chance(0.3), Dice::new(&[dice.bits()]));
-        let load = async {
-            // A try that timed out could still land after a correction, and undo it.
-            if self.deliver(site, Delivery::Fresh(patient), std::slice::from_ref(&stay)).await == 1
-                && corrected
-            {
-                stay.rows.iter_mut().step_by(2).for_each(|row| row.values[0] = 140.0);
-                self.deliver(site, Delivery::Fresh(patient), std::slice::from_ref(&stay)).await;
-            }
-        };
-        let erase = async {
-            if erased {
-                sleep(Duration::from_secs_f32(0.3 * eraser.unit().powi(3))).await;
-                self.erase(self.any_site(&mut eraser), &[patient], &mut eraser).await;
-            }
-        };
-        tokio::join!(load, erase);
-        lock(&self.memory).arrivals.push((site, patient, stay));
-        let here = self.arrivals_at(site);
-        let (patient, stay) = &here[dice.below(here.len())];
-        self.recorder.load(site, Delivery::Repeat(*patient), std::slice::from_ref(stay)).await;
-    }
-
-    pub(super) fn arrivals_at(&self, site: Site) -> Vec<(Patient, Stay)> {
-        let arrivals = &lock(&self.memory).arrivals;
-        arrivals.iter().filter(|it| it.0 == site).map(|(_, patient, stay)| (*patient, stay.clone())).collect()
-    }
-
-    /// Sends until confirmed, and says how many tries that took.
-    async fn deliver(&self, site: Site, delivery: Delivery, stays: &[Stay]) -> u32 {
-        let mut tries = 1;
-        while self.recorder.load(site, delivery, stays).await.is_none() {
-            tries += 1;
-            sleep(RETRY_AFTER).await;
-        }
-        tries
-    }
-
-    /// As the runbook says: everything again, erased patients too, and only if the site says that it lacks
-    /// something. Returns whether the site answered and lacked nothing.
-    pub(super) async fn resend_if_asked(&self, site: Site) -> bool {
-        let Some(status) = self.recorder.status(site).await else { return false };
-        if status.records_missing {
-            let arrivals = self.arrivals_at(site).into_iter().map(|(_, stay)| stay);
-            let mut stays = arrivals.chain(self.recorder.patients.population.stays_at(site - 1)).peekable();
-            while stays.peek().is_some() {
-                let batch: Vec<_> = stays.by_ref().take(STAYS_A_REQUEST).collect();
-                self.deliver(site, Delivery::Resend, &batch).await;
-            }
-        }
-        !status.records_missing
     }
 }

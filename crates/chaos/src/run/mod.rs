@@ -1,6 +1,7 @@
 //! One run: fill a federation, break it under load, heal it, and write down all that clients saw.
 
 mod clients;
+mod ehr;
 mod faults;
 mod inquest;
 mod patients;
@@ -9,26 +10,30 @@ mod recorder;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tamsin_client::retry;
 use tamsin_client::shapes::IDS_MAX;
 use tamsin_testbed::synth::{self, Population};
-use tamsin_testbed::{Cluster, Dice, PATIENCE, load_population, settle};
+use tamsin_testbed::{Cluster, Dice, PATIENCE, Spec, load_population, settle};
 
 use self::clients::{Clients, STORM_EVERY};
 pub use self::faults::Fault;
+use self::faults::Operator;
 use self::patients::Patients;
 use self::recorder::Recorder;
-use crate::record::{Census, Event, Patient};
+use crate::record::{Arrangement, Census, Event, Models, Patient, Sites, Span};
+
+/// About how long a fault takes, with the calm after it.
+const LEASES_A_FAULT: u32 = 4;
 
 /// How hard to press.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// The records. Its seed also decides the requests and the faults.
     pub population: synth::Settings,
-    /// How long load and faults go on.
+    /// How long load and faults go on, or longer if some kind of fault has not had its turn.
     pub duration: Duration,
     /// Across all sites. More than zero.
     pub predictions_a_second: u32,
@@ -51,7 +56,7 @@ pub enum Subject<'a> {
 
 impl<'a> Subject<'a> {
     /// The folder with its `cluster.json`.
-    pub fn dir(self) -> &'a Path {
+    fn dir(self) -> &'a Path {
         match self {
             Self::Local(cluster, _) => cluster.dir(),
             Self::Remote(dir) => dir,
@@ -63,19 +68,19 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Writes a record to `path`. `twin` has the subject's sites, keys and recipe, and has never run.
+/// Writes a record to `path`. The twin is founded at the end, by `program` and as `spec` says the subject was.
 pub async fn run(
     subject: Subject<'_>,
-    twin: &Cluster,
+    (program, spec): (&Path, Spec),
     settings: Settings,
     path: &Path,
     say: impl Fn(&str),
 ) -> Result<()> {
     let population = Arc::new(Population::new(settings.population));
     let recorder = Recorder::create(path, subject.dir(), Patients::new(population.clone()))?;
-    let sites = recorder.sites();
+    let sites = recorder.founders();
     ensure!(
-        sites.len() == twin.sites().len(),
+        sites.len() == settings.population.hospitals,
         "the federation has {} sites; say so with --sites",
         sites.len()
     );
@@ -83,14 +88,33 @@ pub async fn run(
     say("Loading the records.");
     load_population(sites, &population, |_| {}).await?;
     settle(sites, settings.patience).await?;
-    let victims = take_census(&recorder, settings).await?;
+    let expected = match subject {
+        Subject::Local(cluster, faults) => {
+            settings.duration.max(cluster.spec().lease * LEASES_A_FAULT * faults.len() as u32)
+        }
+        Subject::Remote(_) => settings.duration,
+    };
+    let victims = take_census(&recorder, settings, expected).await?;
+    let model = retry(PATIENCE, || sites[0].model()).await?;
+    let founding = Arrangement {
+        models: Models { serving: model.serving.recipe, candidate: None },
+        sites: Sites { members: (1..=sites.len()).collect(), removed: Vec::new() },
+    };
+    recorder.write(&Event::Change(Span(0, 0), founding.clone()));
 
     say("Under load.");
     let clients = Clients::new(recorder, settings, victims);
     let tasks = clients.start();
+    let mut seed = model.serving.course.seed;
     match subject {
         Subject::Local(cluster, faults) if !faults.is_empty() => {
-            cluster.watching(torment(cluster, faults, &clients.recorder, settings, &say)).await?;
+            let mut operator = Operator::new(cluster, &clients, settings, founding, &say);
+            if let Err(error) = cluster.watching(operator.torment(faults)).await {
+                // Whatever the judge found after this would only be its consequences.
+                clients.recorder.write(&Event::Stuck(format!("{error:#}")));
+                return clients.recorder.flush();
+            }
+            seed = operator.serving_seed.unwrap_or(seed);
         }
         _ => tokio::time::sleep(settings.duration).await,
     }
@@ -104,30 +128,33 @@ pub async fn run(
     }
     clients.recorder.write(&Event::Healed(clients.recorder.now()));
     inquest::question(&clients).await;
-    inquest::trace(&clients.recorder).await;
+    inquest::trace(&clients).await;
 
     say("Training the twin.");
     if let Subject::Local(cluster, _) = subject {
         cluster.kill_all();
     }
-    clients.recorder.write(&inquest::raise_twin(&clients, twin, settings.patience).await?);
+    let flags = [format!("--twin-of={}", subject.dir().display()), format!("--seed={seed}")];
+    let twin =
+        Cluster::init(program, Spec { sites: clients.recorder.site_count(), hubs: 1, ..spec }.with(flags))?;
+    clients.recorder.write(&inquest::raise_twin(&clients, &twin, settings.patience).await?);
     clients.recorder.flush()
 }
 
 /// Chooses whom the run may erase, at most half of all patients, and records where each is kept.
-async fn take_census(recorder: &Recorder, settings: Settings) -> Result<Vec<Patient>> {
+async fn take_census(recorder: &Recorder, settings: Settings, duration: Duration) -> Result<Vec<Patient>> {
     let population = &recorder.patients.population;
     let a_second = f64::from(settings.erasures_a_second) + settings.storm as f64 / STORM_EVERY.as_secs_f64();
     let mut victims: Vec<_> = (0..population.patients()).collect();
     Dice::new(&[settings.population.seed]).shuffle(&mut victims);
-    let wanted = a_second * (settings.duration + 4 * STORM_EVERY).as_secs_f64();
+    let wanted = a_second * (duration + 4 * STORM_EVERY).as_secs_f64();
     victims.truncate((victims.len() / 2).min(wanted as usize));
 
-    let mut held = vec![Vec::new(); recorder.sites().len()];
+    let mut held = vec![Vec::new(); recorder.founders().len()];
     for &victim in &victims {
         population.hospitals_of(victim).iter().for_each(|&at| held[at].push(Patient::Enrolled(victim)));
     }
-    for (hospital, (site, held)) in recorder.sites().iter().zip(held).enumerate() {
+    for (hospital, (site, held)) in recorder.founders().iter().zip(held).enumerate() {
         let mut placed = Vec::new();
         for patients in held.chunks(IDS_MAX) {
             let ids = recorder.patients.ids(patients);
@@ -140,29 +167,4 @@ async fn take_census(recorder: &Recorder, settings: Settings) -> Result<Vec<Pati
         recorder.write(&Event::Census(Census { site: hospital + 1, patients, placed }));
     }
     Ok(victims.into_iter().map(Patient::Enrolled).collect())
-}
-
-/// Deals the faults like cards, so that every kind has its turn before any has another. One often strikes
-/// before the federation has got over the last.
-async fn torment(
-    cluster: &Cluster,
-    faults: &[Fault],
-    recorder: &Recorder,
-    settings: Settings,
-    say: impl Fn(&str),
-) -> Result<()> {
-    let (began, mut dice, mut deck) =
-        (Instant::now(), Dice::new(&[settings.population.seed, 7]), faults.to_vec());
-    // Something must have been served before the first fault, or nothing can be known to be stale after it.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    loop {
-        dice.shuffle(&mut deck);
-        for fault in &deck {
-            if began.elapsed() >= settings.duration {
-                return Ok(());
-            }
-            say(&format!("{:>5.0?} {fault:?}", began.elapsed()));
-            fault.strike(cluster, recorder, &mut dice).await?;
-        }
-    }
 }

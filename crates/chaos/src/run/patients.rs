@@ -7,7 +7,7 @@ use tamsin_client::{Client, Error};
 use tamsin_records::{Format, PatientId, Stay, to_csv, to_question};
 use tamsin_testbed::synth::Population;
 
-use crate::record::{Answer, Patient};
+use crate::record::{Answer, Patient, Site};
 
 /// So few that even a short-lived version is asked each of them at several sites.
 pub(super) const QUESTIONS: usize = 16;
@@ -51,6 +51,12 @@ impl Patients {
         }
         let prediction = site.predict_json(json).await?;
         Ok(Answer { version: prediction.model_version, risks: vec![prediction.risk] })
+    }
+
+    /// The stays that a site is given at the start. A hospital that joins later has none.
+    pub(super) fn enrolled_at(&self, site: Site) -> impl Iterator<Item = Stay> + Send {
+        let is_founder = site <= self.population.settings().hospitals;
+        is_founder.then(|| self.population.stays_at(site - 1)).into_iter().flatten()
     }
 
     /// A stay under this patient's id that no site has seen.

@@ -4,13 +4,13 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::Deserialize;
-use tamsin_client::shapes::{Loaded, Receipt, State, Status, Version};
+use tamsin_client::shapes::{Loaded, Network, Presence, Receipt, State, Status, Version};
 use tamsin_client::{Client, Error};
 use tamsin_node::Trust;
 use tamsin_protocol::{Digest, Token};
@@ -23,12 +23,16 @@ use crate::record::*;
 /// Longer than a pause, so that we hear what a site says as it wakes.
 const TIMEOUT: Duration = Duration::from_secs(40);
 
+/// How many hospitals may join in one run.
+pub(super) const NEWCOMERS_MAX: usize = 8;
+
 /// Each call returns `None` unless it succeeded. The record has the rest.
 pub(super) struct Recorder {
     pub patients: Patients,
     /// Every version that has answered a prediction.
     pub versions: Mutex<HashSet<Digest>>,
-    sites: Vec<Client>,
+    founders: Vec<Client>,
+    newcomers: [OnceLock<Client>; NEWCOMERS_MAX],
     trust: Trust,
     began: (Instant, Micros),
     /// The first failure to write takes the file's place, and is reported at the end.
@@ -41,7 +45,8 @@ impl Recorder {
         let recorder = Self {
             patients,
             versions: Mutex::default(),
-            sites: Client::sites(federation)?.iter().map(|site| site.with_timeout(TIMEOUT)).collect(),
+            founders: Client::sites(federation)?.iter().map(|site| site.with_timeout(TIMEOUT)).collect(),
+            newcomers: Default::default(),
             trust: Trust::read(&federation.join("trust.json"))?,
             began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros),
             file: Mutex::new(Ok(BufWriter::new(file))),
@@ -50,8 +55,23 @@ impl Recorder {
         Ok(recorder)
     }
 
-    pub(super) fn sites(&self) -> &[Client] {
-        &self.sites
+    pub(super) fn founders(&self) -> &[Client] {
+        &self.founders
+    }
+
+    /// How many sites were ever admitted.
+    pub(super) fn site_count(&self) -> usize {
+        self.founders.len() + self.newcomers.iter().map_while(OnceLock::get).count()
+    }
+
+    pub(super) fn site(&self, site: Site) -> &Client {
+        let mut sites = self.founders.iter().chain(self.newcomers.iter().map_while(OnceLock::get));
+        sites.nth(site - 1).expect("only admitted sites are called")
+    }
+
+    pub(super) fn welcome(&self, newcomer: &Client) {
+        self.newcomers[self.site_count() - self.founders.len()]
+            .get_or_init(|| newcomer.with_timeout(TIMEOUT));
     }
 
     pub(super) fn now(&self) -> Micros {
@@ -78,18 +98,26 @@ impl Recorder {
         request: impl FnOnce(&'a Client) -> F,
         exchange: impl FnOnce(Reply<T>) -> Exchange,
     ) -> Option<T> {
+        self.exchange(site, request, exchange).await.ok()
+    }
+
+    async fn exchange<'a, T: Clone, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        site: Site,
+        request: impl FnOnce(&'a Client) -> F,
+        exchange: impl FnOnce(Reply<T>) -> Exchange,
+    ) -> Result<T, Error> {
         let sent = self.now();
-        let outcome = request(&self.sites[site - 1]).await;
+        let outcome = request(self.site(site)).await;
         let span = Span(sent, self.now());
-        let value = outcome.as_ref().ok().cloned();
-        let reply = match outcome {
-            Ok(value) => Reply::Ok(value),
-            Err(Error::Refused { problem, .. }) => Reply::Refused(problem.status, problem.kind),
+        let reply = match &outcome {
+            Ok(value) => Reply::Ok(value.clone()),
+            Err(Error::Refused { problem, .. }) => Reply::Refused(problem.status, problem.kind.clone()),
             Err(Error::Unreachable { .. }) => Reply::Silence,
             Err(error) => Reply::Garbled(error.to_string()),
         };
         self.write(&Event::Call(site, span, exchange(reply)));
-        value
+        outcome
     }
 
     pub(super) async fn predict(&self, site: Site, question: usize, as_batch: bool) -> Option<Answer> {
@@ -125,6 +153,38 @@ impl Recorder {
         self.call(site, request, |reply| Exchange::Lookup(ids.to_vec(), reply)).await
     }
 
+    pub(super) async fn waiting_for(&self, site: Site, id: Token) {
+        let request = |client| async move {
+            Ok(Client::erasure(client, id)
+                .await?
+                .waiting_for
+                .iter()
+                .filter_map(|it| site_number(it))
+                .collect())
+        };
+        self.call(site, request, |reply| Exchange::WaitingFor(id, reply)).await;
+    }
+
+    pub(super) async fn models(&self, site: Site) -> Option<Models> {
+        let request = |client| async move {
+            let model = Client::model(client).await?;
+            Ok(Models { serving: model.serving.recipe, candidate: model.candidate.map(|it| it.recipe) })
+        };
+        self.call(site, request, Exchange::Models).await
+    }
+
+    pub(super) async fn sites(&self, site: Site) -> Option<Sites> {
+        let request = |client| async move {
+            let Network { sites, .. } = Client::get(client, "/v1/network").await?;
+            let [members, removed] = [false, true].map(|removed| {
+                let these = sites.iter().filter(|it| (it.state == Presence::Removed) == removed);
+                these.filter_map(|it| site_number(&it.site)).collect()
+            });
+            Ok(Sites { members, removed })
+        };
+        self.call(site, request, Exchange::Sites).await
+    }
+
     pub(super) async fn certificate(&self, site: Site, id: Token) {
         let request = |client| async move { Ok(self.verify(&Client::certificate(client, id).await?)) };
         self.call(site, request, |reply| Exchange::Certificate(id, reply)).await;
@@ -147,13 +207,23 @@ impl Recorder {
         self.call(site, Client::status, Exchange::Status).await
     }
 
-    pub(super) async fn version(&self, site: Site, name: Digest) -> Option<Version> {
-        self.call(site, |client| client.version(name), |reply| Exchange::Version(name, reply)).await
+    /// `Some(None)` is a refusal that asking again will not change.
+    pub(super) async fn version(&self, site: Site, name: Digest) -> Option<Option<Version>> {
+        let outcome =
+            self.exchange(site, |client| client.version(name), |reply| Exchange::Version(name, reply));
+        final_answer(outcome.await)
     }
 
     pub(super) async fn contribution(&self, site: Site, name: Digest) -> Option<()> {
         let exchange = |reply| Exchange::Contribution(name, reply);
-        self.call(site, |client| client.contribution(name), exchange).await.map(drop)
+        final_answer(self.exchange(site, |client| client.contribution(name), exchange).await).map(drop)
+    }
+}
+
+fn final_answer<T>(outcome: Result<T, Error>) -> Option<Option<T>> {
+    match outcome {
+        Err(error) if error.is_transient() => None,
+        outcome => Some(outcome.ok()),
     }
 }
 
@@ -181,5 +251,6 @@ fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
     let Evidence { id, holders } = Evidence::deserialize(&document["content"]["evidence"])?;
     let retirements = holders.iter().flat_map(|holder| &holder.retirements);
     let retired = retirements.flat_map(|it| &it.retired).map(|it| it.checkpoint).collect();
-    Ok(Certified { id, holders: holders.iter().map(|holder| holder.site).collect(), retired })
+    let recovered = document["content"]["summary"]["recovered"] == true;
+    Ok(Certified { id, holders: holders.iter().map(|holder| holder.site).collect(), retired, recovered })
 }

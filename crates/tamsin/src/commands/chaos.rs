@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 use tamsin_chaos::{Fault, Settings, Subject, judge, record};
-use tamsin_testbed::{Cluster, Spec};
+use tamsin_testbed::Cluster;
 
 use super::bench::{Federation, allow_many_connections};
 use super::synth::PopulationArgs;
@@ -14,16 +14,17 @@ use super::synth::PopulationArgs;
 /// Break a federation under load, and check every promise against what clients saw
 ///
 /// Starts a federation on this machine and fills it with synthetic records. While predictions, records and
-/// erasures flow, it kills, freezes, wipes and restores nodes, and records every request and reply. Then it lets
-/// the federation recover, trains a twin that never held the erased patients, and judges the record. The seed
-/// decides the requests and the faults, but not their timing. Exits with 1 if a promise was broken.
+/// erasures flow, it kills, freezes, wipes and restores nodes, damages their files, loses and recovers the
+/// ledger, changes the model and the membership, and records every request and reply. Then it lets the federation
+/// recover, trains a twin that never held the erased patients, and judges the record. The seed decides the
+/// requests and the faults, but not their timing. Exits with 1 if a promise was broken.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin chaos --hubs 3 --duration 5m
   tamsin chaos --sites 4 --records 200k --hubs 3 --learner mlp --lease 2s --rate 300 --storm 50
   tamsin chaos --judge chaos.jsonl")]
 pub struct Args {
-    /// How long load and faults go on
+    /// How long load and faults go on, or longer if some kind of fault has not had its turn
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// Predictions a second
@@ -91,13 +92,12 @@ pub async fn run(args: Args) -> Result<()> {
             Subject::Local(&cluster, &faults)
         }
     };
-    let twin_of = format!("--twin-of={}", subject.dir().display());
-    let twin = Cluster::init(program, Spec { hubs: 1, ..spec }.with([twin_of]))?;
-    let run = tamsin_chaos::run(subject, &twin, settings, &args.record, |news| eprintln!("{news}"));
+    let run =
+        tamsin_chaos::run(subject, (&program, spec), settings, &args.record, |news| eprintln!("{news}"));
     let outcome =
         crate::interrupt::unless_interrupted(run).await.and_then(|()| pronounce(&args.record, args.json));
     if let (Err(_), Subject::Local(cluster, _)) = (&outcome, subject) {
-        for node in cluster.nodes() {
+        for node in [cluster.nodes(), cluster.newcomers()].concat() {
             std::fs::write(args.record.with_extension(format!("{node}.log")), cluster.log(&node))?;
         }
     }

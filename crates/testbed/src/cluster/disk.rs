@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
@@ -49,6 +50,43 @@ impl Cluster {
         Ok(copy(backup, &self.data(node))?)
     }
 
+    /// Like [`restore`](Self::restore), but as the rollback of a virtual disk is: each file that was there all
+    /// along is still the same file, so nothing shows that it is a copy.
+    pub fn roll_back(&self, node: &str, backup: &Path) -> Result<()> {
+        ensure!(self.pid(node).is_none(), "{node} is running");
+        let data = self.data(node);
+        for file in files_below(&data) {
+            if !backup.join(file.strip_prefix(&data)?).exists() {
+                fs::remove_file(file)?;
+            }
+        }
+        Ok(copy(backup, &data)?)
+    }
+
+    /// Moves all that a stopped node has written to a disk of its own, with room for as much again and 64 MiB.
+    /// Returns `None` where we may not mount one.
+    pub fn small_disk(&self, node: &str) -> Result<Option<SmallDisk>> {
+        let (data, backup) = (self.data(node), self.backup(node)?);
+        let used: u64 = files_below(&data).iter().flat_map(fs::metadata).map(|file| file.len()).sum();
+        let size = format!("size={}", 2 * used + (64 << 20));
+        let mount =
+            Command::new("mount").args(["-t", "tmpfs", "-o", &size, "small-disk"]).arg(&data).output();
+        let disk = mount.is_ok_and(|output| output.status.success()).then(|| SmallDisk(data.clone()));
+        if disk.is_some() {
+            copy(&backup, &data)?;
+        }
+        fs::remove_dir_all(backup)?;
+        Ok(disk)
+    }
+
+    /// Moves all that a stopped node has written back from its [small disk](Self::small_disk).
+    pub fn leave_small_disk(&self, node: &str, disk: SmallDisk) -> Result<()> {
+        let backup = self.backup(node)?;
+        drop(disk);
+        self.restore(node, &backup)?;
+        Ok(fs::remove_dir_all(backup)?)
+    }
+
     /// A copy of this federation as `init` made it, with the same keys, on ports of its own. Nothing runs yet.
     pub fn twin(&self) -> Result<Self> {
         let (scratch, ports) = (scratch_folder()?, Ports::claim(self.ports.range.len())?);
@@ -68,6 +106,31 @@ impl Cluster {
             }
         }
         Self::open(self.program.clone(), self.spec.clone(), scratch, ports)
+    }
+}
+
+/// A file system in memory, mounted over a node's `data/` until it is dropped.
+pub struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    /// Takes all the room that is free now.
+    pub fn fill(&self) -> Result<()> {
+        let mut filler = fs::File::options().create(true).append(true).open(self.0.join("filler"))?;
+        match io::copy(&mut io::repeat(0), &mut filler) {
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives the room back.
+    pub fn free(&self) -> Result<()> {
+        Ok(fs::remove_file(self.0.join("filler"))?)
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
     }
 }
 

@@ -1,6 +1,7 @@
 //! A federation of real processes on this machine, and the faults that can befall it.
 
 pub(crate) mod disk;
+mod operate;
 mod ports;
 mod process;
 mod usage;
@@ -18,6 +19,7 @@ use tamsin_client::{Client, Method};
 use tamsin_protocol::Digest;
 use tempfile::TempDir;
 
+pub use self::disk::SmallDisk;
 use self::ports::Ports;
 use self::process::Process;
 pub use self::usage::Usage;
@@ -76,6 +78,8 @@ pub struct Cluster {
     sites: Vec<Client>,
     scratch: TempDir,
     ports: Ports,
+    /// The hospitals that joined after the founding.
+    newcomers: Mutex<Vec<(String, Ports)>>,
 }
 
 /// A test that has panicked must still be able to kill its nodes.
@@ -127,6 +131,7 @@ impl Cluster {
             dir,
             scratch,
             ports,
+            newcomers: Mutex::default(),
         })
     }
 
@@ -145,7 +150,7 @@ impl Cluster {
         self.scratch.path()
     }
 
-    /// The names of the sites, then of the hubs.
+    /// The names of the founding sites, then of the hubs.
     pub fn nodes(&self) -> Vec<String> {
         let sites = (1..=self.spec.sites).map(|number| format!("site-{number}"));
         sites.chain((1..=self.spec.hubs).map(|number| format!("hub-{number}"))).collect()
@@ -194,14 +199,34 @@ impl Cluster {
 
     /// Starts a node, without waiting for it to be ready.
     pub fn start(&self, node: &str) -> Result<()> {
+        let process = self.spawn(node)?;
+        self.running().insert(node.into(), process);
+        Ok(())
+    }
+
+    /// Starts a node that may refuse to run, and kills it when `trial` is over. If it ends by itself before then,
+    /// returns what it said.
+    pub async fn try_out(&self, node: &str, trial: impl Future<Output = ()>) -> Result<Option<String>> {
+        let logged = self.log(node).len();
+        let mut process = self.spawn(node)?;
+        let ending = async {
+            while process.ended().is_none() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        Ok(tokio::select! {
+            () = trial => None,
+            () = ending => self.log(node).get(logged..).map(str::to_owned),
+        })
+    }
+
+    fn spawn(&self, node: &str) -> Result<Process> {
         ensure!(self.pid(node).is_none(), "{node} is already running");
         self.await_ports(node)?;
         let log = File::options().create(true).append(true).open(self.log_path(node))?;
         let mut command = self.command();
         command.arg("run").arg(self.dir.join(node)).stdout(log.try_clone()?).stderr(log);
-        let process = Process::spawn(&mut command).with_context(|| format!("cannot start {node}"))?;
-        self.running().insert(node.into(), process);
-        Ok(())
+        Process::spawn(&mut command).with_context(|| format!("cannot start {node}"))
     }
 
     /// A killed hub's etcd member is not our child, so only its ports tell us that it is gone.

@@ -1,0 +1,68 @@
+//! What clients may take for granted about an erasure, given what they were told and what the ledger has lost.
+
+use std::collections::HashMap;
+
+use tamsin_client::shapes::State;
+use tamsin_protocol::Token;
+
+use crate::record::*;
+
+/// The first replies that told of each state.
+#[derive(Default)]
+pub(super) struct Knowledge<'a> {
+    /// In order.
+    pub rollbacks: Vec<&'a Rollback>,
+    /// When a reply first showed the erasure in the state or beyond it, for each number of earlier rollbacks.
+    reached: HashMap<(Token, State), Vec<Micros>>,
+    /// The sites that acknowledged each request, and when they had.
+    takers: HashMap<Token, Vec<(Site, Micros)>>,
+}
+
+impl<'a> Knowledge<'a> {
+    pub(super) fn new(mut rollbacks: Vec<&'a Rollback>) -> Self {
+        rollbacks.sort_by_key(|rollback| rollback.at);
+        Self { rollbacks, ..Self::default() }
+    }
+
+    pub(super) fn acknowledge(&mut self, id: Token, site: Site, span: Span) {
+        self.takers.entry(id).or_default().push((site, span.0));
+    }
+
+    pub(super) fn learn(&mut self, id: Token, state: State, span: Span) {
+        let times = self.reached.entry((id, state)).or_insert_with(|| vec![NEVER; self.rollbacks.len() + 1]);
+        let time = &mut times[self.rollbacks.partition_point(|rollback| rollback.at <= span.0)];
+        *time = span.1.min(*time);
+    }
+
+    /// When a client first knew that the erasure had reached `state`.
+    pub(super) fn first(&self, id: Token, state: State) -> Micros {
+        self.reached.get(&(id, state)).into_iter().flatten().copied().min().unwrap_or(NEVER)
+    }
+
+    /// Whether what `state` promises must be true throughout `span`. A rollback excuses nothing, unless the
+    /// recovery left out the only site that took the request. That site brings the request back, to start afresh.
+    pub(super) fn binds(&self, id: Token, state: State, span: Span) -> bool {
+        self.is_known(id, state, span, |rollback| {
+            let Some((absent, back)) = rollback.without else { return false };
+            let mut takers = self.takers.get(&id).into_iter().flatten().filter(|(_, at)| *at < rollback.at);
+            takers.all(|(site, _)| *site == absent) && (state > State::Accepted || span.0 < back.1)
+        })
+    }
+
+    /// Whether a reply within `span` must show `state` or a later one. What a rollback lost takes its steps again.
+    pub(super) fn must_show(&self, id: Token, state: State, span: Span) -> bool {
+        match state {
+            State::Accepted => self.binds(id, state, span),
+            _ => self.is_known(id, state, span, |_| true),
+        }
+    }
+
+    /// Whether it was told before `span`, and not undone since by a rollback that lost it.
+    fn is_known(&self, id: Token, state: State, span: Span, undoes: impl Fn(&Rollback) -> bool) -> bool {
+        let mut times = self.reached.get(&(id, state)).into_iter().flatten().enumerate();
+        times.any(|(earlier, &since)| {
+            let mut later = self.rollbacks[earlier..].iter().filter(|rollback| rollback.at < span.1);
+            since < span.0 && !later.any(|rollback| since >= rollback.backup.0 && undoes(rollback))
+        })
+    }
+}

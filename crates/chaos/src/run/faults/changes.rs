@@ -1,0 +1,113 @@
+//! Hospitals that join and leave, and models that take each other's place.
+
+use anyhow::{Context, Result};
+use tamsin_client::retry;
+use tamsin_client::shapes::{Course, State};
+use tokio::time::timeout;
+
+use super::Operator;
+use super::operator::{HOME, name};
+use crate::record::*;
+use crate::run::recorder::NEWCOMERS_MAX;
+use crate::run::{inquest, lock};
+
+/// One decision.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Change {
+    Join,
+    Remove(Site),
+    Propose,
+    Switch,
+    Abandon,
+}
+
+impl Operator<'_> {
+    /// Makes the change, and waits until no site can be serving without having heard of it.
+    pub(super) async fn change(&mut self, change: Change) -> Result<()> {
+        // An operator would not begin while the hubs are still getting over the last fault.
+        self.erase(HOME, State::Fenced).await?;
+        let began = self.recorder.now();
+        let outcome = async {
+            timeout(self.settings.patience, self.decide(change))
+                .await
+                .with_context(|| format!("{change:?} hangs"))??;
+            self.erase(HOME, State::Fenced).await
+        };
+        let outcome = outcome.await;
+        let ended = if outcome.is_ok() { self.recorder.now() } else { NEVER };
+        self.recorder.write(&Event::Change(Span(began, ended), self.arrangement.clone()));
+        outcome
+    }
+
+    async fn decide(&mut self, change: Change) -> Result<()> {
+        let (cluster, home, patience) = (self.cluster, self.recorder.site(HOME), self.settings.patience);
+        let Arrangement { models, sites } = &mut self.arrangement;
+        match change {
+            Change::Join if cluster.newcomers().len() == NEWCOMERS_MAX => {
+                (self.say)("      enough have joined")
+            }
+            Change::Join => {
+                let newcomer = cluster.admit(home.name()).await?;
+                cluster.start(newcomer.name())?;
+                self.recorder.welcome(&newcomer);
+                let site = self.recorder.site_count();
+                sites.members.push(site);
+                self.recorder.write(&Event::Census(Census { site, patients: 0, placed: Vec::new() }));
+            }
+            Change::Remove(site) => {
+                sites.members.retain(|&member| member != site);
+                sites.removed.push(site);
+                sites.removed.sort_unstable();
+                lock(&self.clients.memory).removed.push(site);
+                cluster.operate(&format!("remove {} {} --yes", home.name(), name(site))).await?;
+            }
+            Change::Propose => {
+                let serving = retry(patience, || home.model()).await?.serving.course;
+                let course = Course { seed: self.dice.bits() >> 32, ..serving };
+                let candidate = retry(patience, || home.propose(&course)).await?.candidate;
+                models.candidate = Some(candidate.context("the proposal left no candidate")?.recipe);
+                self.candidate_seed = Some(course.seed);
+            }
+            Change::Switch => {
+                cluster.operate(&format!("model switch {} --wait", home.name())).await?;
+                models.serving = models.candidate.take().context("nothing was proposed")?;
+                self.serving_seed = self.candidate_seed.take();
+            }
+            Change::Abandon => {
+                cluster.operate(&format!("model abandon {}", home.name())).await?;
+                models.candidate = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes any hospital but the first two. If there is none, one joins for the purpose.
+    pub(super) async fn remove(&mut self, is_down: bool, loses_ledger: bool) -> Result<()> {
+        let removable = |operator: &Self| -> Vec<_> {
+            operator.clients.members().into_iter().filter(|&site| site > 2).collect()
+        };
+        if removable(self).is_empty() {
+            self.change(Change::Join).await?;
+            self.linger(1.0, 2.0).await;
+        }
+        let Some(&site) = removable(self).last() else { return Ok(()) };
+        self.until_sound().await?;
+        // Only the site itself tells what its contributions were made of.
+        inquest::trace(self.clients).await;
+        let began = is_down.then(|| {
+            self.cluster.kill(&name(site));
+            self.recorder.now()
+        });
+        let outcome = match loses_ledger {
+            true => self.change_then_lose_ledger(&[Change::Remove(site)]).await,
+            false => self.change(Change::Remove(site)).await,
+        };
+        if let Some(began) = began {
+            self.linger(0.5, 2.0).await;
+            self.record_outage(began, vec![site], Disk::Intact);
+            self.cluster.start(&name(site))?;
+        }
+        outcome?;
+        self.erase(site, State::Complete).await
+    }
+}

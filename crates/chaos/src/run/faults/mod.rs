@@ -1,0 +1,136 @@
+//! The faults that can be injected into a federation on this machine, and the operator who undoes them.
+
+mod changes;
+mod damage;
+mod operator;
+mod outages;
+mod rollbacks;
+
+use anyhow::Result;
+use clap::ValueEnum;
+
+use self::changes::Change;
+pub(super) use self::operator::Operator;
+use self::rollbacks::Loss;
+
+/// One kind of fault. A node that it takes down stays down for up to two leases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    /// kill -9 of a site
+    KillSite,
+    /// A site is frozen
+    PauseSite,
+    /// A site comes back with an older copy of its data
+    RestoreSite,
+    /// The second site comes back with no data
+    WipeSite,
+    /// A site comes back with checkpoints that are flipped, cut short or gone
+    DamageCheckpoints,
+    /// kill -9 of the leading hub
+    KillLeader,
+    /// The leading hub is frozen
+    PauseLeader,
+    /// kill -9 of the leading hub and a site together
+    KillLeaderAndSite,
+    /// kill -9 of every node
+    KillAll,
+    /// One of several hubs comes back with no data
+    WipeHub,
+    /// One of several hubs comes back with an older copy of its data
+    RestoreHub,
+    /// A majority of the hubs is frozen
+    PauseQuorum,
+    /// The disk of one of several hubs is rolled back in place
+    RollBackHub,
+    /// Each of several hubs comes back with a different bit of the ledger flipped
+    RotLedger,
+    /// The second site comes back with bits of its records flipped
+    RotRecords,
+    /// The second site is emptied, takes new records, and is then restored from a backup
+    WipeThenRestoreSite,
+    /// A site is started with a bit flipped in each of its keys in turn
+    DamageKeys,
+    /// The same, with its other files
+    DamageSettings,
+    /// The same, with a hub's keys and other files
+    DamageHub,
+    /// A site's disk is full. Skipped without the right to mount one
+    FillDisk,
+    /// Every hub comes back with no data, and the ledger is recovered
+    WipeLedger,
+    /// Every hub comes back with an older copy of its data, and the ledger is recovered
+    RestoreLedger,
+    /// Either of those, recovered without a site that stays down for a while
+    RecoverWithoutSite,
+    /// A new hospital joins
+    Join,
+    /// A hospital is removed, and keeps running
+    Remove,
+    /// A hospital is removed while it is down
+    RemoveDownSite,
+    /// Another model is proposed and switched to
+    Switch,
+    /// Another model is proposed and abandoned
+    Abandon,
+    /// A hospital joins, and then the ledger is lost and recovered
+    JoinThenRecover,
+    /// A hospital is removed, and then the ledger is lost and recovered
+    RemoveThenRecover,
+    /// The same, and the removed hospital is down until afterwards
+    RemoveDownSiteThenRecover,
+    /// Another model is proposed, and then the ledger is lost and recovered
+    ProposeThenRecover,
+    /// Another model is switched to, and then the ledger is lost and recovered
+    SwitchThenRecover,
+}
+
+impl Fault {
+    /// Some faults leave it to the other hubs to keep the ledger.
+    pub fn is_survivable_with(self, hubs: usize) -> bool {
+        hubs > 1 || !matches!(self, Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger)
+    }
+
+    fn name(self) -> String {
+        self.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
+    }
+}
+
+impl Operator<'_> {
+    /// Injects the fault, records it and undoes it.
+    async fn strike(&mut self, fault: Fault) -> Result<()> {
+        match fault {
+            Fault::WipeThenRestoreSite => self.wipe_then_restore().await,
+            Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => self.damage_files().await,
+            Fault::FillDisk => self.fill_disk().await,
+            Fault::WipeLedger => self.lose_ledger(Loss::Everything, None).await,
+            Fault::RestoreLedger => {
+                let loss = self.back_up_ledger().await?;
+                self.lose_ledger(loss, None).await
+            }
+            Fault::RecoverWithoutSite => self.recover_without_site().await,
+            Fault::Join => self.change(Change::Join).await,
+            Fault::Remove => self.remove(false, false).await,
+            Fault::RemoveDownSite => self.remove(true, false).await,
+            Fault::RemoveThenRecover => self.remove(false, true).await,
+            Fault::RemoveDownSiteThenRecover => self.remove(true, true).await,
+            Fault::Switch => {
+                self.change(Change::Propose).await?;
+                self.change(Change::Switch).await
+            }
+            Fault::Abandon => {
+                self.change(Change::Propose).await?;
+                self.change(Change::Abandon).await
+            }
+            Fault::JoinThenRecover => self.change_then_lose_ledger(&[Change::Join]).await,
+            Fault::ProposeThenRecover => {
+                self.change_then_lose_ledger(&[Change::Propose]).await?;
+                let ending = if self.dice.chance(0.5) { Change::Switch } else { Change::Abandon };
+                self.change(ending).await
+            }
+            Fault::SwitchThenRecover => {
+                self.change_then_lose_ledger(&[Change::Propose, Change::Switch]).await
+            }
+            _ => self.outage().await,
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The whole ledger is lost or rolled back, and the operator follows the runbook.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use tamsin_client::shapes::State;
+use tamsin_testbed::eventually;
+
+use super::Operator;
+use super::changes::Change;
+use super::operator::{HOME, name};
+use crate::record::*;
+use crate::run::{inquest, lock};
+
+/// What the hubs will lose.
+pub(super) enum Loss {
+    Everything,
+    /// All that came after these backups, one for each hub.
+    Since(Span, Vec<PathBuf>),
+}
+
+impl Operator<'_> {
+    pub(super) async fn back_up_ledger(&mut self) -> Result<Loss> {
+        self.until_every_hub_votes().await?;
+        let (began, hubs) = (self.recorder.now(), self.hubs());
+        if hubs.len() > 1 {
+            // Restored hubs start from their archives, which trail etcd by a moment.
+            self.linger(1.0, 1.0).await;
+        }
+        hubs.iter().for_each(|hub| self.cluster.pause(hub));
+        let backups = hubs.iter().map(|hub| self.cluster.backup(hub)).collect::<Result<_>>()?;
+        let span = Span(began, self.recorder.now());
+        hubs.iter().for_each(|hub| self.cluster.resume(hub));
+        Ok(Loss::Since(span, backups))
+    }
+
+    /// The ledger loses everything, or goes back to before the changes, or to after them.
+    pub(super) async fn change_then_lose_ledger(&mut self, changes: &[Change]) -> Result<()> {
+        let kind = self.dice.below(3);
+        let mut loss = if kind == 1 { self.back_up_ledger().await? } else { Loss::Everything };
+        for &change in changes {
+            self.change(change).await?;
+        }
+        if kind == 2 {
+            loss = self.back_up_ledger().await?;
+        }
+        self.lose_ledger(loss, None).await
+    }
+
+    pub(super) async fn recover_without_site(&mut self) -> Result<()> {
+        let loss = if self.dice.chance(0.5) { self.back_up_ledger().await? } else { Loss::Everything };
+        let members = self.clients.members();
+        let absent = (members.len() > 1).then(|| self.any_of(&members[1..]));
+        self.lose_ledger(loss, absent).await
+    }
+
+    /// Loses the ledger and recovers it: at first without the `absent` site, which goes down with the hubs.
+    pub(super) async fn lose_ledger(&mut self, loss: Loss, absent: Option<Site>) -> Result<()> {
+        let (cluster, hubs) = (self.cluster, self.hubs());
+        // Nothing is promised of what a site's disk and the ledger lose together.
+        self.until_sound().await?;
+        self.linger(0.3, 1.0).await;
+        // Now every site has seen an entry that will be lost, and so will notice.
+        self.erase(HOME, State::Fenced).await?;
+        inquest::trace(self.clients).await;
+
+        lock(&self.clients.memory).left_out = absent;
+        absent.map(name).iter().chain(&hubs).for_each(|node| cluster.kill(node));
+        let began = self.recorder.now();
+        let backup = match loss {
+            Loss::Everything => hubs.iter().try_for_each(|hub| cluster.wipe(hub)).map(|()| Span(0, 0))?,
+            Loss::Since(span, backups) => {
+                for (hub, backup) in hubs.iter().zip(backups) {
+                    cluster.restore(hub, &backup)?;
+                    fs::remove_dir_all(backup)?;
+                }
+                span
+            }
+        };
+        self.linger(0.05, 1.5).await;
+        let without = absent.map(|site| (site, Span(NEVER, NEVER)));
+        let mut rollback = Rollback { backup, at: self.recorder.now(), recovered: NEVER, without };
+        let outcome = self.recover(&mut rollback).await;
+        let ended = rollback.without.map_or(rollback.recovered, |(_, back)| back.0).min(self.recorder.now());
+        let (kind, down) = (self.fault.name(), absent.into_iter().collect());
+        self.recorder.write(&Event::Outage(Outage {
+            kind,
+            span: Span(began, ended),
+            down,
+            disk: Disk::Intact,
+        }));
+        self.recorder.write(&Event::Rollback(rollback));
+
+        let memory = &mut *lock(&self.clients.memory);
+        memory.left_out = None;
+        memory.open.extend(memory.erased.iter().map(|erased| erased.id));
+        outcome
+    }
+
+    /// Starts the hubs, and fills in the rollback's times as the recovery goes.
+    async fn recover(&mut self, rollback: &mut Rollback) -> Result<()> {
+        self.hubs().iter().try_for_each(|hub| self.cluster.start(hub))?;
+        eventually("site-1 to ask for `tamsin recover`", self.settings.patience, || async {
+            let status = self.recorder.site(HOME).status().await?;
+            ensure!(
+                status.trouble.as_ref().is_some_and(|trouble| trouble.contains("tamsin recover")),
+                "{status:?}"
+            );
+            Ok(())
+        })
+        .await?;
+        self.linger(0.05, 1.0).await;
+        self.run_recover(rollback.without.map(|(absent, _)| absent)).await?;
+        rollback.recovered = self.recorder.now();
+        self.erase(HOME, State::Fenced).await?;
+
+        if let Some((absent, back)) = &mut rollback.without {
+            self.erase(*absent, State::Fenced).await?;
+            self.linger(1.0, 2.0).await;
+            back.0 = self.recorder.now();
+            self.cluster.start(&name(*absent))?;
+            self.linger(0.05, 1.0).await;
+            self.run_recover(None).await?;
+            back.1 = self.recorder.now();
+            self.erase(*absent, State::Complete).await?;
+        }
+        Ok(())
+    }
+
+    /// For the whole folder at once, or at each member. A removed hospital does nothing, and may or may not be named.
+    async fn run_recover(&mut self, absent: Option<Site>) -> Result<()> {
+        let Sites { members, removed } = &self.arrangement.sites;
+        let named = removed.iter().filter(|_| self.dice.chance(0.5)).copied().chain(absent);
+        let flags: String = named.map(|site| format!(" --without {}", name(site))).collect();
+        let founders = if self.dice.chance(0.5) { self.cluster.spec().sites } else { 0 };
+        let singly = members.iter().filter(|&&site| site > founders && Some(site) != absent);
+        let places: Vec<_> =
+            singly.map(|&site| name(site)).chain((founders > 0).then(|| ".".into())).collect();
+        let commands: Vec<_> =
+            places.iter().map(|place| format!("recover {place}{flags} --wait 5s")).collect();
+        (self.say)(&format!("      tamsin {}", commands.join("; ")));
+        eventually("the recovery", self.settings.patience, || async {
+            join_all(commands.iter().map(|command| self.cluster.operate(command))).await.into_iter().collect()
+        })
+        .await
+    }
+}
