@@ -1,5 +1,7 @@
 //! One honest record, and a lie for each rule.
 
+mod operations;
+
 use serde_json::{Value, json};
 
 use super::*;
@@ -55,11 +57,29 @@ fn outage(from: u64, to: u64, disk: &str) -> Value {
     json!({"outage": {"kind": "kill", "span": [from, to], "down": [1], "disk": disk}})
 }
 
+fn models(serving: u8, candidate: Option<u8>) -> Value {
+    json!({"serving": digest(serving), "candidate": candidate.map(digest)})
+}
+
+fn sites(members: &[usize], removed: &[usize]) -> Value {
+    json!({"members": members, "removed": removed})
+}
+
+fn change(from: u64, to: u64, models: Value, sites: Value) -> Value {
+    json!({"change": [[from, to], {"models": models, "sites": sites}]})
+}
+
+fn damaged(file: &str, refusal: Option<&str>) -> Value {
+    json!({"damaged": {"node": "site-1", "file": file, "span": [84, 88], "refusal": refusal}})
+}
+
 /// Site 1 holds the patient, who is requested at 20, fenced by 31 and complete by 61.
 fn honest() -> Vec<Value> {
     let mut events = vec![
         json!({"census": {"site": 1, "patients": 10, "placed": [[patient(), {"shard": 0, "slice": 1}]]}}),
         json!({"census": {"site": 2, "patients": 10, "placed": []}}),
+        change(0, 0, models(10, None), sites(&[1, 2], &[])),
+        call(2, 5, json!({"models": {"ok": models(10, None)}})),
         predict(1, 10, 1, 0.1),
         load(12, json!({"fresh": {"arrival": 0}}), [5, 0, 0]),
         outage(15, 40, "intact"),
@@ -75,6 +95,7 @@ fn honest() -> Vec<Value> {
         call(1, 68, json!({"placements": [[patient()], {"ok": [false]}]})),
         status(68, 9, false),
         certified(&[1], 1),
+        damaged("token.key", Some("site-1/token.key is not this federation's")),
         json!({"healed": 100}),
         lookup(101, Some("complete")),
         predict(1, 102, 2, 0.2),
