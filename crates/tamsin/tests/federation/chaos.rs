@@ -33,7 +33,10 @@ fn keeps_every_promise(faults: &str, flags: &str) -> Value {
 }
 
 fn assert_tested(verdict: &Value, promise: &str) {
-    assert!(verdict["promises"][promise]["checked"].as_u64() > Some(0), "{promise} was not tested: {verdict:#}");
+    assert!(
+        verdict["promises"][promise]["checked"].as_u64() > Some(0),
+        "{promise} was not tested: {verdict:#}"
+    );
 }
 
 #[test]
