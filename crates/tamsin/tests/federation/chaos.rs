@@ -6,7 +6,8 @@ use serde_json::Value;
 
 const OUTAGES: &str = "kill-site,pause-site,restore-site,wipe-site,damage-checkpoints,kill-leader,pause-leader,\
     kill-leader-and-site,kill-all,wipe-hub,restore-hub,pause-quorum";
-const DAMAGE: &str = "rot-records,wipe-site,wipe-then-restore-site,damage-keys,damage-settings,damage-hub";
+const DAMAGE: &str = "rot-records,wipe-site,wipe-then-restore-site,damage-keys,damage-settings,damage-hub,\
+    rot-ledger,roll-back-hub";
 const CHANGES: &str = "join,remove,remove-down-site,switch,abandon";
 
 /// Returns the verdict.

@@ -25,7 +25,7 @@ impl Operator<'_> {
     /// Makes the change, and waits until no site can be serving without having heard of it.
     pub(super) async fn change(&mut self, change: Change) -> Result<()> {
         // An operator would not begin while the hubs are still getting over the last fault.
-        self.erase(HOME, State::Fenced).await?;
+        retry(self.settings.patience, || self.recorder.site(HOME).model()).await?;
         let began = self.recorder.now();
         let outcome = async {
             timeout(self.settings.patience, self.decide(change))

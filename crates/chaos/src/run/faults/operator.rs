@@ -110,7 +110,11 @@ impl<'a> Operator<'a> {
         let is_held = |patient: &Patient| matches!(*patient, Patient::Enrolled(number) if population.hospitals_of(number).contains(&(holder - 1)));
         let patient = match self.victims.iter().position(is_held) {
             Some(index) => self.victims.swap_remove(index),
-            None => Patient::Stranger(self.clients.next_number()),
+            None => {
+                // No version owes a stranger anything, so that fence waits for nobody.
+                self.linger(1.0, 1.0).await;
+                Patient::Stranger(self.clients.next_number())
+            }
         };
         let patience = self.settings.patience;
         let ids = timeout(patience, self.clients.erase(HOME, &[patient], &mut self.dice))
