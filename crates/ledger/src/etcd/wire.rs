@@ -94,6 +94,7 @@ messages! {
     StatusReply {
         header: Header = (message, required, tag = 1),
         leader: u64 = (uint64, tag = 4),
+        raft_index: u64 = (uint64, tag = 5),
         is_learner: bool = (bool, tag = 10),
     }
     MoveLeader {

@@ -15,10 +15,11 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::lobby::Presence;
-use super::{ASK_LIMIT, LOOK_EVERY, MAJORITY_LOST, Supervisor, stamp};
+use super::stamp::{self, Stamp};
+use super::{ASK_LIMIT, LOOK_EVERY, MAJORITY_LOST, Supervisor};
 use crate::archive::locked;
 use crate::etcd::store::{encode, sound, under};
-use crate::etcd::wire::{Op, Txn};
+use crate::etcd::wire::{Op, Status, Txn};
 use crate::{Error, blocking, majority};
 
 const BEAT_EVERY: Duration = Duration::from_secs(1);
@@ -148,15 +149,17 @@ impl Supervisor {
     /// Beats while the member votes. Returns only with a reason to give it up.
     pub(super) async fn keep_beating(&self) -> &'static str {
         loop {
-            // Only a voter that has a leader takes a write.
-            if self.read_beats(self.own).await.is_err() {
+            let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
+            // Only a voter that has a leader takes a write. Once it has applied one, all that it had
+            // committed before is in its write-ahead log.
+            let (Ok(status), Ok(())) = (status, self.read_beats(self.own).await) else {
                 sleep(LOOK_EVERY).await;
                 continue;
-            }
+            };
             if let Err(reason) = locked(&self.beats).check() {
                 return reason;
             }
-            if let Err(error) = self.beat().await {
+            if let Err(error) = self.beat(status.raft_index).await {
                 tracing::warn!(%error, "cannot stamp this hub's etcd member");
             }
             sleep(BEAT_EVERY).await;
@@ -173,11 +176,11 @@ impl Supervisor {
         Ok(())
     }
 
-    async fn beat(&self) -> Result<(), Error> {
+    async fn beat(&self, raft_index: u64) -> Result<(), Error> {
         let (dir, mut latest) = (self.dir.clone(), locked(&self.beats).latest.clone());
         latest[self.own] += 1;
         let beat = latest[self.own];
-        blocking(move || stamp::renew(&dir, latest)).await?;
+        blocking(move || stamp::renew(&dir, Stamp { beats: latest, raft_index })).await?;
         {
             let mut beats = locked(&self.beats);
             beats.saved = beat;

@@ -17,6 +17,7 @@ mod compare;
 mod lobby;
 mod process;
 mod stamp;
+mod wal;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -135,11 +136,12 @@ impl Supervisor {
         let hubs = self.settings.members.len();
         // Until it has been compared with the others, this hub's own member is the last to be asked.
         self.client.prefer((self.own + 1) % hubs);
-        let stamped = stamp::read(&self.dir).filter(|beats| beats.len() == hubs);
-        *locked(&self.beats) = Beats::new(self.own, stamped.clone().unwrap_or(vec![0; hubs]));
-        let bootstrap = match stamped {
+        let stamp = stamp::read(&self.dir).filter(|stamp| stamp.beats.len() == hubs);
+        let beats = stamp.as_ref().map_or(vec![0; hubs], |stamp| stamp.beats.clone());
+        *locked(&self.beats) = Beats::new(self.own, beats);
+        let bootstrap = match stamp {
             None => self.enrol().await?,
-            Some(_) => match self.resume().await? {
+            Some(stamp) => match self.resume(stamp.raft_index).await? {
                 Ok(bootstrap) => bootstrap,
                 Err(reason) => return self.give_up(reason).await,
             },
@@ -171,7 +173,11 @@ impl Supervisor {
     }
 
     /// Waits in the lobby until the member may start again, or there is a reason to give it up.
-    async fn resume(&self) -> Result<Result<Bootstrap, &'static str>, Error> {
+    async fn resume(&self, raft_index: u64) -> Result<Result<Bootstrap, &'static str>, Error> {
+        let dir = self.dir.clone();
+        if blocking(move || Ok(wal::reach(&dir))).await? < Some(raft_index) {
+            return Ok(Err("its write-ahead log has lost entries"));
+        }
         let listener = self.bind(self.address().client_port).await?;
         let verdict = tokio::select! {
             never = self.lobby.announce(listener, Presence::Resuming) => match never {},

@@ -28,20 +28,29 @@ struct Identity {
     born_ns: u128,
 }
 
-/// The beats that were last [stamped](renew), if `dir` is that very folder.
-pub(super) fn read(dir: &Path) -> Option<Vec<u64>> {
+/// What a member knew when it was stamped.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stamp {
+    /// The latest beat of each hub.
+    pub beats: Vec<u64>,
+    /// An entry that its write-ahead log had by then.
+    pub raft_index: u64,
+}
+
+/// What was last [stamped](renew), if `dir` is that very folder.
+pub(super) fn read(dir: &Path) -> Option<Stamp> {
     let path = dir.join(NAME);
-    let (stamped, beats): (Identity, _) = checked::decode(&fs::read(&path).ok()?)?;
-    (stamped == identity(&File::open(&path).ok()?).ok()?).then_some(beats)
+    let (stamped, stamp): (Identity, _) = checked::decode(&fs::read(&path).ok()?)?;
+    (stamped == identity(&File::open(&path).ok()?).ok()?).then_some(stamp)
 }
 
 /// Replaces the stamp with a new file, so that even a restore that overwrites only the files that
 /// differ has to replace it.
-pub(super) fn renew(dir: &Path, beats: Vec<u64>) -> Result<(), Error> {
+pub(super) fn renew(dir: &Path, stamp: Stamp) -> Result<(), Error> {
     let draft = dir.join("stamp.draft");
     let write = || {
         let mut file = File::create(&draft)?;
-        file.write_all(&checked::encode(&(identity(&file)?, beats)))?;
+        file.write_all(&checked::encode(&(identity(&file)?, stamp)))?;
         file.sync_all()?;
         fs::rename(&draft, dir.join(NAME))
     };

@@ -36,10 +36,10 @@ impl Snapshot {
     }
 }
 
-/// Waits until every running hub has stamped its member thrice, and so has saved a new beat of each other.
-async fn beats_pass(hubs: &Hubs) {
+/// Waits until each of the first `count` hubs has stamped its member thrice, and so has saved a new beat of each other.
+async fn beats_pass(hubs: &Hubs, count: usize) {
     for _ in 0..3 {
-        for hub in hubs.all() {
+        for hub in 0..count {
             let stamp = || fs::read(hubs.folder(hub).join("etcd/stamp")).unwrap();
             let before = stamp();
             until("it beats", async || (stamp() != before).then_some(())).await;
@@ -54,7 +54,7 @@ async fn forgetful() -> (Hubs, Vec<Bytes>) {
     hubs.stop(1).await;
     let snapshot = Snapshot::take(&hubs.folder(1));
     hubs.start_all().await;
-    beats_pass(&hubs).await;
+    beats_pass(&hubs, 3).await;
     hubs.stop(2).await;
     grow(&hubs, 0, &mut log, "on two hubs", 5).await;
     hubs.stop_all().await;
@@ -86,11 +86,33 @@ async fn a_hub_rolled_back_in_place_rejoins_a_quorum_as_a_learner() {
     hubs.expect(1, &log).await;
 }
 
+/// etcd takes these zeros for a write that a crash cut short.
+#[tokio::test]
+async fn a_member_whose_write_ahead_log_lost_its_end_does_not_vote() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "everywhere", 5).await;
+    hubs.stop(2).await;
+    grow(&hubs, 0, &mut log, "on two hubs", 5).await;
+    beats_pass(&hubs, 2).await;
+    hubs.stop_all().await;
+    let wal = hubs.folder(1).join(format!("etcd/member/wal/{0:016}-{0:016}.wal", 0));
+    let mut bytes = fs::read(&wal).unwrap();
+    let lost = bytes.windows(11).position(|window| window == b"on two hubs").unwrap();
+    bytes[lost / 512 * 512..].fill(0);
+    fs::write(wal, bytes).unwrap();
+
+    hubs.start(1).await;
+    hubs.start(2).await;
+    stays_unavailable(&hubs, 2, 5).await;
+    hubs.start_all().await;
+    hubs.expect_everywhere(&log).await;
+}
+
 #[tokio::test]
 async fn a_hub_that_only_crashed_keeps_its_member() {
     let mut hubs = Hubs::with_members(3).await;
     for stopped in [0..1, 1..3, 0..3] {
-        beats_pass(&hubs).await;
+        beats_pass(&hubs, 3).await;
         for hub in stopped {
             hubs.stop(hub).await;
         }

@@ -48,3 +48,13 @@ async fn appends_and_the_stall_when_the_leader_is_lost() {
     report("append", appends);
     report("stall", stalls);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn appends_at_a_lone_hub() {
+    let (hubs, mut length, mut appends) = (Hubs::embedded().await, 0, Vec::new());
+    while length < 2_000 {
+        appends.push(timed(&hubs, 0, &mut length).await);
+    }
+    report("append", appends);
+}

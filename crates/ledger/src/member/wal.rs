@@ -1,0 +1,54 @@
+//! How far a member's write-ahead log reaches.
+//!
+//! etcd takes some damage in its newest log file, such as a changed length or a zeroed sector, for a write
+//! that a crash cut short. It drops all that follows and goes on voting. Other damage it refuses by itself.
+//!
+//! ```text
+//! file  = frame*  zeros          named SEQUENCE-INDEX.wal, in hexadecimal, after its first entry
+//! frame = length:u56  padding:u8  Record  zeros
+//! ```
+
+use std::fs;
+use std::path::Path;
+
+use bytes::{Buf, Bytes};
+use prost::Message;
+
+/// The [`Record::kind`] of a Raft entry.
+const ENTRY: i64 = 2;
+
+#[derive(Message)]
+struct Record {
+    #[prost(int64, tag = 1)]
+    kind: i64,
+    #[prost(bytes = "bytes", tag = 3)]
+    data: Bytes,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(uint64, tag = 3)]
+    index: u64,
+}
+
+/// The Raft index of the last entry that the member in `dir` can get to, if its log can be read.
+pub(super) fn reach(dir: &Path) -> Option<u64> {
+    let files = fs::read_dir(dir.join("member/wal")).ok()?.flatten().map(|file| file.path());
+    let newest = files.filter(|path| path.extension().is_some_and(|extension| extension == "wal")).max()?;
+    let first = u64::from_str_radix(newest.file_stem()?.to_str()?.split_once('-')?.1, 16).ok()?;
+    let (mut rest, mut reach) = (Bytes::from(fs::read(&newest).ok()?), first.saturating_sub(1));
+    while let Some(record) = next_record(&mut rest) {
+        if record.kind == ENTRY {
+            let Ok(entry) = Entry::decode(record.data) else { break };
+            reach = entry.index;
+        }
+    }
+    Some(reach)
+}
+
+fn next_record(rest: &mut Bytes) -> Option<Record> {
+    let frame = rest.try_get_u64_le().ok().filter(|&frame| frame != 0)?;
+    let (length, padding) = ((frame << 8 >> 8) as usize, (frame >> 56 & 7) as usize);
+    let bytes = (length + padding <= rest.len()).then(|| rest.split_to(length + padding))?;
+    Record::decode(bytes.slice(..length)).ok()
+}
