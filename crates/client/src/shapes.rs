@@ -164,7 +164,7 @@ pub struct Erasure {
     pub state: State,
     /// The sites that it waits for, such as `site-3`.
     pub waiting_for: Vec<String>,
-    /// Present while it waits for a hospital that has been removed, and says so.
+    /// Present while it waits for a hospital that has been removed, or whose patients are not known, and says so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// When it became durable.

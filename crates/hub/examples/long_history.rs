@@ -11,8 +11,8 @@ use ed25519_dalek::Signature;
 use tamsin_ledger::{Error, Ledger, Outcome};
 use tamsin_node::{Node, clock};
 use tamsin_protocol::{
-    Attestation, Charter, Commitment, Course, Digest, Entry, Event, Holding, Manifest, Position, Publication,
-    Purge, Request, SeatChange, ShardHead, SiteId, Token,
+    Attestation, Attested, Charter, Commitment, Course, Digest, Entry, Event, Holding, Manifest, Position,
+    Publication, Request, Seat, SeatChange, ShardHead, SiteId, Token, Work,
 };
 use tamsin_transparency::{Hash, Head};
 
@@ -100,21 +100,17 @@ fn life(charter: &Charter, patients: std::ops::Range<u64>, position: Position) -
     let (root, signature, version) = (Hash::EMPTY, Signature::from_bytes(&[0; 64]), name(published_at));
     let shards = vec![ShardHead { slices: 1, checkpoint: version }; charter.course.layout.shards as usize];
     let manifest = Manifest { recipe: charter.course.recipe.name(), shards, rows_serving: 0, rows_held: 0 };
-    let (mut loads, mut changes) = (Vec::new(), Vec::new());
+    let (mut loads, mut publication, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let mut endings = vec![Event::Fence { floor: published_at, departures: Vec::new() }];
     for (site, tokens) in held {
         let seals = tokens.iter().map(|&token| (token, Holding::default().seal(&[0; 32]))).collect();
         loads.push(Event::Enrol { site, tokens: tokens.clone(), commitment: Commitment { root, signature } });
         loads.push(Event::Confirm { site, seals });
-        changes.push(SeatChange {
-            site,
-            clean_through: erased_at,
-            contribution: Some((version, manifest.clone())),
-        });
-        let (head, purges) =
-            (Head { size: 0, root, floor: 0 }, vec![Purge { tokens, retirements: Vec::new() }]);
+        publication.push(Event::Describe { site, manifest: manifest.clone() });
+        changes.push(SeatChange::new(site, Seat::default(), erased_at, Some((version, &manifest))));
+        let (head, purges) = (Head::default(), vec![Attested { tokens, work: Work::Listed(Vec::new()) }]);
         endings.push(Event::Attest { site, attestation: Attestation { head, purges, root, signature } });
     }
-    let publication = Event::Publish(Publication { name: version, changes });
-    [loads, vec![Event::Erase { site: SiteId(1), requests }], vec![publication], endings]
+    publication.push(Event::Publish(Publication { name: version, changes }));
+    [loads, vec![Event::Erase { site: SiteId(1), requests, restored: false }], publication, endings]
 }

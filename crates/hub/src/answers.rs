@@ -2,7 +2,7 @@
 
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
-use tamsin_protocol::hub::{Hub, LinkId};
+use tamsin_protocol::hub::Hub;
 use tamsin_protocol::{Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State};
 
 use crate::changeover::Reports;
@@ -12,7 +12,6 @@ const WAIT_MAX_MS: Millis = 30_000;
 
 /// A query that has not been answered yet.
 pub(crate) struct Question {
-    pub(crate) link: LinkId,
     pub(crate) call: CallId,
     site: SiteId,
     query: Query,
@@ -22,8 +21,15 @@ pub(crate) struct Question {
 }
 
 impl Question {
-    pub(crate) fn new(link: LinkId, site: SiteId, call: CallId, query: Query, now: Millis) -> Self {
-        Self { link, call, site, query, asked_at: now, reached: 0 }
+    pub(crate) fn new(site: SiteId, call: CallId, query: Query, now: Millis) -> Self {
+        Self { call, site, query, asked_at: now, reached: 0 }
+    }
+
+    /// About how much memory it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        let tokens =
+            if let Query::Erasures { tokens, .. } = &self.query { size_of_val(&tokens[..]) } else { 0 };
+        size_of::<Self>() + tokens
     }
 
     /// Whether there is no reason to hold it any longer.
@@ -80,6 +86,6 @@ fn manifest(
     let Some((position, _)) = history.rfind(|(_, seated)| *seated == Some(name)) else {
         return Ok(None);
     };
-    let seated = Entry::from_bytes(&ledger.archived(position)?)?.seated(site);
-    Ok(seated.map(|(_, manifest)| Answer::Contribution(manifest)))
+    let read = |position| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(position)?)?);
+    Ok(Entry::manifest_at(position, site, read)?.map(Answer::Contribution))
 }

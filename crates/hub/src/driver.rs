@@ -10,7 +10,7 @@ use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
 use tamsin_protocol::{Charter, Course, Entry, Part, Position, Query, Recipe, Reply, State, ToHub, ToSite};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::answers::Question;
@@ -18,18 +18,17 @@ use crate::changeover::Reports;
 use crate::learners::Learners;
 use crate::merging::{self, Job};
 use crate::notary::{Caller, Desk};
+use crate::peer::Peer;
 use crate::snapshots::{self, Keeper};
 use crate::{Error, Health, INPUTS_MAX, scribe};
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(20);
-/// Queries beyond this many are answered at once, instead of being held.
-const QUESTIONS_MAX: usize = 20_000;
 
 pub(crate) enum Input {
     Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>),
     Disconnected(LinkId),
-    Message(LinkId, Box<ToHub>),
+    Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
     Rejected(LinkId, String),
     Restored(Option<Box<State>>),
     Read { entries: Vec<Entry>, length: Position, pulse: u64 },
@@ -52,8 +51,7 @@ pub(crate) struct Driver {
     recipe: Option<Recipe>,
     merging: std::sync::mpsc::Sender<Job>,
     inputs: mpsc::Sender<Input>,
-    outboxes: HashMap<LinkId, mpsc::Sender<ToSite>>,
-    questions: Vec<Question>,
+    peers: HashMap<LinkId, Peer>,
     reports: Reports,
     desk: Desk,
     keeper: Keeper,
@@ -80,6 +78,7 @@ impl Driver {
             hubs: config.trust.hubs.len() as u8,
             run: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
             charter,
+            quota_bytes: config.quota_bytes,
             signer: Box::new(config.signing_key.clone()),
         };
         let ledger = tamsin_ledger::open(config.ledger.clone()).await?;
@@ -95,8 +94,7 @@ impl Driver {
             recipe: None,
             merging: merging::start(Arc::clone(learners), inputs.clone())?,
             inputs: inputs.clone(),
-            outboxes: HashMap::new(),
-            questions: Vec::new(),
+            peers: HashMap::new(),
             reports: Reports::default(),
             reading: true,
             caught_up: false,
@@ -123,11 +121,11 @@ impl Driver {
         let (now, start, position) = (clock::now(), Instant::now(), self.rules.state().position());
         match input {
             Input::Connected(link, key, outbox) => {
-                self.outboxes.insert(link, outbox);
+                self.peers.insert(link, Peer::new(outbox));
                 self.rules.connect(link, *key);
             }
             Input::Disconnected(link) => self.close(link),
-            Input::Message(link, message) => self.rules.receive(now, link, *message),
+            Input::Message(link, message, _room) => self.rules.receive(now, link, *message),
             Input::Rejected(link, reason) => self.rules.reject(link, reason),
             Input::Restored(state) => {
                 state.into_iter().for_each(|state| self.rules.restore(*state));
@@ -221,19 +219,21 @@ impl Driver {
                     reply.into_iter().for_each(|reply| self.send(link, ToSite::Reply(call, reply)));
                 }
                 Output::Answer(link, site, call, query) => {
-                    self.questions.push(Question::new(link, site, call, query, now))
+                    if let Some(peer) = self.peers.get_mut(&link) {
+                        peer.hold(Question::new(site, call, query, now));
+                    }
                 }
             }
         }
-        let crowded = self.questions.len() > QUESTIONS_MAX;
-        let due =
-            self.questions.extract_if(.., |question| crowded || question.is_due(self.rules.state(), now));
-        let replies: Vec<(LinkId, _, Reply)> = due
-            .map(|question| {
-                (question.link, question.call, question.answer(&self.rules, &*self.ledger, &mut self.reports))
-            })
-            .collect();
-        replies.into_iter().for_each(|(link, call, reply)| self.send(link, ToSite::Reply(call, reply)));
+        let mut behind = Vec::new();
+        for (&link, peer) in &mut self.peers {
+            let keeps_up = peer.take_due(self.rules.state(), now).into_iter().all(|question| {
+                let reply = question.answer(&self.rules, &*self.ledger, &mut self.reports);
+                peer.send(ToSite::Reply(question.call, reply))
+            });
+            behind.extend((!keeps_up).then_some(link));
+        }
+        behind.into_iter().for_each(|link| self.close(link));
     }
 
     /// Offers are checked by the learner, so it must exist before any site hears of its recipe.
@@ -248,14 +248,13 @@ impl Driver {
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {
-        if self.outboxes.get(&link).is_some_and(|outbox| outbox.try_send(message).is_err()) {
+        if self.peers.get_mut(&link).is_some_and(|peer| !peer.send(message)) {
             self.close(link);
         }
     }
 
     fn close(&mut self, link: LinkId) {
-        self.outboxes.remove(&link);
-        self.questions.retain(|question| question.link != link);
+        self.peers.remove(&link);
         self.rules.disconnect(link);
     }
 

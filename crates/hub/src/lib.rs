@@ -11,6 +11,7 @@ mod learners;
 mod links;
 mod merging;
 mod notary;
+mod peer;
 mod scribe;
 mod snapshots;
 

@@ -1,18 +1,19 @@
 //! One task for each site's link. Signatures and contributions are checked here, side by side, so that
 //! the driver's work for a message stays small.
 
+use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_node::Trust;
-use tamsin_node::crowd::Crowd;
+use tamsin_node::crowd::{Crowd, Place};
 use tamsin_node::link::{FrameReader, FrameWriter, Listener};
 use tamsin_node::wire::{self, Inbox};
 use tamsin_protocol::hub::{self as rules, LinkId};
-use tamsin_protocol::{SiteId, ToHub};
-use tokio::sync::mpsc;
+use tamsin_protocol::{SiteId, ToHub, encoded_bytes};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use crate::Hub;
@@ -22,7 +23,14 @@ use crate::learners::Learners;
 /// Anybody can make a key and dial, so those that the ledger does not know get little room and little time.
 const STRANGERS_MAX: usize = 64;
 const STRANGER_STAY: Duration = Duration::from_secs(10);
-const APPLICATION_BYTES_MAX: usize = 256;
+/// Enough for a hello with the configuration of some thousands of hospitals.
+const STRANGER_BYTES_MAX: usize = 2 << 20;
+/// A site needs one link. The others are slack for those that have broken and not yet timed out.
+const SITE_LINKS_MAX: usize = 8;
+/// A link is read no further while this much of it waits for the driver.
+const WINDOW_BYTES: usize = 16 << 20;
+/// What a small message counts for, so that one link cannot fill the driver's queue either.
+const MESSAGE_BYTES_MIN: usize = WINDOW_BYTES / 256;
 /// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for everyone.
 const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::ENTRY_BYTES_MAX / 2;
 
@@ -32,6 +40,19 @@ struct Link {
     trust: Arc<Trust>,
     learners: Arc<Learners>,
     inputs: mpsc::Sender<Input>,
+    window: Arc<Semaphore>,
+}
+
+/// Room for links: each site's own, and one that all strangers share.
+#[derive(Default)]
+struct Places(Mutex<HashMap<Option<SiteId>, Crowd>>);
+
+impl Places {
+    fn enter(&self, site: Option<SiteId>) -> Place {
+        let capacity = if site.is_some() { SITE_LINKS_MAX } else { STRANGERS_MAX };
+        let mut crowds = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        crowds.entry(site).or_insert_with(|| Crowd::new(capacity)).enter()
+    }
 }
 
 pub(crate) async fn accept_all(
@@ -40,7 +61,7 @@ pub(crate) async fn accept_all(
     learners: Arc<Learners>,
     inputs: mpsc::Sender<Input>,
 ) {
-    let lobby = Crowd::new(STRANGERS_MAX);
+    let places = Arc::new(Places::default());
     for id in 0.. {
         let (key, reader, writer) = listener.accept().await;
         let link = Link {
@@ -49,17 +70,16 @@ pub(crate) async fn accept_all(
             trust: Arc::clone(&trust),
             learners: Arc::clone(&learners),
             inputs: inputs.clone(),
+            window: Arc::new(Semaphore::new(WINDOW_BYTES)),
         };
-        tokio::spawn(link.serve(reader, writer, lobby.clone()));
+        tokio::spawn(link.serve(reader, writer, Arc::clone(&places)));
     }
 }
 
 impl Link {
-    async fn serve(self, reader: FrameReader, writer: FrameWriter, lobby: Crowd) {
+    async fn serve(self, reader: FrameReader, writer: FrameWriter, places: Arc<Places>) {
         let (key, hub) = (self.key, Hub { inputs: self.inputs.clone() });
-        let find = move |rules: &rules::Hub| {
-            rules.state().members().find(|(_, member)| member.key == key).map(|(site, _)| site)
-        };
+        let find = move |rules: &rules::Hub| rules.state().site_of(key.as_bytes());
         let Some(site) = hub.inspect(find).await else { return };
 
         let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
@@ -67,15 +87,12 @@ impl Link {
         let receiving = async {
             match site {
                 Some(site) => self.receive_all(site, reader).await,
-                None => {
-                    let stay = timeout(STRANGER_STAY, self.receive_application(reader));
-                    lobby.enter().hold(stay).await.ok_or(io::ErrorKind::TimedOut)??
-                }
+                None => timeout(STRANGER_STAY, self.receive_one(reader)).await?,
             }
         };
         let ended = tokio::select! {
             ended = wire::send_all(writer, queue) => ended,
-            ended = receiving => ended,
+            ended = places.enter(site).hold(receiving) => ended.unwrap_or(Err(io::ErrorKind::TimedOut.into())),
         };
         match (site, ended) {
             (Some(site), Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
@@ -86,15 +103,31 @@ impl Link {
         _ = self.inputs.send(Input::Disconnected(self.id)).await;
     }
 
-    /// A new site that this hub had not yet read of ends up here too. It is cut off, and dials again.
-    async fn receive_application(&self, reader: FrameReader) -> io::Result<()> {
-        let mut inbox = Inbox::within(reader, APPLICATION_BYTES_MAX, 0);
-        if let application @ ToHub::Apply(_) = inbox.receive().await? {
-            _ = self.inputs.send(Input::Message(self.id, Box::new(application))).await;
+    /// An applicant's application, or the hello of a newcomer whose admission this hub has not read or the ledger
+    /// has lost. The newcomer is cut off, and dials again.
+    async fn receive_one(&self, reader: FrameReader) -> io::Result<()> {
+        let mut inbox = Inbox::within(reader, STRANGER_BYTES_MAX, 0);
+        let message = inbox.receive().await?;
+        let is_application = match &message {
+            ToHub::Apply(_) => true,
+            ToHub::Hello(hello) if hello.is_authentic(&self.trust.hubs, &self.trust.origin) => false,
+            _ => return Err(io::Error::other("a stranger may only apply, or say hello")),
+        };
+        let room = self.room_for(&message).await?;
+        _ = self.inputs.send(Input::Message(self.id, Box::new(message), room)).await;
+        if is_application {
             // The link stays open for the decision.
             inbox.receive::<ToHub>().await?;
         }
-        Err(io::Error::other("a stranger may only apply, once"))
+        Ok(())
+    }
+
+    async fn room_for(&self, message: &ToHub) -> io::Result<OwnedSemaphorePermit> {
+        let parts = wire::Message::parts(message).unwrap_or_default();
+        let bytes = encoded_bytes(message) + parts.iter().map(|part| part.bytes().len()).sum::<usize>();
+        let room =
+            Arc::clone(&self.window).acquire_many_owned(bytes.clamp(MESSAGE_BYTES_MIN, WINDOW_BYTES) as u32);
+        room.await.map_err(io::Error::other)
     }
 
     async fn receive_all(&self, site: SiteId, reader: FrameReader) -> io::Result<()> {
@@ -108,8 +141,9 @@ impl Link {
                 ToHub::Offer { contribution, .. } => self.learners.check(contribution).err(),
                 _ => None,
             };
+            let room = self.room_for(&message).await?;
             let input = match fault {
-                None => Input::Message(self.id, Box::new(message)),
+                None => Input::Message(self.id, Box::new(message), room),
                 Some(error) => {
                     tracing::warn!(%site, %error, "rejected a contribution");
                     Input::Rejected(self.id, error.to_string())

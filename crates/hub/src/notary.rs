@@ -1,5 +1,6 @@
 //! Answers the queries for proof. The driver spends a few look-ups on each; a thread does the rest.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, mpsc};
 
@@ -8,11 +9,12 @@ use tamsin_ledger::Ledger;
 use tamsin_proof::{Notary, Order};
 use tamsin_protocol::hub::{Hub, LinkId};
 use tamsin_protocol::{Answer, CallId, Entry, Millis, Position, Reply, SiteId, Wanted};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::driver::Input;
 
-/// Queries beyond this many, at either stage, are turned away.
-const QUEUE_MAX: usize = 4_096;
+/// A site's queries beyond this many are turned away.
+const QUEUE_MAX: usize = 1_024;
 /// A site that has not answered a roll call in this time cannot issue proofs just now.
 const PATIENCE_MS: Millis = 5_000;
 
@@ -26,6 +28,7 @@ struct Waiting {
     /// The roll must reach this far.
     position: Position,
     asked_at: Millis,
+    place: OwnedSemaphorePermit,
 }
 
 type Job = Box<dyn FnOnce(&mut Notary) -> (Caller, Reply) + Send>;
@@ -33,7 +36,9 @@ type Job = Box<dyn FnOnce(&mut Notary) -> (Caller, Reply) + Send>;
 /// The driver's side of the notary's thread.
 pub(crate) struct Desk {
     waiting: Vec<Waiting>,
-    jobs: mpsc::SyncSender<Job>,
+    places: HashMap<SiteId, Arc<Semaphore>>,
+    /// Each job has one of the places, which bounds this queue.
+    jobs: mpsc::Sender<Job>,
 }
 
 impl Desk {
@@ -44,14 +49,14 @@ impl Desk {
     ) -> io::Result<Self> {
         let archive = move |position| Ok(Entry::from_bytes(&ledger.archived(position)?)?);
         let mut notary = Notary::new(Box::new(archive), key);
-        let (jobs, queue) = mpsc::sync_channel::<Job>(QUEUE_MAX);
+        let (jobs, queue) = mpsc::channel::<Job>();
         std::thread::Builder::new().name("notary".into()).spawn(move || {
             for job in queue {
                 let (caller, reply) = job(&mut notary);
                 _ = inputs.blocking_send(Input::Notarised(caller, Box::new(reply)));
             }
         })?;
-        Ok(Self { waiting: Vec::new(), jobs })
+        Ok(Self { waiting: Vec::new(), places: HashMap::new(), jobs })
     }
 
     /// Takes a query, unless it can be answered at once.
@@ -63,12 +68,13 @@ impl Desk {
         site: SiteId,
         wanted: Wanted,
     ) -> Option<Reply> {
-        if self.waiting.len() >= QUEUE_MAX {
-            return Some(busy());
-        }
+        let places = self.places.entry(site).or_insert_with(|| Arc::new(Semaphore::new(QUEUE_MAX)));
+        let Ok(place) = Arc::clone(places).try_acquire_owned() else {
+            return Some(Reply::Unavailable("the hub has too many proofs to give".into()));
+        };
         match Order::new(rules.state(), site, wanted) {
             Ok((order, position)) => {
-                self.waiting.push(Waiting { caller, site, order, position, asked_at: now })
+                self.waiting.push(Waiting { caller, site, order, position, asked_at: now, place })
             }
             Err(answer) => return Some(Reply::Answer(answer)),
         }
@@ -82,14 +88,17 @@ impl Desk {
             let Waiting { caller, site, position, asked_at, .. } = waiting;
             match rules.roll(now, position, site) {
                 Some(roll) => {
-                    let job = move |notary: &mut Notary| match notary.fulfil(waiting.order, &roll) {
-                        Ok(bytes) => (caller, Reply::Answer(Answer::Proof(bytes.into()))),
-                        Err(error) => {
-                            tracing::error!(%error, "cannot give a proof");
-                            (caller, Reply::Unavailable(error.to_string()))
+                    let job = move |notary: &mut Notary| {
+                        let _place = waiting.place;
+                        match notary.fulfil(waiting.order, &roll) {
+                            Ok(bytes) => (caller, Reply::Answer(Answer::Proof(bytes.into()))),
+                            Err(error) => {
+                                tracing::error!(%error, "cannot give a proof");
+                                (caller, Reply::Unavailable(error.to_string()))
+                            }
                         }
                     };
-                    refused.extend(self.jobs.try_send(Box::new(job)).err().map(|_| (caller, busy())));
+                    _ = self.jobs.send(Box::new(job));
                 }
                 None if now < asked_at + PATIENCE_MS => self.waiting.push(waiting),
                 None => refused.push((caller, Reply::Unavailable("this site is still catching up".into()))),
@@ -97,8 +106,4 @@ impl Desk {
         }
         refused
     }
-}
-
-fn busy() -> Reply {
-    Reply::Unavailable("the hub has too many proofs to give".into())
 }

@@ -19,7 +19,7 @@ use tamsin_ledger::{Fingerprint, Ledger};
 use tamsin_protocol::State;
 
 /// To be raised with any change to what [`State`] holds.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// A snapshot is due when replaying the entries since the last would take this long.
 const REPLAY_MAX: Duration = Duration::from_secs(1);
 /// After a snapshot, the next waits this many times as long as that one took.
@@ -183,7 +183,10 @@ mod tests {
         let mut state = State::new(&Charter { origin: "test".into(), sites, course, lease_ms: 1 });
         for patient in first..=last {
             let requests = vec![Request { token: Token([patient; 16]), accepted_ms: 1 }];
-            let entry = Entry { time_ms: 1, events: vec![Event::Erase { site: SiteId(1), requests }] };
+            let entry = Entry {
+                time_ms: 1,
+                events: vec![Event::Erase { site: SiteId(1), requests, restored: false }],
+            };
             state.apply(&entry);
             ledger.append(state.position(), entry.to_bytes().into()).await.unwrap();
         }

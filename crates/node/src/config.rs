@@ -186,6 +186,8 @@ pub struct HubConfig {
     pub listen: SocketAddr,
     /// How long the leases last.
     pub lease: Duration,
+    /// How much one site may add to the ledger in a day.
+    pub quota_bytes: u64,
     /// What the federation learns until the ledger says otherwise.
     pub recipe: Recipe,
     /// The layout that the sites were founded with.
@@ -241,6 +243,8 @@ impl HubConfig {
             trust,
             listen: settings.listen,
             lease: settings.lease,
+            quota_bytes: (settings.site_quota_mib)
+                .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| u64::from(mib.get()) << 20),
             layout,
             recipe,
             ledger: ledger(&folder, settings.ledger),

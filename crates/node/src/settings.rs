@@ -86,6 +86,7 @@ pub struct Hub {
     pub listen: SocketAddr,
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
+    pub site_quota_mib: Option<NonZero<u32>>,
     pub founding: Founding,
     pub ledger: Backend,
     pub https: Https,

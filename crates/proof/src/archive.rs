@@ -30,11 +30,12 @@ pub enum Unprovable {
 pub(crate) struct Stub {
     pub position: Position,
     rosters: Hash,
+    epoch: u32,
 }
 
 impl Stub {
     pub fn new(state: &State, position: Position) -> Self {
-        Self { position, rosters: state.rosters_root_at(position) }
+        Self { position, rosters: state.rosters_root_at(position), epoch: state.epoch_at(position) }
     }
 }
 
@@ -47,7 +48,7 @@ pub(crate) struct Opened {
 }
 
 impl Opened {
-    fn new(entry: Entry, Stub { position, rosters }: Stub) -> Self {
+    fn new(entry: Entry, Stub { position, rosters, epoch }: Stub) -> Self {
         let facts = entry.facts();
         let tree: Tree = facts.iter().map(Fact::leaf).collect();
         let attestations = entry.events.into_iter().filter_map(|event| {
@@ -55,7 +56,7 @@ impl Opened {
             let tree = Attestation::tree(&attestation.purges);
             Some((site, attestation, tree))
         });
-        let header = Header { position, time_ms: entry.time_ms, facts: tree.root(), rosters };
+        let header = Header { position, time_ms: entry.time_ms, facts: tree.root(), rosters, epoch };
         Self { header, facts, tree, attestations: attestations.collect() }
     }
 

@@ -16,6 +16,8 @@ pub struct Explanation {
     pub trusted: Vec<String>,
     /// Hospitals for which the hub speaks, because they did not confirm their own rosters.
     pub silent: Vec<String>,
+    /// Whether the ledger has lost part of the story.
+    pub recovered: bool,
     /// False for a genuine report of an audit that failed.
     pub favourable: bool,
 }

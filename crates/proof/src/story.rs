@@ -5,9 +5,9 @@ use serde_json::Value;
 use tamsin_node::Trust;
 use tamsin_protocol::hub::{Called, Roll};
 use tamsin_protocol::{
-    Attestation, Charter, Commitment, Course, Departure, Digest, Entry, Event, Layout, Manifest, Presence,
-    Publication, Purge, Recipe, Request, Retirement, SeatChange, ShardHead, SignedHead, Signer, SiteId,
-    State, Token, Wanted,
+    Attestation, Attested, Charter, Commitment, Course, Departure, Digest, Entry, Event, Layout, Manifest,
+    Presence, Publication, Recipe, Request, Retirement, SeatChange, ShardHead, SignedHead, Signer, SiteId,
+    State, Token, Wanted, Work,
 };
 
 use crate::{Certificate, Content, Evidence, Explanation, Invalid, Notary, Order, Signed};
@@ -68,7 +68,7 @@ impl Story {
         let course = Course { recipe, layout: LAYOUT };
         let charter = Charter { origin: ORIGIN.into(), sites: trust().sites, course, lease_ms: 5_000 };
         let mut story = Self { state: State::new(&charter), entries: Vec::new() };
-        story.write([Event::Found(charter)]);
+        story.write([Event::Found(charter)].into_iter().chain(SITES.map(|site| Event::Vouch { site })));
         story
     }
 
@@ -93,7 +93,7 @@ impl Story {
     pub fn request(&mut self, patients: impl IntoIterator<Item = u32>) {
         let accepted_ms = self.entries.last().unwrap().time_ms + 1_000;
         let requests = patients.into_iter().map(|number| Request { token: patient(number), accepted_ms });
-        self.write([Event::Erase { site: SiteId(2), requests: requests.collect() }]);
+        self.write([Event::Erase { site: SiteId(2), requests: requests.collect(), restored: false }]);
     }
 
     /// Publishes a version in which `site` is clean of all its duties.
@@ -102,8 +102,9 @@ impl Story {
         let shards = vec![ShardHead { slices: LAYOUT.slices, checkpoint: name }; 2];
         let manifest = Manifest { recipe: digest(0), shards, rows_serving: 9, rows_held: 9 };
         let clean_through = self.state.erasures().last_duty(site);
-        let changes = vec![SeatChange { site, clean_through, contribution: Some((name, manifest)) }];
-        self.write([Event::Publish(Publication { name, changes })]);
+        let seat = self.state.member(site).unwrap().seat;
+        let changes = vec![SeatChange::new(site, seat, clean_through, Some((name, &manifest)))];
+        self.write([Event::Describe { site, manifest }, Event::Publish(Publication { name, changes })]);
     }
 
     pub fn departure(&self, site: SiteId) -> Departure {
@@ -129,7 +130,7 @@ impl Story {
             let (retired, replacements) = (heads(1 << 32), heads(2 << 32));
             let retirement =
                 Retirement { recipe: digest(0), layout: LAYOUT, shard: 1, retired, replacements };
-            Purge { tokens: tokens.into(), retirements: vec![retirement] }
+            Attested { tokens: tokens.into(), work: Work::Listed(vec![retirement]) }
         };
         let purges = owed.chunks(3).zip(0..).map(purge).collect();
         let attestation = Attestation::sign(purges, self.state.head(), site, ORIGIN, &signer(site));

@@ -7,7 +7,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::encode;
-use crate::{Decree, Digest, Event, SiteId, State};
+use crate::{Digest, SiteId, State};
 
 /// The private half of a ticket. Whoever holds it may join, once.
 pub struct Ticket(pub SigningKey);
@@ -90,6 +90,8 @@ impl Application {
             None if wall_ms >= invitation.expires_ms => Err(Denial::Expired),
             None if sponsor.removed => Err(Denial::InviterRemoved),
             None if state.is_full() => Err(Denial::Full),
+            // A site that a recovery left out may know of a newcomer who has the next number already.
+            None if state.lacks_a_member() => Err(Denial::Recovering),
             None => Ok(admission),
         }
     }
@@ -105,7 +107,7 @@ pub struct Admission {
     #[serde(with = "tamsin_transparency::signature")]
     invited: Signature,
     #[serde(with = "hex")]
-    key: [u8; 32],
+    pub(crate) key: [u8; 32],
     #[serde(with = "tamsin_transparency::signature")]
     applied: Signature,
 }
@@ -117,37 +119,6 @@ impl Admission {
         let ticket = VerifyingKey::from_bytes(&self.ticket).ok()?;
         ticket.verify_strict(&statement(APPLYING, origin, &self.key), &self.applied).ok()?;
         VerifyingKey::from_bytes(&self.key).ok()
-    }
-}
-
-/// Who has come and gone since the founding. Sites keep a copy, because a ledger that is recovered without it
-/// would complete erasures that a newcomer still owes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership {
-    admissions: Vec<Admission>,
-    removals: Vec<SiteId>,
-}
-
-impl Membership {
-    pub(crate) fn of(state: &State) -> Self {
-        Self {
-            admissions: state.members().filter_map(|(_, member)| member.admission).collect(),
-            removals: state.members().filter(|(_, member)| member.removed).map(|(site, _)| site).collect(),
-        }
-    }
-
-    /// How many changes it knows of. It only ever grows, so the one with more is the newer.
-    pub fn changes(&self) -> usize {
-        self.admissions.len() + self.removals.len()
-    }
-
-    /// The events that `state` has lost, on the word of `witness`, which could invite or remove anyone anyway.
-    pub(crate) fn lost_by(&self, state: &State, witness: SiteId) -> Vec<Event> {
-        let kept = Self::of(state);
-        let admissions = self.admissions.strip_prefix(&*kept.admissions).unwrap_or_default();
-        let removals = self.removals.iter().filter(|site| !kept.removals.contains(site));
-        let removals = removals.map(|&site| Event::Govern { site: witness, decree: Decree::Remove(site) });
-        admissions.iter().copied().map(Event::Admit).chain(removals).collect()
     }
 }
 
@@ -174,6 +145,8 @@ pub enum Denial {
     InviterRemoved,
     #[error("the federation has no number left for another site")]
     Full,
+    #[error("a hospital has yet to run `tamsin recover`; have it do so, or remove it")]
+    Recovering,
 }
 
 const INVITING: &str = "tamsin invitation 1";

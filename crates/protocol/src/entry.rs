@@ -5,15 +5,20 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::{
-    Admission, Attestation, Commitment, Course, Digest, Invitation, Manifest, Millis, Position, Seal,
-    SignedHead, SiteId, Token,
+    Admission, Attestation, Commitment, Configuration, Course, Digest, Invitation, Manifest, Millis,
+    Position, Seal, Seat, SignedHead, SiteId, Token,
 };
 
 /// The first byte of every entry.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("protocol types have no sequence of unknown length")
+}
+
+/// How many bytes `value` takes, in an entry or on a link.
+pub fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("protocol types have no sequence of unknown length")
 }
 
 /// One write to the ledger: all that the leading hub decided since its last.
@@ -58,16 +63,15 @@ impl Entry {
         let mut facts = Vec::new();
         for event in &self.events {
             match event {
-                Event::Erase { site, requests } => {
-                    facts.extend(requests.iter().map(|&request| Fact::Request { site: *site, request }));
+                &Event::Erase { site, ref requests, restored } => {
+                    facts.extend(requests.iter().map(|&request| Fact::Request { site, request, restored }));
                 }
                 Event::Publish(publication) => {
                     facts.push(Fact::Version { name: publication.name });
                     facts.extend(publication.changes.iter().map(|change| Fact::Seat {
                         site: change.site,
-                        clean_through: change.clean_through,
-                        contribution:
-                            change.contribution.as_ref().map(|(name, manifest)| (*name, digest(manifest))),
+                        clean_through: change.seat.clean_through,
+                        contribution: change.seat.contribution.zip(change.manifest),
                     }));
                 }
                 Event::Fence { floor, departures } => {
@@ -83,13 +87,22 @@ impl Entry {
         facts
     }
 
-    /// The name and manifest of the contribution that this entry puts in the seat of `site`, if any.
-    pub fn seated(self, site: SiteId) -> Option<(Digest, Manifest)> {
-        let changes = self.events.into_iter().flat_map(|event| match event {
-            Event::Publish(publication) => publication.changes,
-            _ => Vec::new(),
-        });
-        changes.filter(|change| change.site == site).find_map(|change| change.contribution)
+    /// The manifest of the contribution that was put in the seat of `site` at `position`.
+    pub fn manifest_at<E>(
+        position: Position,
+        site: SiteId,
+        read: impl Fn(Position) -> Result<Self, E>,
+    ) -> Result<Option<Manifest>, E> {
+        for position in (1..=position).rev() {
+            for event in read(position)?.events {
+                if let Event::Describe { site: described, manifest } = event
+                    && described == site
+                {
+                    return Ok(Some(manifest));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The Merkle tree of [`Entry::facts`].
@@ -119,8 +132,11 @@ pub enum Event {
     Enrol { site: SiteId, tokens: Vec<Token>, commitment: Commitment },
     /// What a site now holds of some patients.
     Confirm { site: SiteId, seals: Vec<(Token, Seal)> },
-    /// Requests that `site` took are *accepted*.
-    Erase { site: SiteId, requests: Vec<Request> },
+    /// Requests that `site` took are *accepted*; or accepted again, if it has `restored` them to a ledger that
+    /// lost them.
+    Erase { site: SiteId, requests: Vec<Request>, restored: bool },
+    /// What the next version will have of `site`. A version's manifests may be too large for one entry.
+    Describe { site: SiteId, manifest: Manifest },
     /// A new version.
     Publish(Publication),
     /// No site serves a version from before `floor`: each signed so, or its lease ran out.
@@ -129,10 +145,19 @@ pub enum Event {
     Attest { site: SiteId, attestation: Attestation },
     /// An operator's order, given at `site`.
     Govern { site: SiteId, decree: Decree },
-    /// `site` holds, or may hold, a signed head that is not in this log. All stops until every site has vouched.
-    Halt { site: SiteId },
-    /// All that `site` remembers is in this log again.
+    /// Somebody has shown a signed head that is not in this log. A new epoch begins, in which no member's roster
+    /// is known, and all stops.
+    Halt { epoch: u32 },
+    /// The log takes back what it has lost of a configuration.
+    Reinstate(Box<Configuration>),
+    /// The disk of `site` is from a lost history, so its roster is not known.
+    Doubt { site: SiteId },
+    /// All that `site` remembers is in this log.
     Vouch { site: SiteId },
+    /// The halt need not wait for `site`. Erasures still do.
+    Excuse { site: SiteId },
+    /// The halt is over: it waits for no site, and every lease from before it has run out.
+    Resume,
     /// A newcomer becomes the next site.
     Admit(Admission),
 }
@@ -182,10 +207,32 @@ pub struct Publication {
 pub struct SeatChange {
     /// Whose seat.
     pub site: SiteId,
-    /// The seat owes nothing to any erasure up to this position.
-    pub clean_through: Position,
-    /// The contribution's name and description, or nothing if it is withdrawn.
-    pub contribution: Option<(Digest, Manifest)>,
+    /// What it becomes.
+    pub seat: Seat,
+    /// The hash of the site's last [`Event::Describe`], unless its contribution is withdrawn.
+    pub manifest: Option<Digest>,
+}
+
+impl SeatChange {
+    /// Replaces `seat` with the contribution of this name and manifest, or with none.
+    pub fn new(
+        site: SiteId,
+        seat: Seat,
+        clean_through: Position,
+        contribution: Option<(Digest, &Manifest)>,
+    ) -> Self {
+        let seat = match contribution {
+            None => Seat { contribution: None, clean_through, coverage: seat.coverage.withdrawn(), ..seat },
+            Some((name, manifest)) => Seat {
+                contribution: Some(name),
+                clean_through,
+                shards: manifest.shards.len() as u32,
+                rows_held: manifest.rows_held,
+                coverage: seat.coverage.after(manifest),
+            },
+        };
+        Self { site, seat, manifest: contribution.map(|(_, manifest)| digest(manifest)) }
+    }
 }
 
 /// A site's signature on a head, by which it has left every version before that head's floor.
@@ -216,7 +263,7 @@ pub enum Decree {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant mirrors an event")]
 pub enum Fact {
-    Request { site: SiteId, request: Request },
+    Request { site: SiteId, request: Request, restored: bool },
     Version { name: Digest },
     Seat { site: SiteId, clean_through: Position, contribution: Option<(Digest, Digest)> },
     Fence { floor: Position, departures: Vec<Departure> },
@@ -242,6 +289,8 @@ pub struct Header {
     pub facts: Hash,
     /// The root of all sites' roster roots after the entry, in order of site.
     pub rosters: Hash,
+    /// The epoch after the entry; see [`Event::Halt`].
+    pub epoch: u32,
 }
 
 impl Header {

@@ -6,6 +6,7 @@
 //! run the very same rules.
 
 mod admission;
+mod configuration;
 mod entry;
 pub mod holding;
 pub mod hub;
@@ -18,10 +19,11 @@ pub mod site;
 mod state;
 mod statement;
 
-pub use admission::{Admission, Admitted, Application, Denial, Invitation, Membership, Ticket};
+pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
+pub use configuration::{Configuration, Removal, Revision, SignedConfiguration};
 pub use entry::{
     Charter, Decree, Departure, Entry, Event, Fact, Header, Lessee, Publication, Request, SeatChange,
-    UnreadableEntry,
+    UnreadableEntry, encoded_bytes,
 };
 pub use holding::{Holding, Seal};
 pub use message::{Call, CallId, Hello, Listing, Reply, ToHub, ToSite, Version, Welcome};
@@ -31,4 +33,4 @@ pub use model::{
 pub use names::{Digest, MalformedName, MalformedSite, Millis, Position, SiteId, Token};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
 pub use state::{Erasure, Erasures, List, Member, Seat, State};
-pub use statement::{Attestation, Commitment, Presence, SignedHead, Signer};
+pub use statement::{Attestation, Attested, Commitment, Presence, SignedHead, Signer, Work};

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
 use crate::{
-    Admitted, Answer, Application, Attestation, Commitment, Contribution, Courses, Decree, Denial, Digest,
-    ErasureStatus, Lessee, Membership, Millis, Part, Position, Presence, Query, Request, Seal, SignedHead,
-    SiteId, Token,
+    Admitted, Answer, Application, Attestation, Commitment, Contribution, Decree, Denial, Digest,
+    ErasureStatus, Lessee, Millis, Part, Position, Presence, Query, Request, Seal, SignedConfiguration,
+    SignedHead, SiteId, Token,
 };
 
 /// Matches a reply to its call.
@@ -49,13 +49,13 @@ impl ToHub {
         origin: &str,
     ) -> bool {
         match self {
-            Self::Hello(hello) => {
-                hello.head.is_none_or(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
-            }
+            Self::Hello(hello) => hello.is_authentic(hubs, origin),
             Self::Cosign(head) => head.is_by(key, origin),
             Self::Present(presence) => presence.is_by(site, key, origin),
             Self::Attest(attestation) => attestation.is_by(site, key, origin),
-            Self::Call(_, Call::Enrol { commitment, .. }) => commitment.is_by(site, key, origin),
+            Self::Call(_, Call::Enrol { commitment, .. } | Call::RestoreRoster { commitment, .. }) => {
+                commitment.is_by(site, key, origin)
+            }
             Self::Call(_, Call::Govern(Decree::Invite(invitation))) => invitation.is_by(key, origin),
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
@@ -71,8 +71,18 @@ pub struct Hello {
     pub lessee: Lessee,
     /// The newest head that it remembers. If the ledger lacks that head, the ledger was rolled back.
     pub head: Option<SignedHead>,
+    /// The newest configuration that it remembers.
+    pub configuration: Option<Arc<SignedConfiguration>>,
     /// Whether an operator has told it to accept a ledger that was rolled back.
     pub recovering: bool,
+}
+
+impl Hello {
+    /// Whether hubs signed all that it shows.
+    pub fn is_authentic(&self, hubs: &[VerifyingKey], origin: &str) -> bool {
+        self.head.is_none_or(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
+            && (self.configuration.iter()).all(|signed| hubs.iter().any(|hub| signed.is_by(hub, origin)))
+    }
 }
 
 /// What a site can ask of the ledger.
@@ -89,11 +99,11 @@ pub enum Call {
     Query(Query),
     /// Gives an operator's order.
     Govern(Decree),
-    /// Puts back requests that a halted ledger may have lost.
-    Restore(Vec<Request>),
-    /// Puts back the admissions and removals that it may have lost.
-    Reinstate(Membership),
-    /// Ends the site's part in a recovery, and excuses sites that an operator has given up on.
+    /// Puts back requests that the ledger may have lost.
+    RestoreRequests(Vec<Request>),
+    /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them wait for it anew.
+    RestoreRoster { tokens: Vec<Token>, commitment: Commitment },
+    /// Says that the ledger has all that the site remembers, and lets a halt end without the `excused` sites.
     Vouch { excused: Vec<SiteId> },
 }
 
@@ -124,7 +134,7 @@ pub enum ToSite {
     Greeting,
     /// The session begins.
     Welcome(Box<Welcome>),
-    /// The ledger lacks the site's head, and has halted.
+    /// The ledger lacks the site's head, and no operator has told the site to accept that.
     Diverged,
     /// The ledger has grown; `proof` shows that it extends the head last sent.
     Head { head: SignedHead, proof: Vec<Hash> },
@@ -132,20 +142,21 @@ pub enum ToSite {
     Grant { asked_at: Millis, floor: Position, hubs_voting: u32 },
     /// Erasures at this position name the site as a holder.
     Duty { position: Position, requests: Vec<Request> },
+    /// Requests that a hospital took before it was removed. A recovery will not take them on its word, so every
+    /// member keeps them.
+    Inherited(Vec<Request>),
     /// The ledger has the site's attestation for these.
     Attested(Vec<Token>),
     /// The newest version, and the name of this site's contribution to it.
     Version { version: Version, yours: Option<Digest> },
     /// Asks the site to sign the head last sent, together with its roster.
     Roll,
-    /// An operator has changed what is trained.
-    Courses(Courses),
+    /// An operator has changed the membership, or what is trained.
+    Configured(Arc<SignedConfiguration>),
     /// The site's contribution was refused, for this reason.
     Rejected(String),
     /// The outcome of a call.
     Reply(CallId, Reply),
-    /// Hospitals have joined or been removed.
-    Membership(Membership),
     /// An operator has removed the site. It gets duties, and nothing else.
     Removed,
     /// The outcome of an application, after which the link closes.
@@ -153,10 +164,13 @@ pub enum ToSite {
 }
 
 impl ToSite {
-    /// Whether any head in it is signed by `hub`.
+    /// Whether every signature in it is by `hub`.
     pub fn is_authentic(&self, hub: &VerifyingKey, origin: &str) -> bool {
         match self {
-            Self::Welcome(welcome) => welcome.head.is_by(hub, origin),
+            Self::Welcome(welcome) => {
+                welcome.head.is_by(hub, origin) && welcome.configuration.is_by(hub, origin)
+            }
+            Self::Configured(signed) => signed.is_by(hub, origin),
             Self::Head { head, .. } => head.is_by(hub, origin),
             _ => true,
         }
@@ -172,10 +186,14 @@ pub struct Welcome {
     pub proof: Vec<Hash>,
     /// Whether the ledger is halted for a recovery.
     pub halted: bool,
+    /// Whether the ledger has the site's word that it has its whole roster.
+    pub vouched: bool,
+    /// Whether the site has been removed.
+    pub removed: bool,
     /// The length of a lease.
     pub lease_ms: Millis,
-    /// What to train.
-    pub courses: Courses,
+    /// Who belongs, and what to train.
+    pub configuration: Arc<SignedConfiguration>,
     /// The position of the site's last duty.
     pub last_duty: Position,
     /// Every token that the site has ever enrolled.

@@ -26,10 +26,12 @@ pub struct ErasureStatus {
     pub token: Token,
     /// How far it has come.
     pub stage: Stage,
-    /// The holders that have not attested.
+    /// The sites that may hold the patient, and have not attested.
     pub waiting_for: Vec<SiteId>,
     /// Those of them that have been removed from the federation.
     pub removed: Vec<SiteId>,
+    /// Those of them whose rosters are not known, and which may therefore hold anyone.
+    pub unknown: Vec<SiteId>,
     /// When it was accepted.
     pub accepted_ms: u64,
     /// When it was fenced.

@@ -4,7 +4,7 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
 
-use crate::entry::encode;
+use crate::entry::{encode, encoded_bytes};
 use crate::{Digest, Purge, Retirement, SiteId, Token};
 
 /// A node's identity key.
@@ -96,16 +96,77 @@ pub struct Attestation {
     /// The newest head that the site had checked, which ties its word to one history.
     pub head: Head,
     /// What was done.
-    pub purges: Vec<Purge>,
+    pub purges: Vec<Attested>,
     /// The root of [`Attestation::tree`].
     pub root: Hash,
     /// The site's signature over [`Attestation::statement`].
     pub signature: Signature,
 }
 
+/// Patients whose purge was one piece of work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attested {
+    /// The patients.
+    pub tokens: Vec<Token>,
+    /// What was done.
+    pub work: Work,
+}
+
+/// The checkpoints that a purge retired, and their replacements. A signature covers only their digest, so a list
+/// that the ledger has no room for can be left out, and no erasure ever waits for room.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    /// The list itself.
+    Listed(Vec<Retirement>),
+    /// Its digest.
+    Abridged(Digest),
+}
+
+impl Work {
+    /// The same for a list and its abridgement.
+    pub fn digest(&self) -> Digest {
+        match self {
+            Self::Listed(retirements) => Digest::of("tamsin retirements 1", &[&encode(retirements)]),
+            Self::Abridged(digest) => *digest,
+        }
+    }
+
+    pub(crate) fn abridge(&mut self) {
+        *self = Self::Abridged(self.digest());
+    }
+}
+
 impl Attestation {
+    /// The most bytes of purges under one signature.
+    pub const BYTES_MAX: usize = 1 << 20;
+
+    /// Divides `purges` into batches of [`Self::BYTES_MAX`] at most.
+    pub fn batches(purges: Vec<Purge>) -> Vec<Vec<Attested>> {
+        // A purge's list and its patients each get a share, so that any purge fits a batch.
+        const LIST_BYTES_MAX: usize = Attestation::BYTES_MAX / 2;
+        const TOKENS_MAX: usize = Attestation::BYTES_MAX / 4 / size_of::<Token>();
+        let (mut batches, mut room) = (Vec::<Vec<Attested>>::new(), 0);
+        for Purge { tokens, retirements } in purges {
+            let mut work = Work::Listed(retirements);
+            if encoded_bytes(&work) > LIST_BYTES_MAX {
+                work.abridge();
+            }
+            for tokens in tokens.chunks(TOKENS_MAX) {
+                let purge = Attested { tokens: tokens.to_vec(), work: work.clone() };
+                let bytes = encoded_bytes(&purge);
+                if bytes > room {
+                    batches.push(Vec::new());
+                    room = Self::BYTES_MAX;
+                }
+                room -= bytes;
+                batches.last_mut().expect("there is no room without a batch").push(purge);
+            }
+        }
+        batches
+    }
+
     /// Signs for all of `purges` at once.
-    pub fn sign(purges: Vec<Purge>, head: Head, site: SiteId, origin: &str, signer: &Signer) -> Self {
+    pub fn sign(purges: Vec<Attested>, head: Head, site: SiteId, origin: &str, signer: &Signer) -> Self {
         let root = Self::tree(&purges).root();
         Self { head, purges, root, signature: signer.sign(&Self::statement(root, head, site, origin)) }
     }
@@ -124,22 +185,17 @@ impl Attestation {
     }
 
     /// One leaf for each patient.
-    pub fn tree(purges: &[Purge]) -> Tree {
+    pub fn tree(purges: &[Attested]) -> Tree {
         purges
             .iter()
             .flat_map(|purge| {
-                let work = Self::work(&purge.retirements);
+                let work = purge.work.digest();
                 purge.tokens.iter().map(move |&token| Self::leaf(token, work))
             })
             .collect()
     }
 
-    /// Names the checkpoints retired and their replacements.
-    pub fn work(retirements: &[Retirement]) -> Digest {
-        Digest::of("tamsin retirements 1", &[&encode(&retirements)])
-    }
-
-    /// The leaf that ties a patient to that work.
+    /// The leaf that ties a patient to the digest of the work.
     pub fn leaf(token: Token, work: Digest) -> Hash {
         leaf_hash(&encode(&(token, work)))
     }

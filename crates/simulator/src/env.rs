@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use tamsin_protocol::Millis;
+use tamsin_protocol::{Millis, SiteId};
 
 use crate::dice::Dice;
 use crate::network::Network;
@@ -35,6 +35,8 @@ pub(crate) struct Process {
 
 pub(crate) enum Event {
     Start(Node),
+    /// A newcomer hears that it is a site.
+    Admitted(SiteId),
     Hub(Process, hub::Input),
     Site(Process, site::Input),
     Ledger(Process, ledger::Request),

@@ -1,11 +1,9 @@
 //! What goes wrong.
 
-use tamsin_protocol::{Millis, State, Token};
+use tamsin_protocol::Millis;
 
-use crate::Patients;
-use crate::env::{Env, Event, Node};
+use crate::env::{Event, Node};
 use crate::network::Way;
-use crate::oracle::site_id;
 use crate::world::World;
 
 /// A kind of fault. Each ends by itself.
@@ -109,11 +107,11 @@ impl World<'_> {
         0
     }
 
-    fn is_spared(&self, node: Node) -> bool {
+    pub(crate) fn is_spared(&self, node: Node) -> bool {
         self.env.oracle.witness.is_some_and(|witness| node == Node::Site(witness))
     }
 
-    fn crash(&mut self, node: Node, until: Millis) {
+    pub(crate) fn crash(&mut self, node: Node, until: Millis) {
         if self.is_spared(node) || self.env.machine_mut(node).run.take().is_none() {
             return;
         }
@@ -138,61 +136,5 @@ impl World<'_> {
         if !self.is_spared(Node::Site(site)) {
             ways.iter().for_each(|&way| self.env.network.block(site, hub, way, until));
         }
-    }
-
-    fn swap_disk(&mut self, site: usize, until: Millis) {
-        if self.is_spared(Node::Site(site)) {
-            return;
-        }
-        self.crash(Node::Site(site), until);
-        let (backups, oracle) = (&self.backups[site], &mut self.env.oracle);
-        self.disks[site] = backups.get(self.env.dice.index(backups.len() + 1)).cloned().unwrap_or_default();
-        // A copy from an abandoned history can also have patients whom no roster lists.
-        let traces = self.disks[site].traces();
-        let member = oracle.ledger.member(site_id(site));
-        let is_listed = |token: &Token| member.is_some_and(|member| member.roster.contains(&token.0));
-        let strays = traces.tokens().filter(|token| oracle.rolled_back && !is_listed(token)).collect();
-        oracle.excused[site] |= (traces & oracle.promised.accepted) | strays;
-        self.env.note(format_args!("its disk now holds {:?}", self.disks[site].held));
-        self.env.oracle.forgive(&self.disks);
-    }
-
-    /// Nobody can notice a rollback while all who know better are out of reach. So if a site that has
-    /// saved a later head is healthy, it is kept so until the ledger halts, and every promise must hold
-    /// throughout. If none is, only the ledger's own promises must, and the rest once it is recovered.
-    fn roll_back_ledger(&mut self, until: Millis) {
-        let length = self.ledger.entries().len();
-        let length = length - self.env.dice.span(length as u64) as usize;
-        self.ledger.roll_back(&mut self.env, length);
-        let mut state = State::new(&self.env.scenario.charter());
-        self.ledger.entries().iter().for_each(|entry| state.apply(entry));
-
-        self.env.oracle.witness = (0..self.sites.len()).find(|&site| self.can_witness(site, &state));
-        (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
-        self.env.note(format_args!(
-            "the ledger has {length} entries; witness {:?}",
-            self.env.oracle.witness.map(Node::Site)
-        ));
-
-        let oracle = &mut self.env.oracle;
-        (oracle.ledger, oracle.rolled_back) = (state, true);
-        oracle.forgive(&self.disks);
-        if oracle.witness.is_none() {
-            oracle.promised = oracle.in_ledger();
-            oracle.excused.fill(Patients::ALL);
-        }
-    }
-
-    /// Whether a site is a member in good health that knows of more than `ledger` has.
-    fn can_witness(&self, site: usize, ledger: &State) -> bool {
-        let Env { network, now, .. } = &self.env;
-        // In mid-recovery a site is about to let go of what it knows.
-        let process = self.sites[site].as_ref().filter(|process| !process.site.is_recovering());
-        let heads = [self.disks[site].head, process.and_then(|process| process.site.head())];
-        heads.iter().all(|head| head.is_some_and(|signed| !ledger.contains(&signed.head)))
-            && ledger.member(site_id(site)).is_some_and(|member| !member.removed)
-            && self.env.machine(Node::Site(site)).paused_until <= *now
-            && (0..self.hubs.len()).all(|hub| network.is_clear(site, hub, *now))
-            && network.noticed_by <= *now
     }
 }

@@ -1,6 +1,6 @@
 //! Drives a production [`Hub`] as its daemon does.
 
-use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
+use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings};
 use tamsin_protocol::{Answer, Entry, Millis, Position, Query, Reply, State, ToHub, ToSite};
 
 use crate::Patients;
@@ -16,9 +16,17 @@ pub(crate) enum Input {
     Tick,
     Connect(LinkId, usize),
     Message(LinkId, ToHub),
+    /// From somebody who is no site's process, on a link of their own, with the key of this site.
+    Visit(LinkId, usize, Vec<ToHub>),
     Closed(LinkId),
-    Page { entries: Vec<Entry>, pulse: u64 },
-    Outcome { attempt: u64, written: bool },
+    Page {
+        entries: Vec<Entry>,
+        pulse: u64,
+    },
+    Outcome {
+        attempt: u64,
+        written: bool,
+    },
     Merged(Position, Patients),
 }
 
@@ -37,7 +45,14 @@ impl HubProcess {
         let charter = env.scenario.charter();
         let state = State::new(&charter);
         let (index, hubs) = (index as u8 + 1, env.scenario.hubs as u8);
-        let settings = Settings { index, hubs, run: process.run, charter, signer: blank_signer() };
+        let settings = Settings {
+            index,
+            hubs,
+            run: process.run,
+            charter,
+            signer: blank_signer(),
+            quota_bytes: QUOTA_BYTES_DEFAULT,
+        };
         env.soon(TICK_MS, Event::Hub(process, Input::Tick));
         Self {
             process,
@@ -62,6 +77,13 @@ impl HubProcess {
                 self.hub.receive(now, link, message);
             }
             Input::Message(..) => {}
+            Input::Visit(link, site, messages) => {
+                env.note(format_args!("{node:?} gets from a visitor on {link}: {messages:?}"));
+                if matches!(messages[0], ToHub::Hello(_) | ToHub::Apply(_)) {
+                    self.hub.connect(link, site_key(site));
+                }
+                messages.into_iter().for_each(|message| self.hub.receive(now, link, message));
+            }
             Input::Closed(link) => self.hub.disconnect(link),
             Input::Page { entries, pulse } => {
                 if self.reading.take() == Some(self.hub.state().position()) {
@@ -101,6 +123,9 @@ impl HubProcess {
 
     fn carry_out(&mut self, env: &mut Env, output: Output) {
         match output {
+            Output::Send(_, ToSite::Decision(Ok(admitted))) => {
+                env.at(env.now, Event::Admitted(admitted.site))
+            }
             Output::Send(link, message) => {
                 if matches!(message, ToSite::Grant { .. }) {
                     env.oracle.hub_acts();

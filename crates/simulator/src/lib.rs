@@ -11,10 +11,13 @@ mod dice;
 mod env;
 mod faults;
 mod hub;
+mod journal;
 mod ledger;
 mod network;
+mod operator;
 mod oracle;
 mod patients;
+mod rollback;
 mod scenario;
 mod site;
 mod workshop;
@@ -45,6 +48,12 @@ pub struct Tally {
     pub takeovers: u64,
     /// Times that a rolled-back ledger was halted for a recovery.
     pub recoveries: u64,
+    /// Sites that a recovery went on without.
+    pub excuses: u64,
+    /// Hospitals that joined.
+    pub admissions: u64,
+    /// Attempts by a removed hospital to do more than attest.
+    pub intrusions: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -56,6 +65,9 @@ impl std::ops::AddAssign for Tally {
         self.faults += other.faults;
         self.takeovers += other.takeovers;
         self.recoveries += other.recoveries;
+        self.excuses += other.excuses;
+        self.admissions += other.admissions;
+        self.intrusions += other.intrusions;
         self.erasures += other.erasures;
     }
 }

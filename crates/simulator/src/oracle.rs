@@ -3,8 +3,9 @@
 //! An erasure counts as fenced or complete from the instant that the ledger says so, since a client
 //! could be told from then on.
 
-use tamsin_protocol::{Entry, ErasureStatus, Event, SiteId, Stage, State, Token};
+use tamsin_protocol::{Configuration, Decree, Entry, ErasureStatus, Event, SiteId, Stage, State, Token};
 
+use crate::scenario::site_key;
 use crate::workshop::Disk;
 use crate::{Patients, Scenario, Tally};
 
@@ -30,6 +31,12 @@ pub enum Violation {
     FalseAlarm,
     #[error("{0} lacks the confirmed records of {1:?}, and does not say so")]
     SilentLoss(SiteId, Patients),
+    #[error("the erasure of {1:?} is complete without {0}, which held them")]
+    HolderOmitted(SiteId, Patients),
+    #[error("a recovery lost a change of membership or of model that a site knew of")]
+    ConfigurationLost,
+    #[error("the ledger took more than what was owed from {0}, which was removed")]
+    Trespass(SiteId),
     #[error("the faults are long over, but {0}")]
     Stuck(String),
     #[error("the code panicked")]
@@ -61,7 +68,7 @@ impl Told {
         self.complete |= other.complete;
     }
 
-    fn keep(&mut self, patients: Patients) {
+    pub fn keep(&mut self, patients: Patients) {
         self.accepted &= patients;
         self.fenced &= patients;
         self.complete &= patients;
@@ -84,8 +91,18 @@ pub(crate) struct Oracle {
     pub acknowledged: Patients,
     /// By site: loads that were acknowledged.
     pub confirmed: Vec<Patients>,
-    /// By site: patients on its disk through no fault of the protocol, who must only never be served.
-    pub excused: Vec<Patients>,
+    /// By site: everyone on its roster, in any history.
+    pub enrolled: Vec<Patients>,
+    /// By site: erased patients whom a backup has brought back. The site must purge them before it takes part.
+    pub restored: Vec<Patients>,
+    /// By site: patients whose enrolment the ledger has lost with no copy at hand, and has yet to be told of again.
+    pub forgotten: Vec<Patients>,
+    /// By site: whether it was removed, in any history.
+    pub removed: Vec<bool>,
+    /// By site: whether an operator has ever said to recover without it.
+    pub given_up: Vec<bool>,
+    /// What the witness of the last rollback knew, until the ledger resumes.
+    pub owed_configuration: Option<Configuration>,
     pub rolled_back: bool,
     /// A site that knows of a rollback which the ledger has yet to halt for. Faults spare it.
     pub witness: Option<usize>,
@@ -102,7 +119,12 @@ impl Oracle {
             told: Told::default(),
             acknowledged: Patients::default(),
             confirmed: vec![Patients::default(); scenario.sites],
-            excused: vec![Patients::default(); scenario.sites],
+            enrolled: vec![Patients::default(); scenario.sites],
+            restored: vec![Patients::default(); scenario.sites],
+            forgotten: vec![Patients::default(); scenario.sites],
+            removed: vec![false; scenario.sites],
+            given_up: vec![false; scenario.sites],
+            owed_configuration: None,
             rolled_back: false,
             witness: None,
             violation: None,
@@ -115,9 +137,14 @@ impl Oracle {
     }
 
     pub fn committed(&mut self, entry: &Entry, tally: &mut Tally) {
-        let was_halted = self.ledger.is_halted();
+        let (was_halted, before) = (self.ledger.is_halted(), self.in_ledger());
+        entry.events.iter().for_each(|event| self.judge(event, tally));
         self.ledger.apply(entry);
-        self.promised.add(self.in_ledger());
+        let after = self.in_ledger();
+        // An erasure that has gained a holder is open again.
+        self.promised.complete -= before.complete - after.complete;
+        self.promised.add(after);
+        (after.complete - before.complete).tokens().for_each(|token| self.check_holders(token));
         if let Some(&Event::Lead { run, .. }) = entry.events.last() {
             tally.takeovers += u64::from(self.leader.replace(run) != Some(run));
         }
@@ -125,9 +152,64 @@ impl Oracle {
         if self.ledger.is_halted() && !self.rolled_back {
             self.violation = Some(Violation::FalseAlarm);
         }
-        self.witness.take_if(|_| self.ledger.is_halted());
-        if !entry.events.iter().all(|event| matches!(event, Event::Found(_) | Event::Lead { .. })) {
+        self.witness.take_if(|_| entry.events.iter().any(|event| matches!(event, Event::Halt { .. })));
+        if !entry.events.iter().all(|event| {
+            matches!(event, Event::Found(_) | Event::Lead { .. } | Event::Doubt { .. } | Event::Reinstate(_))
+        }) {
             self.hub_acts();
+        }
+    }
+
+    /// Judges an event by the ledger before it.
+    fn judge(&mut self, event: &Event, tally: &mut Tally) {
+        let index = |site: &SiteId| usize::from(site.0) - 1;
+        match event {
+            Event::Erase { site, .. } | Event::Confirm { site, .. } | Event::Govern { site, .. }
+                if self.knows_removed(index(site)) =>
+            {
+                self.violation = Some(Violation::Trespass(*site));
+            }
+            Event::Attest { site, attestation }
+                if attestation.tokens().any(|token| !self.enrolled[index(site)].has(token)) =>
+            {
+                self.violation = Some(Violation::Trespass(*site));
+            }
+            Event::Enrol { site, tokens, .. } => {
+                self.enrolled[index(site)] |= tokens.iter().copied().collect()
+            }
+            Event::Govern { decree: Decree::Remove(site), .. } => self.removed[index(site)] = true,
+            Event::Excuse { .. } => tally.excuses += 1,
+            Event::Resume => {
+                let Some(owed) = self.owed_configuration.take() else { return };
+                let kept = self.ledger.configuration();
+                let is_removed = |key| kept.removals.iter().any(|removal| removal.key == key);
+                let whole = kept.admissions.len() >= owed.admissions.len()
+                    && owed.removals.iter().all(|removal| is_removed(removal.key))
+                    && kept.revision >= owed.revision;
+                self.violation = self.violation.take().or((!whole).then_some(Violation::ConfigurationLost));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the ledger says that a site was removed, or is about to be told so.
+    pub fn knows_removed(&self, site: usize) -> bool {
+        let key = site_key(site).to_bytes();
+        self.ledger.member(site_id(site)).is_some_and(|member| member.removed)
+            || self
+                .owed_configuration
+                .iter()
+                .flat_map(|owed| &owed.removals)
+                .any(|removal| removal.key == key)
+    }
+
+    /// A certificate names the sites that attested.
+    fn check_holders(&mut self, token: Token) {
+        for site in 0..self.confirmed.len() {
+            if !self.ledger.erasures().attestations(token).any(|(attester, _)| attester == site_id(site)) {
+                let omitted = (self.confirmed[site] - self.forgotten[site]) & [token].into_iter().collect();
+                self.forbid(omitted, |patients| Violation::HolderOmitted(site_id(site), patients));
+            }
         }
     }
 
@@ -140,7 +222,7 @@ impl Oracle {
 
     pub fn acknowledged(&mut self, patients: Patients, disk: &Disk) {
         self.acknowledged |= patients;
-        let saved: Patients = disk.requests.iter().map(|request| request.token).collect();
+        let saved = disk.journal.requested();
         let in_ledger = if self.rolled_back { Patients::ALL } else { self.promised.accepted };
         self.forbid(patients - (saved & in_ledger), Violation::NotDurable);
     }
@@ -163,10 +245,10 @@ impl Oracle {
 
     /// A site asks for a lease or offers a contribution.
     pub fn takes_part(&mut self, site: usize, disk: &Disk) {
-        if !self.rolled_back {
-            let lingering = disk.held & self.promised.complete;
-            self.forbid(lingering, |patients| Violation::UnpurgedBackup(site_id(site), patients));
-        }
+        let lingering = disk.held & self.promised.complete & self.in_ledger().complete;
+        self.forbid(lingering - self.forgotten[site], |patients| {
+            Violation::UnpurgedBackup(site_id(site), patients)
+        });
     }
 
     /// The checks that follow every step.
@@ -174,17 +256,9 @@ impl Oracle {
         self.forbid(exposed & self.promised.fenced, |patients| {
             Violation::ServesFenced(site_id(site), patients)
         });
-        let kept = (disk.traces() & self.promised.complete) - self.excused[site];
+        self.restored[site] &= disk.traces();
+        let kept = (disk.traces() & self.promised.complete) - self.restored[site] - self.forgotten[site];
         self.forbid(kept, |patients| Violation::KeepsErased(site_id(site), patients));
-    }
-
-    /// Releases the promises of which every copy is gone: from the ledger and from all the sites' disks.
-    pub fn forgive(&mut self, disks: &[Disk]) {
-        let saved: Patients =
-            disks.iter().flat_map(|disk| &disk.requests).map(|request| request.token).collect();
-        let remembered = saved | self.in_ledger().accepted;
-        self.acknowledged &= remembered;
-        self.promised.keep(remembered);
     }
 
     fn forbid(&mut self, patients: Patients, violation: impl FnOnce(Patients) -> Violation) {

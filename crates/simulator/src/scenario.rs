@@ -10,6 +10,7 @@ use crate::Fault;
 use crate::dice::Dice;
 
 const SITES_MAX: usize = 5;
+pub(crate) const ORIGIN: &str = "simulation";
 
 /// What is simulated. Times are the longest of their kind; each instance is drawn at random.
 #[derive(Clone, Debug)]
@@ -20,6 +21,8 @@ pub struct Scenario {
     pub hubs: usize,
     /// How many sites.
     pub sites: usize,
+    /// How many of them are founders. The others join in turn.
+    pub founders: usize,
     /// How many patients. The fewer, the more often a load and an erasure meet.
     pub patients: u64,
     /// The length of a lease.
@@ -30,6 +33,8 @@ pub struct Scenario {
     pub request_gap_ms: Millis,
     /// Whether operators change recipes and remove hospitals.
     pub governed: bool,
+    /// Whether removed hospitals try to do more than attest.
+    pub hostile: bool,
     /// A message's time on the network, or to or from the ledger.
     pub latency_ms: Millis,
     /// A disk write, a merge or a prediction.
@@ -52,15 +57,18 @@ impl Scenario {
     /// The scenario that a seed stands for.
     pub fn of(seed: u64) -> Self {
         let mut dice = Dice::new(seed, 0);
+        let sites = dice.pick(&[1, 2, 2, 3, 3, 4, SITES_MAX]);
         let scenario = Self {
             seed,
             hubs: dice.pick(&[1, 3, 3, 3, 5]),
-            sites: dice.pick(&[1, 2, 2, 3, 3, 4, SITES_MAX]),
+            sites,
+            founders: if dice.one_in(4) { 1 + dice.index(sites) } else { sites },
             patients: dice.pick(&[8, 24, 64]),
             lease_ms: dice.pick(&[1_000, 2_000, 5_000]),
             duration_ms: dice.pick(&[10_000, 15_000, 25_000]),
             request_gap_ms: dice.pick(&[400, 1_000, 2_000]),
             governed: dice.one_in(4),
+            hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
             chore_ms: dice.pick(&[2, 50, 1_500]),
             training_ms: dice.pick(&[10, 500, 3_000, 14_000]),
@@ -74,6 +82,8 @@ impl Scenario {
             scenario.losing_a_minority()
         } else if dice.one_in(16) {
             scenario.rolling_back()
+        } else if dice.one_in(8) {
+            scenario.recovering_short_handed()
         } else {
             scenario
         }
@@ -93,6 +103,23 @@ impl Scenario {
         }
     }
 
+    /// Rollbacks while sites are down for longer than a recovery takes, and while operators change things.
+    fn recovering_short_handed(self) -> Self {
+        Self {
+            sites: self.sites.max(3),
+            lease_ms: 1_000,
+            duration_ms: 25_000,
+            request_gap_ms: 400,
+            governed: true,
+            chore_ms: self.chore_ms.min(50),
+            training_ms: self.training_ms.min(500),
+            faults: vec![Fault::RollBackLedger, Fault::CrashSite, Fault::CrashSite, Fault::SwapDisk],
+            fault_gap_ms: 4_000,
+            fault_ms: 12_000,
+            ..self
+        }
+    }
+
     /// The one failure that must not cost a single prediction, at the default lease.
     fn losing_a_minority(self) -> Self {
         Self {
@@ -108,8 +135,8 @@ impl Scenario {
     }
 
     pub(crate) fn charter(&self) -> Charter {
-        let sites = (0..self.sites).map(site_key).collect();
-        Charter { origin: "simulation".into(), sites, course: course(0), lease_ms: self.lease_ms }
+        let sites = (0..self.founders).map(site_key).collect();
+        Charter { origin: ORIGIN.into(), sites, course: course(0), lease_ms: self.lease_ms }
     }
 }
 
@@ -119,10 +146,13 @@ pub(crate) fn course(seed: u64) -> Course {
 }
 
 pub(crate) fn site_key(site: usize) -> VerifyingKey {
-    static KEYS: LazyLock<[VerifyingKey; SITES_MAX]> = LazyLock::new(|| {
-        std::array::from_fn(|site| SigningKey::from_bytes(&[site as u8; 32]).verifying_key())
-    });
+    static KEYS: LazyLock<[VerifyingKey; SITES_MAX]> =
+        LazyLock::new(|| std::array::from_fn(|site| signing_key(site).verifying_key()));
     KEYS[site]
+}
+
+pub(crate) fn signing_key(site: usize) -> SigningKey {
+    SigningKey::from_bytes(&[site as u8; 32])
 }
 
 /// Links check signatures, not the state machines, and real ones would be most of a simulation's cost.

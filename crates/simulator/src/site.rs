@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tamsin_protocol::hub::LinkId;
-use tamsin_protocol::site::{Errand, Outcome, Output, Settings, Site};
+use tamsin_protocol::site::{Errand, Note, Outcome, Output, Settings, Site};
 use tamsin_protocol::{
-    Answer, CallId, Holding, Lessee, Millis, Position, Reply, Request, SignedHead, SiteId, ToHub, ToSite,
-    Token,
+    Answer, CallId, Holding, Lessee, Millis, Position, Reply, SignedHead, SiteId, ToHub, ToSite, Token,
 };
 
 use crate::Patients;
@@ -22,7 +21,10 @@ pub(crate) enum Input {
     Message(LinkId, ToSite),
     Closed(LinkId),
     Submit(Errand),
-    Recover,
+    /// An operator consents to a recovery, without these sites.
+    Recover(Vec<SiteId>),
+    /// The journal has been read, for the session on this link.
+    Recalled(LinkId),
     /// The oldest save is durable.
     Saved,
     Load(Vec<(Token, Option<Holding>)>),
@@ -48,7 +50,7 @@ struct Installed {
 /// A write on its way to the disk.
 struct Save {
     head: SignedHead,
-    requests: Vec<Request>,
+    notes: Vec<Note>,
     then: Option<(CallId, Outcome)>,
 }
 
@@ -88,7 +90,7 @@ impl SiteProcess {
         Self {
             index,
             process,
-            site: Site::new(settings, disk.head),
+            site: Site::new(settings, disk.journal.memory.clone()),
             workshop: Workshop::default(),
             links: vec![None; env.scenario.hubs],
             greeted_by: None,
@@ -126,7 +128,12 @@ impl SiteProcess {
             Input::Message(link, message) => self.receive(env, disk, link, message),
             Input::Closed(link) => self.drop_link(env, link),
             Input::Submit(errand) => self.submit(env, errand),
-            Input::Recover => self.site.recover(Vec::new()),
+            Input::Recover(excused) => self.site.recover(excused),
+            Input::Recalled(link) if self.greeted_by == Some(link) => {
+                self.save(env, disk, self.saves.len());
+                self.site.recalled(disk.journal.requests.clone());
+            }
+            Input::Recalled(_) => {}
             Input::Saved => self.save(env, disk, 1),
             Input::Load(enrolled) => {
                 let holdings = self.workshop.load(disk, enrolled);
@@ -177,10 +184,6 @@ impl SiteProcess {
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
-            // The rules are about to read the saved requests, and the daemon first waits for its journal.
-            if matches!(&message, ToSite::Welcome(welcome) if welcome.halted) {
-                self.save(env, disk, self.saves.len());
-            }
             self.site.receive(env.clock(node), message, disk);
         } else if message == ToSite::Greeting {
             self.greeted_by.into_iter().for_each(|old| self.drop_link(env, old));
@@ -192,8 +195,8 @@ impl SiteProcess {
     /// Makes the oldest `count` saves durable.
     fn save(&mut self, env: &mut Env, disk: &mut Disk, count: usize) {
         for _ in 0..count {
-            let Some(Save { head, requests, then }) = self.saves.pop_front() else { return };
-            disk.save(head, &requests);
+            let Some(Save { head, notes, then }) = self.saves.pop_front() else { return };
+            disk.journal.save(head, &notes);
             then.into_iter().for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
         }
     }
@@ -243,7 +246,7 @@ impl SiteProcess {
         }
     }
 
-    fn carry_out(&mut self, env: &mut Env, disk: &Disk, output: Output) {
+    fn carry_out(&mut self, env: &mut Env, disk: &mut Disk, output: Output) {
         let chore_ms = env.scenario.chore_ms;
         match output {
             Output::Send(message) => {
@@ -257,8 +260,12 @@ impl SiteProcess {
             }
             Output::Hangup => self.greeted_by.into_iter().for_each(|link| self.drop_link(env, link)),
             Output::Finish(id, outcome) => self.finish(env, disk, id, outcome),
-            Output::Save { head, requests, then } => {
-                self.saves.push_back(Save { head, requests, then });
+            Output::Remember(configuration) => disk.journal.memory.configuration = Some(configuration),
+            Output::Recall => {
+                self.greeted_by.iter().for_each(|&link| self.soon(env, chore_ms, Input::Recalled(link)))
+            }
+            Output::Save { head, notes, then } => {
+                self.saves.push_back(Save { head, notes, then });
                 self.soon(env, chore_ms, Input::Saved);
             }
             Output::Follow(courses) => self.workshop.follow(courses.serving.recipe.name()),
@@ -268,7 +275,7 @@ impl SiteProcess {
                     self.soon(env, chore_ms, Input::RollBack);
                 }
             }
-            Output::Attested(_) | Output::Remember(_) => {}
+            Output::Attested(_) => {}
             Output::Install { version, until, .. } => {
                 self.retire(env);
                 let (position, model) = (version.position, Patients::in_model(&version.parts));

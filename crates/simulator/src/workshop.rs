@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tamsin_protocol::holding::{Load, RowHash};
-use tamsin_protocol::{
-    Contribution, Digest, Holding, Manifest, Membership, Purge, Request, ShardHead, SignedHead, Token, site,
-};
+use tamsin_protocol::{Contribution, Digest, Holding, Manifest, Purge, ShardHead, Token, site};
 
 use crate::Patients;
+use crate::journal::Journal;
 
 /// What survives a crash, and what a backup copies.
 #[derive(Clone, Default)]
@@ -19,16 +18,10 @@ pub(crate) struct Disk {
     pub held: Patients,
     /// Whom its checkpoints saw.
     pub trained: Patients,
-    pub head: Option<SignedHead>,
-    pub requests: Vec<Request>,
+    pub journal: Journal,
 }
 
 impl Disk {
-    pub fn save(&mut self, head: SignedHead, requests: &[Request]) {
-        self.head = Some(head);
-        self.requests.extend(requests);
-    }
-
     /// Everyone of whom any file has a trace.
     pub fn traces(&self) -> Patients {
         self.held | self.trained
@@ -42,15 +35,6 @@ impl site::Disk for Disk {
 
     fn holding(&self, token: Token) -> Option<Holding> {
         self.records.get(&token).copied()
-    }
-
-    /// Simulated sites forget removals, as a site with a wiped disk does.
-    fn membership(&self) -> Membership {
-        Membership::default()
-    }
-
-    fn requests(&self) -> Vec<Request> {
-        self.requests.clone()
     }
 }
 

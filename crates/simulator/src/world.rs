@@ -1,6 +1,6 @@
 //! One simulation: clients and faults for a while, then calm until everything has completed.
 
-use tamsin_protocol::site::{Errand, Trouble};
+use tamsin_protocol::site::Errand;
 use tamsin_protocol::{Decree, Millis, Query};
 
 use crate::env::{Env, Event, Node};
@@ -14,8 +14,6 @@ use crate::{Patients, Scenario, Tally, Violation};
 
 /// How long after the last fault has ended everything must be complete: several of the slowest retrains.
 const HEALING_MS: Millis = 90_000;
-/// How often the operator takes backups, looks for trouble and checks whether all is done.
-const ROUNDS_MS: Millis = 500;
 /// More steps than this can only be nodes answering each other for ever.
 const STEPS_MAX: u64 = 2_000_000;
 
@@ -27,11 +25,13 @@ pub(crate) struct World<'t> {
     pub sites: Vec<Option<SiteProcess>>,
     pub disks: Vec<Disk>,
     pub backups: Vec<Vec<Disk>>,
+    /// How many sites have been founded or have joined.
+    pub admitted: usize,
 }
 
 impl<'t> World<'t> {
     pub fn new(scenario: Scenario, trace: Option<&'t mut dyn FnMut(String)>) -> Self {
-        let Scenario { hubs, sites, .. } = scenario;
+        let Scenario { hubs, sites, founders, .. } = scenario;
         Self {
             env: Env::new(scenario, trace),
             ledger: Ledger::new(hubs),
@@ -39,6 +39,7 @@ impl<'t> World<'t> {
             sites: (0..sites).map(|_| None).collect(),
             disks: vec![Disk::default(); sites],
             backups: vec![Vec::new(); sites],
+            admitted: founders,
         }
     }
 
@@ -47,7 +48,7 @@ impl<'t> World<'t> {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        (0..self.hubs.len()).map(Node::Hub).chain((0..self.sites.len()).map(Node::Site))
+        (0..self.hubs.len()).map(Node::Hub).chain((0..self.admitted).map(Node::Site))
     }
 
     pub fn run(&mut self) -> Result<Tally, Violation> {
@@ -98,7 +99,14 @@ impl<'t> World<'t> {
                 let process = self.sites[site].as_mut().expect("only live processes get input");
                 process.handle(env, &mut self.disks[site], input);
             }
-            Event::Ledger(from, request) => self.ledger.handle(env, from, request),
+            Event::Admitted(site) => self.admit(site),
+            Event::Ledger(from, request) => {
+                let length = self.ledger.entries().len();
+                self.ledger.handle(env, from, request);
+                if env.oracle.rolled_back && self.ledger.entries().len() > length {
+                    self.forgive();
+                }
+            }
             Event::Client if busy => self.client(),
             Event::Fault if busy && !env.scenario.faults.is_empty() => {
                 let fault = env.dice.pick(&env.scenario.faults);
@@ -107,7 +115,7 @@ impl<'t> World<'t> {
                 self.env.at(next, Event::Fault);
             }
             Event::Client | Event::Fault => {}
-            Event::Operator => self.operator(busy),
+            Event::Operator => self.operate(busy),
         }
     }
 
@@ -133,24 +141,7 @@ impl<'t> World<'t> {
         self.env.soon(self.env.scenario.request_gap_ms, Event::Client);
     }
 
-    fn operator(&mut self, busy: bool) {
-        for site in 0..self.sites.len() {
-            if busy && self.env.dice.one_in(4) {
-                self.backups[site].push(self.disks[site].clone());
-            }
-            let Some(process) = &self.sites[site] else { continue };
-            let alarmed = matches!(process.site.trouble(), Some(Trouble::Diverged | Trouble::Forked));
-            if alarmed && !self.env.oracle.rolled_back {
-                self.env.oracle.violation = Some(Violation::FalseAlarm);
-            }
-            if alarmed && !process.site.is_recovering() && self.env.dice.one_in(2) {
-                self.tell(site, site::Input::Recover);
-            }
-        }
-        self.env.at(self.now() + ROUNDS_MS, Event::Operator);
-    }
-
-    fn tell(&mut self, site: usize, input: site::Input) {
+    pub fn tell(&mut self, site: usize, input: site::Input) {
         if let Some(process) = self.env.process(Node::Site(site)) {
             self.env.at(self.now(), Event::Site(process, input));
         }
@@ -175,15 +166,18 @@ impl<'t> World<'t> {
         let erasures = oracle.in_ledger();
         let open = (oracle.acknowledged | erasures.accepted) - erasures.complete;
         if oracle.ledger.is_halted() {
-            return Some(format!("the ledger waits for {:?} to vouch", oracle.ledger.awaiting_vouch()));
+            return Some(format!(
+                "the ledger waits for {:?} to vouch",
+                Vec::from_iter(oracle.ledger.awaited())
+            ));
         }
         if !open.is_empty() {
             return Some(format!("the erasures of {open:?} are not complete"));
         }
-        let is_member = |site| oracle.ledger.member(site_id(site)).is_some_and(|member| !member.removed);
+        let is_member = |site| oracle.ledger.belongs(site_id(site));
         let members = (0..self.sites.len()).filter(|&site| is_member(site));
         let everyone = members.fold(Patients::default(), |everyone, site| everyone | self.disks[site].held);
-        self.sites.iter().enumerate().find_map(|(site, process)| {
+        self.sites.iter().enumerate().take(self.admitted).find_map(|(site, process)| {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
             let Some(process) = process else { return Some(format!("{id} is down")) };
             let serving = process.serving(&self.env);

@@ -13,6 +13,7 @@ fn ten_thousand_seeds_keep_every_promise() {
         );
     }
     assert!(tally.erasures > 50_000 && tally.takeovers > 20_000 && tally.recoveries > 1_000, "{tally:?}");
+    assert!(tally.excuses > 500 && tally.admissions > 500 && tally.intrusions > 1_000, "{tally:?}");
 }
 
 #[test]

@@ -10,10 +10,10 @@ use std::time::Duration;
 use tamsin_learn::Learner;
 use tamsin_lineage::{Report, Workshop};
 use tamsin_node::clock;
-use tamsin_protocol::site::{Disk, Errand, Outcome, Output, Site, Trouble};
+use tamsin_protocol::site::{Disk, Errand, Note, Outcome, Output, Site, Trouble};
 use tamsin_protocol::{
-    CallId, Course, Courses, Digest, Holding, Layout, Membership, Position, Reply, Request, SignedHead,
-    ToHub, ToSite, Token,
+    CallId, Course, Courses, Digest, Holding, Layout, Position, Reply, Request, SignedHead, ToHub, ToSite,
+    Token,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
@@ -33,39 +33,22 @@ pub(crate) enum Input {
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),
     Errand(Errand, Waiter),
+    Recalled(LinkId, Vec<Request>),
     Report(Report),
     Released(Position),
     Layout(Option<Layout>),
     With(Box<dyn FnOnce(&mut Site) + Send>),
 }
 
-struct Save {
-    head: SignedHead,
-    requests: Vec<Request>,
-    then: Option<(Waiter, Outcome)>,
-    _unwritten: Arc<()>,
+/// For the journal's thread, which takes them in order.
+enum Chore {
+    Save { head: Box<SignedHead>, notes: Vec<Note>, then: Option<(Waiter, Outcome)> },
+    Recall(LinkId),
 }
 
-/// What the rules read from the disk: the workshop's holdings, and the journal.
+/// What the rules read from the disk.
 struct SiteDisk {
     workshop: Arc<Workshop>,
-    requests_path: PathBuf,
-    /// Shared with every [`Save`] that has not reached the journal yet.
-    unwritten: Arc<()>,
-    data_dir: PathBuf,
-    membership: Membership,
-}
-
-impl SiteDisk {
-    /// This waits for the disk on the driver's thread, but only when a hospital has joined or left.
-    fn remember(&mut self, membership: Membership) {
-        if membership.changes() > self.membership.changes() {
-            if let Err(error) = journal::write_membership(&self.data_dir, &membership) {
-                tracing::error!(%error, "cannot save who has joined or left; restart the site to try again");
-            }
-            self.membership = membership;
-        }
-    }
 }
 
 impl Disk for SiteDisk {
@@ -76,26 +59,14 @@ impl Disk for SiteDisk {
     fn holding(&self, token: Token) -> Option<Holding> {
         self.workshop.holding(token)
     }
-
-    fn requests(&self) -> Vec<Request> {
-        // A request still on its way to the journal is about to be acknowledged, so a recovery needs it too.
-        while Arc::strong_count(&self.unwritten) > 1 {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        // To go on would be to vouch for a ledger that may lack them.
-        journal::read_requests(&self.requests_path).expect("a site that cannot read its journal must stop")
-    }
-
-    fn membership(&self) -> Membership {
-        self.membership.clone()
-    }
 }
 
 pub(crate) struct Driver {
     rules: Site,
     disk: SiteDisk,
     installer: Installer,
-    saves: std::sync::mpsc::Sender<Save>,
+    chores: std::sync::mpsc::Sender<Chore>,
+    data_dir: PathBuf,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
     last_leader: Arc<AtomicU8>,
     waiters: HashMap<CallId, Waiter>,
@@ -115,21 +86,15 @@ impl Driver {
         site: &crate::Site,
         rules: Site,
         journal: Journal,
-        membership: Membership,
         inbox: mpsc::UnboundedReceiver<Input>,
     ) -> io::Result<()> {
-        let (saves, queue) = std::sync::mpsc::channel();
+        let (chores, queue) = std::sync::mpsc::channel();
         let driver = Self {
             rules,
-            disk: SiteDisk {
-                workshop: Arc::clone(&site.workshop),
-                requests_path: journal.requests_path().into(),
-                unwritten: Arc::default(),
-                data_dir: site.config.data_dir.clone(),
-                membership,
-            },
+            disk: SiteDisk { workshop: Arc::clone(&site.workshop) },
             installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
-            saves,
+            chores,
+            data_dir: site.config.data_dir.clone(),
             leader: None,
             last_leader: Arc::clone(&site.last_leader),
             waiters: HashMap::new(),
@@ -140,7 +105,10 @@ impl Driver {
             folder: site.config.folder.clone(),
             logged_trouble: None,
         };
-        std::thread::Builder::new().name("journal".into()).spawn(move || save_all(journal, &queue))?;
+        let inputs = site.inputs.clone();
+        std::thread::Builder::new()
+            .name("journal".into())
+            .spawn(move || keep_journal(journal, &queue, &inputs))?;
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new()
             .name("driver".into())
@@ -177,7 +145,8 @@ impl Driver {
                 self.rules.receive(clock::now(), *message, &self.disk);
             }
             Input::Disconnected(link) if Some(link) == leader => self.hang_up(),
-            Input::Message(..) | Input::Disconnected(_) => {}
+            Input::Recalled(link, requests) if Some(link) == leader => self.rules.recalled(requests),
+            Input::Message(..) | Input::Disconnected(_) | Input::Recalled(..) => {}
             Input::Errand(errand, waiter) => {
                 _ = self.waiters.insert(self.rules.submit(clock::now(), errand), waiter)
             }
@@ -207,12 +176,19 @@ impl Driver {
                 Output::Finish(id, outcome) => {
                     _ = self.waiters.remove(&id).map(|waiter| waiter.send(outcome))
                 }
-                Output::Save { head, requests, then } => {
+                Output::Save { head, notes, then } => {
                     let then = then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
-                    let _unwritten = Arc::clone(&self.disk.unwritten);
-                    _ = self.saves.send(Save { head, requests, then, _unwritten });
+                    _ = self.chores.send(Chore::Save { head: Box::new(head), notes, then });
                 }
-                Output::Remember(membership) => self.disk.remember(membership),
+                Output::Recall => {
+                    self.leader.iter().for_each(|&(link, _)| _ = self.chores.send(Chore::Recall(link)))
+                }
+                // This waits for the disk on the driver's thread, but only when an operator has changed something.
+                Output::Remember(configuration) => {
+                    if let Err(error) = journal::write_configuration(&self.data_dir, &configuration) {
+                        tracing::error!(%error, "cannot save the configuration; restart the site to try again");
+                    }
+                }
                 Output::Follow(courses) => {
                     self.courses = Some(courses);
                     self.follow();
@@ -271,20 +247,34 @@ impl Driver {
 }
 
 /// Saves all that is waiting with one write, and only then lets the clients hear.
-fn save_all(mut journal: Journal, queue: &std::sync::mpsc::Receiver<Save>) {
-    while let Ok(Save { mut head, mut requests, then, _unwritten }) = queue.recv() {
-        let mut waiters = Vec::from_iter(then);
-        for later in queue.try_iter() {
-            head = later.head;
-            requests.extend(later.requests);
-            waiters.extend(later.then);
+fn keep_journal(
+    mut journal: Journal,
+    queue: &std::sync::mpsc::Receiver<Chore>,
+    inputs: &mpsc::UnboundedSender<Input>,
+) {
+    while let Ok(first) = queue.recv() {
+        let (mut newest, mut batch, mut waiters, mut recall) = (None, Vec::new(), Vec::new(), None);
+        for chore in [first].into_iter().chain(queue.try_iter()) {
+            match chore {
+                Chore::Save { head, notes, then } => {
+                    newest = Some(*head);
+                    batch.extend(notes);
+                    waiters.extend(then);
+                }
+                Chore::Recall(link) => recall = Some(link),
+            }
         }
-        let saved = journal.save(head, &requests, !waiters.is_empty());
+        let saved = newest.map_or(Ok(()), |head| journal.save(head, &batch, !waiters.is_empty()));
         let failure = saved.err().map(|error| format!("this site cannot write its journal: {error}"));
         failure.iter().for_each(|failure| tracing::error!("{failure}"));
         for (waiter, outcome) in waiters {
             _ = waiter
                 .send(failure.clone().map_or(outcome, |failure| Outcome::Reply(Reply::Unavailable(failure))));
+        }
+        if let Some(link) = recall {
+            // To go on would be to vouch for a ledger that may lack them.
+            let requests = journal.requests().expect("a site that cannot read its journal must stop");
+            _ = inputs.send(Input::Recalled(link, requests));
         }
     }
 }

@@ -1,5 +1,5 @@
-//! The site's own memory of the ledger: its newest head, the erasure requests that it has seen, and who
-//! has joined or left.
+//! The site's own memory of the ledger: its newest head and configuration, and notes of the erasure requests
+//! that it has seen and the patients whom it has enrolled.
 //!
 //! The head exposes a ledger that was rolled back; the rest is what such a ledger is recovered
 //! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record hit.
@@ -9,19 +9,21 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Membership, Request, SignedHead};
+use tamsin_protocol::site::{Memory, Note};
+use tamsin_protocol::{Request, SignedConfiguration, SignedHead, encoded_bytes};
 
 use crate::StartError;
 
 /// The first byte of every record.
-const FORMAT: u8 = 1;
-const MEMBERSHIP: &str = "journal/membership";
+const FORMAT: u8 = 2;
+const CONFIGURATION: &str = "configuration";
 const CHECKSUM_BYTES: usize = 8;
-const REQUEST_BYTES: usize = 36;
-/// Requests that nobody waits for are synced once there are this many bytes of them.
+const NOTE_BYTES: usize = 36;
+/// Notes that nobody waits for are synced once there are this many bytes of them.
 const UNSYNCED_BYTES_MAX: usize = 64 << 10;
 /// A block each, so that a torn write of one slot cannot touch another.
 const SLOT_BYTES: usize = 4_096;
@@ -32,16 +34,16 @@ const LAZY_SLOT: u64 = 2;
 struct Slot {
     sequence: u64,
     head: SignedHead,
-    /// The bytes of requests that were not durable yet. The head counts only if they turned out to be.
+    /// The bytes of notes that were not durable yet. The head counts only if they turned out to be.
     unsynced: Range<u64>,
 }
 
 pub(crate) struct Journal {
     heads: File,
-    requests: File,
-    requests_path: PathBuf,
+    notes: File,
+    notes_path: PathBuf,
     /// How much of the file is durable.
-    requests_end: u64,
+    notes_end: u64,
     /// The records after that. A failed sync may drop them from the cache, so they are then written again.
     unsynced: Vec<u8>,
     /// How much of `unsynced` has been written.
@@ -52,60 +54,64 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    pub(crate) fn open(data_dir: &Path) -> Result<(Self, Option<SignedHead>), StartError> {
+    pub(crate) fn open(data_dir: &Path) -> Result<(Self, Memory), StartError> {
         let dir = data_dir.join("journal");
         Self::open_in(&dir).map_err(|error| StartError::Journal(dir, error))
     }
 
-    fn open_in(dir: &Path) -> io::Result<(Self, Option<SignedHead>)> {
+    fn open_in(dir: &Path) -> io::Result<(Self, Memory)> {
         fs::create_dir_all(dir)?;
         let open =
             |path: &Path| File::options().read(true).write(true).create(true).truncate(false).open(path);
-        let (heads_path, requests_path) = (dir.join("heads"), dir.join("requests"));
-        let (heads, requests) = (open(&heads_path)?, open(&requests_path)?);
+        let (heads_path, notes_path) = (dir.join("heads"), dir.join("notes"));
+        let (heads, notes) = (open(&heads_path)?, open(&notes_path)?);
         // What an earlier run wrote and did not sync is about to be relied on.
         heads.sync_all()?;
-        requests.sync_all()?;
+        notes.sync_all()?;
         dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())?;
 
         let slots: Vec<Option<Slot>> =
             fs::read(&heads_path)?.chunks(SLOT_BYTES).map(decode).collect::<io::Result<_>>()?;
         let sequence_in = |slot: usize| Some(slots.get(slot)?.as_ref()?.sequence);
         let is_intact = |offset| {
-            let mut record = [0; REQUEST_BYTES];
-            requests.read_exact_at(&mut record, offset).is_ok()
-                && matches!(decode::<Request>(&record), Ok(Some(_)))
+            let mut record = [0; NOTE_BYTES];
+            notes.read_exact_at(&mut record, offset).is_ok() && matches!(decode::<Note>(&record), Ok(Some(_)))
         };
         let whole =
-            slots.iter().flatten().filter(|slot| slot.unsynced.clone().step_by(REQUEST_BYTES).all(is_intact));
+            slots.iter().flatten().filter(|slot| slot.unsynced.clone().step_by(NOTE_BYTES).all(is_intact));
         let head = whole.max_by_key(|slot| slot.sequence).map(|slot| slot.head);
         let journal = Self {
-            requests_end: requests.metadata()?.len().next_multiple_of(REQUEST_BYTES as u64),
+            notes_end: notes.metadata()?.len().next_multiple_of(NOTE_BYTES as u64),
             unsynced: Vec::new(),
             written_bytes: 0,
             sequence: (0..slots.len()).filter_map(sequence_in).max().unwrap_or(0),
             durable_slot: u64::from(sequence_in(1) > sequence_in(0)),
             heads,
-            requests,
-            requests_path,
+            notes,
+            notes_path,
         };
-        Ok((journal, head))
+        let roster = journal
+            .notes()?
+            .filter_map(|note| if let Note::Enrolled(token) = note { Some(token) } else { None });
+        let memory =
+            Memory { head, configuration: read_configuration(dir)?.map(Arc::new), roster: roster.collect() };
+        Ok((journal, memory))
     }
 
     /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests after the
     /// saved head, so no head is written until those of every earlier call are, even of one that failed.
-    pub(crate) fn save(&mut self, head: SignedHead, requests: &[Request], durable: bool) -> io::Result<()> {
-        self.unsynced.extend(requests.iter().flat_map(|request| encode(request, REQUEST_BYTES)));
+    pub(crate) fn save(&mut self, head: SignedHead, notes: &[Note], durable: bool) -> io::Result<()> {
+        self.unsynced.extend(notes.iter().flat_map(|note| encode(note, NOTE_BYTES)));
         let start = std::mem::take(&mut self.written_bytes);
-        self.requests.write_all_at(&self.unsynced[start..], self.requests_end + start as u64)?;
+        self.notes.write_all_at(&self.unsynced[start..], self.notes_end + start as u64)?;
         if self.unsynced.len() > if durable { 0 } else { UNSYNCED_BYTES_MAX } {
-            self.requests.sync_data()?;
-            self.requests_end += std::mem::take(&mut self.unsynced).len() as u64;
+            self.notes.sync_data()?;
+            self.notes_end += std::mem::take(&mut self.unsynced).len() as u64;
         }
         self.written_bytes = self.unsynced.len();
         self.sequence += 1;
         let slot = if durable { 1 - self.durable_slot } else { LAZY_SLOT };
-        let unsynced = self.requests_end..self.requests_end + self.unsynced.len() as u64;
+        let unsynced = self.notes_end..self.notes_end + self.unsynced.len() as u64;
         let record = encode(&Slot { sequence: self.sequence, head, unsynced }, SLOT_BYTES);
         self.heads.write_all_at(&record, slot * SLOT_BYTES as u64)?;
         if durable {
@@ -115,32 +121,34 @@ impl Journal {
         Ok(())
     }
 
-    /// Where [`read_requests`] finds them.
-    pub(crate) fn requests_path(&self) -> &Path {
-        &self.requests_path
+    /// Every intact request that was handed to [`Self::save`], even if that failed.
+    pub(crate) fn requests(&self) -> io::Result<Vec<Request>> {
+        let request = |note| if let Note::Request(request) = note { Some(request) } else { None };
+        Ok(self.notes()?.filter_map(request).collect())
+    }
+
+    fn notes(&self) -> io::Result<impl Iterator<Item = Note> + use<>> {
+        let mut bytes = fs::read(&self.notes_path)?;
+        bytes.resize(self.notes_end as usize, 0);
+        bytes.extend(&self.unsynced);
+        let notes = bytes.chunks(NOTE_BYTES).filter_map(|record| decode(record).transpose());
+        Ok(notes.collect::<io::Result<Vec<Note>>>()?.into_iter())
     }
 }
 
-/// Every intact request.
-pub(crate) fn read_requests(path: &Path) -> io::Result<Vec<Request>> {
-    fs::read(path)?.chunks(REQUEST_BYTES).filter_map(|record| decode(record).transpose()).collect()
-}
-
-/// The last membership that was written; that of the founding if none is intact.
-pub(crate) fn read_membership(data_dir: &Path) -> io::Result<Membership> {
-    match fs::read(data_dir.join(MEMBERSHIP)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Membership::default()),
-        record => Ok(decode(&record?)?.unwrap_or_default()),
+/// The last one that was written, if it is intact.
+fn read_configuration(dir: &Path) -> io::Result<Option<SignedConfiguration>> {
+    match fs::read(dir.join(CONFIGURATION)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        record => decode(&record?),
     }
 }
 
 /// Durably replaces it.
-pub(crate) fn write_membership(data_dir: &Path, membership: &Membership) -> io::Result<()> {
-    let body_bytes =
-        postcard::experimental::serialized_size(&(FORMAT, membership)).map_err(io::Error::other)?;
-    let path = data_dir.join(MEMBERSHIP);
+pub(crate) fn write_configuration(data_dir: &Path, configuration: &SignedConfiguration) -> io::Result<()> {
+    let path = data_dir.join("journal").join(CONFIGURATION);
     let mut draft = File::create(path.with_extension("new"))?;
-    draft.write_all(&encode(membership, body_bytes + CHECKSUM_BYTES))?;
+    draft.write_all(&encode(configuration, encoded_bytes(&(FORMAT, configuration)) + CHECKSUM_BYTES))?;
     draft.sync_all()?;
     fs::rename(path.with_extension("new"), &path)?;
     File::open(path.with_file_name(""))?.sync_all()
@@ -175,11 +183,15 @@ mod tests {
 
     fn head(size: u64) -> SignedHead {
         let signature = ed25519_dalek::Signature::from_bytes(&[7; 64]);
-        SignedHead { head: Head { size, root: Hash([1; 32]), floor: 0 }, signature }
+        SignedHead { head: Head { size, root: Hash([1; 32]), ..Head::default() }, signature }
     }
 
-    fn request(number: u8) -> Request {
-        Request { token: Token([number; 16]), accepted_ms: u64::MAX }
+    fn request(number: u8) -> Note {
+        Note::Request(Request { token: Token([number; 16]), accepted_ms: u64::MAX })
+    }
+
+    fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {
+        Ok(Journal::open(data_dir).unwrap().0.requests()?.into_iter().map(Note::Request).collect())
     }
 
     fn flip(path: &Path, offset: usize) {
@@ -192,13 +204,13 @@ mod tests {
     fn the_last_head_wins_even_if_smaller_and_a_damaged_one_gives_way_to_the_one_before() {
         let dir = tempfile::tempdir().unwrap();
         let (mut journal, none) = Journal::open(dir.path()).unwrap();
-        assert_eq!(none, None);
+        assert_eq!(none.head, None);
         for (size, durable) in [(8, true), (9, true), (3, false)] {
             journal.save(head(size), &[], durable).unwrap();
         }
-        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(3)));
+        assert_eq!(Journal::open(dir.path()).unwrap().1.head, Some(head(3)));
         flip(&dir.path().join("journal/heads"), LAZY_SLOT as usize * SLOT_BYTES + 5);
-        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(9)));
+        assert_eq!(Journal::open(dir.path()).unwrap().1.head, Some(head(9)));
     }
 
     #[test]
@@ -207,13 +219,13 @@ mod tests {
         for broken in [File::open("/dev/null"), File::create("/dev/null")] {
             let dir = tempfile::tempdir().unwrap();
             let (mut journal, _) = Journal::open(dir.path()).unwrap();
-            let sound = std::mem::replace(&mut journal.requests, broken.unwrap());
+            let sound = std::mem::replace(&mut journal.notes, broken.unwrap());
             _ = journal.save(head(1), &[request(1)], false);
             assert!(journal.save(head(2), &[request(2)], true).is_err());
 
-            journal.requests = sound;
+            journal.notes = sound;
             journal.save(head(3), &[], true).unwrap();
-            assert_eq!(read_requests(journal.requests_path()).unwrap(), [request(1), request(2)]);
+            assert_eq!(requests_on_disk(dir.path()).unwrap(), [request(1), request(2)]);
         }
     }
 
@@ -223,10 +235,8 @@ mod tests {
         let open = || Journal::open(dir.path()).unwrap().0;
         // This file takes every write and fails every sync.
         let null = || File::options().write(true).open("/dev/null").unwrap();
-        let journals = [
-            ("requests", Journal { requests: null(), ..open() }),
-            ("heads", Journal { heads: null(), ..open() }),
-        ];
+        let journals =
+            [("notes", Journal { notes: null(), ..open() }), ("heads", Journal { heads: null(), ..open() })];
         for (file, mut journal) in journals {
             journal.save(head(1), &[request(1)], false).unwrap();
             assert!(journal.save(head(2), &[], true).is_err(), "saved without syncing the {file}");
@@ -239,9 +249,9 @@ mod tests {
         let (mut journal, _) = Journal::open(dir.path()).unwrap();
         journal.save(head(1), &[request(1)], true).unwrap();
         journal.save(head(2), &[request(2)], false).unwrap();
-        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(2)));
-        journal.requests.set_len(REQUEST_BYTES as u64).unwrap();
-        assert_eq!(Journal::open(dir.path()).unwrap().1, Some(head(1)));
+        assert_eq!(Journal::open(dir.path()).unwrap().1.head, Some(head(2)));
+        journal.notes.set_len(NOTE_BYTES as u64).unwrap();
+        assert_eq!(Journal::open(dir.path()).unwrap().1.head, Some(head(1)));
     }
 
     #[test]
@@ -249,11 +259,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (mut journal, _) = Journal::open(dir.path()).unwrap();
         journal.save(head(1), &[request(1), request(2), request(3)], true).unwrap();
-        flip(journal.requests_path(), 3);
-        journal.requests.set_len(3 * REQUEST_BYTES as u64 - 5).unwrap();
+        flip(&journal.notes_path, 3);
+        journal.notes.set_len(3 * NOTE_BYTES as u64 - 5).unwrap();
 
         let (mut journal, _) = Journal::open(dir.path()).unwrap();
         journal.save(head(2), &[request(4)], true).unwrap();
-        assert_eq!(read_requests(journal.requests_path()).unwrap(), [request(2), request(4)]);
+        assert_eq!(requests_on_disk(dir.path()).unwrap(), [request(2), request(4)]);
     }
 }

@@ -57,9 +57,7 @@ impl Site {
         let workshop = Workshop::open(workshop_settings(&config), move |report| {
             _ = reports.send(Input::Report(report))
         })?;
-        let (journal, head) = Journal::open(&config.data_dir)?;
-        let membership = journal::read_membership(&config.data_dir)
-            .map_err(|error| StartError::Journal(config.data_dir.clone(), error))?;
+        let (journal, memory) = Journal::open(&config.data_dir)?;
         let settings = rules::Settings {
             lessee: Lessee { site: config.id, run: getrandom::u64().map_err(StartError::Random)? },
             origin: config.trust.origin.clone(),
@@ -76,7 +74,7 @@ impl Site {
             loads: Arc::default(),
             inputs,
         };
-        Driver::start(&site, rules::Site::new(settings, head), journal, membership, inbox)?;
+        Driver::start(&site, rules::Site::new(settings, memory), journal, inbox)?;
         links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));

@@ -16,11 +16,16 @@ pub struct Head {
     pub root: Hash,
     /// Versions published before this position may no longer serve.
     pub floor: u64,
+    /// Rises whenever the log is found to have lost entries. Of two heads that contradict each other, the one of
+    /// the lower epoch is from a history that is known to be lost.
+    pub epoch: u32,
 }
 
 impl Head {
-    /// The text that is signed: a <https://c2sp.org/tlog-checkpoint> with one extension line.
+    /// The text that is signed: a <https://c2sp.org/tlog-checkpoint> with extension lines.
     pub fn text(&self, origin: &str) -> String {
-        format!("{origin}\n{}\n{}\nfloor {}\n", self.size, self.root, self.floor)
+        let Self { size, root, floor, epoch } = self;
+        let epoch = if *epoch > 0 { format!("epoch {epoch}\n") } else { String::new() };
+        format!("{origin}\n{size}\n{root}\nfloor {floor}\n{epoch}")
     }
 }

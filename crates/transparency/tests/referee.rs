@@ -23,7 +23,7 @@ fn leaf(index: u64) -> Vec<u8> {
 }
 
 fn signed_head(tree: &Tree, size: u64) -> String {
-    let text = Head { size, root: tree.root_at(size), floor: 1 }.text(ORIGIN);
+    let text = Head { size, root: tree.root_at(size), floor: 1, epoch: 0 }.text(ORIGIN);
     signed_note(&text, signers().map(|(key, secret)| (key, secret.sign(text.as_bytes()))))
 }
 

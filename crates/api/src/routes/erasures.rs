@@ -159,13 +159,21 @@ async fn reply<T: Serialize>(count: usize, body: impl FnOnce() -> T + Send + 'st
 }
 
 pub fn shown(status: &ErasureStatus) -> Erasure {
-    let removed: Vec<String> = status.removed.iter().map(ToString::to_string).collect();
+    let reasons = [
+        ("removed from the federation, and yet to attest", &status.removed),
+        (
+            "may hold anyone until it has been started, or recovered after a loss of the ledger",
+            &status.unknown,
+        ),
+    ];
+    let reasons = reasons.into_iter().filter(|(_, sites)| !sites.is_empty()).map(|(reason, sites)| {
+        format!("{reason}: {}", sites.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))
+    });
     Erasure {
         id: status.token,
         state: status.stage.into(),
         waiting_for: status.waiting_for.iter().map(ToString::to_string).collect(),
-        reason: (!removed.is_empty())
-            .then(|| format!("removed from the federation, and yet to attest: {}", removed.join(", "))),
+        reason: reasons.reduce(|first, second| format!("{first}; {second}")),
         accepted_at: Timestamp(status.accepted_ms),
         fenced_at: status.fenced_ms.map(Timestamp),
         completed_at: status.completed_ms.map(Timestamp),

@@ -11,8 +11,8 @@ use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::hub::{self, Hub, Write};
 use tamsin_protocol::site::{self, Disk, Errand, Site};
 use tamsin_protocol::{
-    Charter, Contribution, Course, Decree, Digest, Entry, Holding, Layout, Lessee, Manifest, Membership,
-    Millis, Purge, Query, Recipe, Request, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
+    Charter, Contribution, Course, Decree, Digest, Entry, Holding, Layout, Lessee, Manifest, Millis, Purge,
+    Query, Recipe, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
 };
 
 use crate::Target;
@@ -46,14 +46,6 @@ impl Disk for EmptyDisk {
     fn holding(&self, _: Token) -> Option<Holding> {
         None
     }
-
-    fn membership(&self) -> Membership {
-        Membership::default()
-    }
-
-    fn requests(&self) -> Vec<Request> {
-        Vec::new()
-    }
 }
 
 /// A leading hub with one link, and a follower that reads what it writes.
@@ -69,10 +61,16 @@ impl Hubs {
         let sites = vec![key(1).verifying_key()];
         let charter = Charter { origin: ORIGIN.into(), sites, course: course(0), lease_ms: LEASE_MS };
         let follower = State::new(&charter);
-        let settings = hub::Settings { index: 1, hubs: 1, run: 0, charter, signer: Box::new(key(0)) };
+        let settings = hub::Settings {
+            index: 1,
+            hubs: 1,
+            run: 0,
+            charter,
+            signer: Box::new(key(0)),
+            quota_bytes: hub::QUOTA_BYTES_DEFAULT,
+        };
         let mut leader = Hub::new(settings, follower.clone(), 0);
         leader.observe(0, &[], 0);
-        leader.connect(0, key(1).verifying_key());
         let mut hubs = Self { leader, follower, entries: Vec::new(), now: 0 };
         hubs.step(Vec::new());
         hubs
@@ -80,7 +78,13 @@ impl Hubs {
 
     fn step(&mut self, messages: Vec<ToHub>) -> Vec<ToSite> {
         self.now += STEP_MS;
-        messages.into_iter().for_each(|message| self.leader.receive(self.now, 0, message));
+        for message in messages {
+            if matches!(message, ToHub::Hello(_)) {
+                self.leader.disconnect(0);
+                self.leader.connect(0, key(1).verifying_key());
+            }
+            self.leader.receive(self.now, 0, message);
+        }
         if let Some(write) = self.leader.draft(self.now, self.now) {
             if let Write::Append(_, entry) = write {
                 self.follower.apply(&Entry::from_bytes(&entry.to_bytes()).unwrap());
@@ -121,8 +125,10 @@ impl Hospital {
     fn new() -> Self {
         let lessee = Lessee { site: SiteId(1), run: 0 };
         let (origin, signer) = (ORIGIN.into(), Box::new(key(1)));
-        let mut rules =
-            Site::new(site::Settings { lessee, origin, signer, secret: [0; 32], lease_ms: LEASE_MS }, None);
+        let mut rules = Site::new(
+            site::Settings { lessee, origin, signer, secret: [0; 32], lease_ms: LEASE_MS },
+            site::Memory::default(),
+        );
         rules.greeted();
         let errands = vec![
             Errand::Govern(Decree::Remove(SiteId(1))),
@@ -140,7 +146,9 @@ impl Hospital {
     fn step(&mut self, messages: Vec<ToSite>) -> Vec<ToHub> {
         self.now += STEP_MS;
         messages.into_iter().for_each(|message| self.rules.receive(self.now, message, &EmptyDisk));
-        if let Some(errand) = self.errands.pop_if(|_| self.now.is_multiple_of(4 * STEP_MS)) {
+        if let Some(errand) =
+            self.errands.pop_if(|_| self.now.is_multiple_of(4 * STEP_MS) && self.now > 6 * STEP_MS)
+        {
             self.rules.submit(self.now, errand);
         }
         self.rules.advance(self.now, &EmptyDisk);
@@ -148,6 +156,8 @@ impl Hospital {
         for output in self.rules.take_outputs() {
             match output {
                 site::Output::Send(message) => sent.push(message),
+                site::Output::Hangup => self.rules.greeted(),
+                site::Output::Recall => self.rules.recalled(Vec::new()),
                 site::Output::Install { version, .. } => self.rules.released(version.position),
                 site::Output::Erase { order, tokens } => {
                     let shards = vec![ShardHead { slices: 1, checkpoint: Digest([order as u8; 32]) }];
@@ -175,7 +185,7 @@ struct Conversation {
 fn conversation() -> Conversation {
     let (mut hubs, mut hospital, mut talk) = (Hubs::new(), Hospital::new(), Conversation::default());
     let mut replies = Vec::new();
-    for _ in 0..36 {
+    for _ in 0..44 {
         talk.to_site.push(replies.clone());
         let sent = hospital.step(replies);
         talk.to_hub.push(sent.clone());

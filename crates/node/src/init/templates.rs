@@ -71,6 +71,10 @@ listen = "{listen}"
 # How long a site may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
+# How much one site may add to the ledger in a day, which is what keeps any from filling this hub.
+# A patient or a request counts for about 150 bytes.
+# site_quota_mib = 256
+
 [founding]
 # With features.toml and learner.toml, what the federation started out with. None of it can be edited:
 # use `tamsin model propose`.

@@ -4,7 +4,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use tamsin_node::Trust;
 use tamsin_protocol::{
-    Admission, Digest, Listing, Manifest, Position, Recipe, ShardHead, SiteId, State, Token,
+    Admission, Digest, Entry, Listing, Manifest, Position, Recipe, ShardHead, SiteId, State, Token,
 };
 use tamsin_transparency::Head;
 
@@ -93,12 +93,15 @@ fn statement(extract: &Extract, origin: &str) -> Vec<u8> {
 pub(crate) struct Draft {
     extract: Extract,
     annex: Annex,
-    seated: Option<Position>,
+    seated: Option<(Position, Digest)>,
 }
 
 impl Draft {
     pub(crate) fn new(state: &State, site: SiteId, nonce: Digest) -> Option<Self> {
-        let seated = state.member(site)?.seated_at(state.position()).map(|(position, _)| position);
+        let seated = state
+            .member(site)?
+            .seated_at(state.position())
+            .and_then(|(position, name)| Some((position, name?)));
         let (mut held, mut erased) = (Vec::new(), Vec::new());
         for (token, listing) in state.listings(site) {
             if listing == Listing::Attested { &mut erased } else { &mut held }.push(token);
@@ -125,10 +128,11 @@ impl Draft {
         key: &SigningKey,
     ) -> Result<(SignedExtract, Annex), Unprovable> {
         let Self { extract, annex, seated } = self;
-        let seat = seated
-            .map(|position| archive.read(position))
-            .transpose()?
-            .and_then(|entry| entry.seated(extract.site));
+        let seat = seated.map(|(position, name)| {
+            let manifest = Entry::manifest_at(position, extract.site, |position| archive.read(position))?;
+            Ok((name, manifest.ok_or(Unprovable::Mismatch(position))?))
+        });
+        let seat = seat.transpose()?;
         let extract = Extract { seat, annex: annex.digest(), ..extract };
         Ok((SignedExtract { signature: key.sign(&statement(&extract, origin)), extract }, annex))
     }

@@ -187,7 +187,7 @@ impl Report {
         } else {
             format!("FAILED: {site} did not pass its audit.")
         };
-        Explanation { verdict, checked, trusted, silent: Vec::new(), favourable }
+        Explanation { verdict, checked, trusted, silent: Vec::new(), recovered: false, favourable }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::Serialize;
 use tamsin_node::Trust;
-use tamsin_protocol::{Attestation, Digest, Fact, Header, Request, SiteId};
+use tamsin_protocol::{Attestation, Digest, Fact, Header, Request, SiteId, Work};
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 
 use super::{Clearing, Evidence, Holder, Included, Place, Word};
@@ -41,7 +41,7 @@ impl Evidence {
         let request = Request { token: self.id, accepted_ms: self.request.accepted_ms };
         self.find(
             "the request",
-            &Fact::Request { site: self.request.taken_by, request },
+            &Fact::Request { site: self.request.taken_by, request, restored: self.request.restored },
             &self.request.place,
         )?;
 
@@ -56,7 +56,17 @@ impl Evidence {
             Some(clearing) => self.check_clearing(clearing, trust)?,
             None => require(self.holders.is_empty(), Invalid::Unproven("a clean version was published"))?,
         }
+        self.check_completion()?;
         self.check_history()
+    }
+
+    fn check_completion(&self) -> Result<(), Invalid> {
+        let position = self.completion.header.position;
+        require(self.includes(&self.completion), Invalid::NotInLedger("the completion", position))?;
+        let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
+        let attestations = self.holders.iter().map(|holder| &holder.attestation.place);
+        let mut steps = fence.chain(attestations).chain([&self.request.place]);
+        require(steps.all(|step| step.position() <= position), Invalid::Unproven("it was complete by then"))
     }
 
     fn includes(&self, Included { header, inclusion }: &Included) -> bool {
@@ -98,8 +108,10 @@ impl Evidence {
     }
 
     fn check_holder(&self, holder: &Holder, trust: &Trust) -> Result<(), Invalid> {
-        let Holder { site, ref retirements, ref attestation, ref seat } = *holder;
-        let root = attestation.branch.root(Attestation::leaf(self.id, Attestation::work(retirements)));
+        let Holder { site, ref retirements, unlisted, ref attestation, ref seat } = *holder;
+        require(unlisted.is_none() || retirements.is_empty(), Invalid::Uncovered)?;
+        let work = unlisted.map_or_else(|| Work::Listed(retirements.clone()), Work::Abridged);
+        let root = attestation.branch.root(Attestation::leaf(self.id, work.digest()));
         let (statement, signature) =
             (Attestation::statement(root, attestation.head, site, &trust.origin), attestation.signature);
         let signed = key(trust, site)?.verify_strict(&statement, &signature);

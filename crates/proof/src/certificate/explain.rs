@@ -8,16 +8,27 @@ use super::{Certificate, Holder, Summary, Word};
 use crate::Explanation;
 use crate::explanation::{counted, names, timestamp};
 
+/// What no longer is known of an erasure that a recovery of the ledger has overtaken.
+pub(super) const RECOVERED: &str = "The ledger lost entries after this request was made, so the erasure took its \
+    steps again. It may have been complete earlier. Checkpoints deleted then are no longer known, nor is a holder \
+    that lost its disk as well. A certificate that was fetched before remains valid.";
+
 impl Certificate {
     pub(super) fn explain(&self, issuer: SiteId) -> Explanation {
-        let Self { summary: Summary { id, accepted_at, fenced_at, completed_at, holders, .. }, evidence } =
-            self;
+        let Self {
+            summary: Summary { id, accepted_at, fenced_at, completed_at, holders, recovered, .. },
+            evidence,
+        } = self;
         let sites = || evidence.sites().map(|(site, _)| site);
         let silent = evidence.sites().filter(|(_, excerpt)| matches!(excerpt.word, Word::Silent(_)));
         let silent = names(silent.map(|(site, _)| site));
 
-        let held_by =
-            if holders.is_empty() { "none of them".into() } else { holders.join(", ") + " and no other" };
+        let held_by = match (holders.join(", "), recovered) {
+            (holders, true) if holders.is_empty() => "none of them, as far as is still known".into(),
+            (holders, true) => holders + ", as far as is still known",
+            (holders, false) if holders.is_empty() => "none of them".into(),
+            (holders, false) => holders + " and no other",
+        };
         let mut checked = vec![
             format!(
                 "The request was taken by {} and accepted at {accepted_at}, in entry {} of the ledger.",
@@ -77,14 +88,23 @@ impl Certificate {
         ));
         checked.push(format!("{issuer} issued this file, and nothing in it has changed since."));
 
-        let verdict = format!("Valid: erasure {id} was complete at {completed_at}.");
-        Explanation { verdict, checked, trusted, silent, favourable: true }
+        let mut verdict = format!("Valid: erasure {id} was complete at {completed_at}.");
+        if *recovered {
+            verdict = format!("{verdict} {RECOVERED}");
+        }
+        Explanation { verdict, checked, trusted, silent, recovered: *recovered, favourable: true }
     }
 }
 
 impl Holder {
     fn explain(&self) -> String {
         let (site, time) = (self.site, timestamp(self.attestation.place.time_ms()));
+        if self.unlisted.is_some() {
+            return format!(
+                "By {time}, {site} had signed that it had deleted the patient's records and the checkpoints that \
+                 saw them. The ledger had room only for a digest of their list."
+            );
+        }
         let retired = self.retirements.iter().map(|retirement| retirement.retired.len()).sum();
         let replacements: usize =
             self.retirements.iter().map(|retirement| retirement.replacements.len()).sum();

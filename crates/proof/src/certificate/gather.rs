@@ -1,7 +1,7 @@
 //! Cuts one erasure's evidence from the ledger.
 
 use tamsin_protocol::hub::Roll;
-use tamsin_protocol::{Attestation, Fact, Header, SiteId, Stage, State, Token};
+use tamsin_protocol::{Attestation, Fact, Header, SiteId, Stage, State, Token, Work};
 
 use super::{Attested, Clearing, Evidence, Holder, Included, Place, Request, Reseated, RosterExcerpt, Word};
 use crate::archive::{Archive, Opened, Stub, Unprovable};
@@ -14,6 +14,7 @@ pub(crate) struct Docket {
     holders: Vec<(SiteId, Stub, Stub)>,
     cleared: Stub,
     fenced: Stub,
+    completed: Stub,
 }
 
 impl Docket {
@@ -26,16 +27,19 @@ impl Docket {
             Some((site, stub(attested), stub(seated)))
         });
         let holders = holders.collect::<Option<_>>()?;
-        let [accepted, cleared, fenced] = [erasure.accepted, erasure.cleared, erasure.fenced].map(stub);
-        Some(Self { token, accepted, holders, cleared, fenced })
+        let [accepted, cleared, fenced, completed] =
+            [erasure.accepted, erasure.cleared, erasure.fenced, erasure.completed].map(stub);
+        Some(Self { token, accepted, holders, cleared, fenced, completed })
     }
 
     /// The evidence of the erasure, which was complete when `roll` was called.
     pub(crate) fn evidence(&self, archive: &mut Archive, roll: &Roll) -> Result<Evidence, Unprovable> {
         let id = self.token;
-        let ((taken_by, accepted_ms), place) =
+        let ((taken_by, accepted_ms, restored), place) =
             archive.open(self.accepted)?.find(roll, |fact| match *fact {
-                Fact::Request { site, request } if request.token == id => Some((site, request.accepted_ms)),
+                Fact::Request { site, request, restored } if request.token == id => {
+                    Some((site, request.accepted_ms, restored))
+                }
                 _ => None,
             })?;
         let holders = self
@@ -53,7 +57,8 @@ impl Docket {
             id,
             head: roll.head,
             last_entry: included(roll, roll.header),
-            request: Request { taken_by, accepted_ms, place },
+            request: Request { taken_by, accepted_ms, restored, place },
+            completion: included(roll, archive.open(self.completed)?.header),
             admissions: roll.sites.iter().filter_map(|site| site.admission).collect(),
             rosters: rosters.collect(),
             clearing: if holders.is_empty() { None } else { Some(self.clearing(archive, roll)?) },
@@ -95,7 +100,11 @@ impl Docket {
                 _ => None,
             })?;
         let seat = Reseated { clean_through, contribution, place };
-        Ok(Holder { site, retirements: purge.retirements.clone(), attestation, seat })
+        let (retirements, unlisted) = match &purge.work {
+            Work::Listed(retirements) => (retirements.clone(), None),
+            Work::Abridged(digest) => (Vec::new(), Some(*digest)),
+        };
+        Ok(Holder { site, retirements, unlisted, attestation, seat })
     }
 
     fn clearing(&self, archive: &mut Archive, roll: &Roll) -> Result<Clearing, Unprovable> {

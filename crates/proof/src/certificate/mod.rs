@@ -48,6 +48,9 @@ pub struct Summary {
     pub completed_at: String,
     /// The hospitals that held the patient.
     pub holders: Vec<String>,
+    /// Whether the ledger lost entries between the request and its completion. The holders are then those that
+    /// still knew of the patient, and the times, versions and checkpoints those of the steps taken again.
+    pub recovered: bool,
     /// The first version that owes nothing to the patient. With no holder, none ever did.
     pub first_clean_version: Option<Digest>,
 }
@@ -69,6 +72,8 @@ pub struct Evidence {
     pub holders: Vec<Holder>,
     /// Absent only if there is no holder.
     pub clearing: Option<Clearing>,
+    /// The entry that made it complete. That is none of the above if it waited for a site whose roster was unknown.
+    pub completion: Included,
     /// For the size of each other head that a site signed, the proof that `head` extends it.
     pub history: BTreeMap<u64, Vec<Hash>>,
 }
@@ -92,6 +97,8 @@ pub struct Place {
 pub struct Request {
     taken_by: SiteId,
     accepted_ms: u64,
+    /// Whether a site put it back after the ledger had lost it.
+    restored: bool,
     place: Place,
 }
 
@@ -119,6 +126,8 @@ pub struct Holder {
     pub site: SiteId,
     /// The checkpoints that it deleted, and their replacements.
     pub retirements: Vec<Retirement>,
+    /// The digest of that list, in its place, if the ledger had no room for it.
+    unlisted: Option<Digest>,
     attestation: Attested,
     seat: Reseated,
 }
@@ -187,15 +196,15 @@ impl Evidence {
     fn summary(&self) -> Summary {
         let accepted_ms = self.request.accepted_ms;
         let fence = self.clearing.as_ref().map_or(&self.request.place, |clearing| &clearing.fence_place);
-        let attestations = self.holders.iter().map(|holder| &holder.attestation.place);
-        let last = attestations.fold(fence, |a, b| std::cmp::max_by_key(a, b, |place| place.position()));
+        let (request, completion) = (&self.request, self.completion.header);
         let fenced_ms = fence.time_ms().max(accepted_ms);
         Summary {
             id: self.id,
             accepted_at: timestamp(accepted_ms),
             fenced_at: timestamp(fenced_ms),
-            completed_at: timestamp(last.time_ms().max(fenced_ms)),
+            completed_at: timestamp(completion.time_ms.max(fenced_ms)),
             holders: names(self.holders.iter().map(|holder| holder.site)),
+            recovered: request.restored || request.place.entry.header.epoch != completion.epoch,
             first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
         }
     }
@@ -208,7 +217,7 @@ impl From<Evidence> for Certificate {
 }
 
 impl Content for Certificate {
-    const FORMAT: &str = "tamsin certificate 1";
+    const FORMAT: &str = "tamsin certificate 2";
 
     fn admissions(&self) -> &[Admission] {
         &self.evidence.admissions

@@ -4,6 +4,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tamsin_protocol::ShardHead;
 
 use super::Certificate;
+use super::explain::RECOVERED;
 use crate::{Explanation, Signed};
 
 /// The text of the page's one `<style>` element, for a content security policy to name by its hash.
@@ -30,7 +31,9 @@ impl Signed<Certificate> {
                         p { "Issued by " (self.issuer) " of the federation " code { (self.origin) } }
                     }
                     p {
-                        @if summary.holders.is_empty() {
+                        @if summary.holders.is_empty() && summary.recovered {
+                            "The shared model and its training data have nothing of this patient. "
+                        } @else if summary.holders.is_empty() {
                             "No hospital had given this patient's records to the shared model. "
                         } @else {
                             "This patient's records were deleted from the shared model's training data at every \
@@ -38,13 +41,14 @@ impl Signed<Certificate> {
                         }
                         "It will not take their records again. The hospitals' own medical records are not affected."
                     }
+                    @if summary.recovered { p { (RECOVERED) } }
                     dl {
                         dt { "Patient (to be filled in by hand)" } dd.blank {}
                         dt { "Erasure" } dd { code { (summary.id) } }
                         dt { "Request accepted" } dd { (moment(&summary.accepted_at)) }
                         dt { "Out of all predictions" } dd { (moment(&summary.fenced_at)) }
                         dt { "Complete" } dd { (moment(&summary.completed_at)) }
-                        dt { "Held by" }
+                        dt { "Held by" @if summary.recovered { ", as far as is still known" } }
                         dd { @if summary.holders.is_empty() { "no hospital" } @else { (summary.holders.join(", ")) } }
                     }
                     @if !retirements.is_empty() {

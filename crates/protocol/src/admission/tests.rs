@@ -1,7 +1,7 @@
 //! Whom an invitation admits, and what a hub cannot do with one.
 
 use super::*;
-use crate::{Charter, Course, Entry, Layout, Recipe};
+use crate::{Charter, Course, Decree, Entry, Event, Layout, Recipe};
 
 const ORIGIN: &str = "test";
 const TOKEN_KEY: [u8; 32] = [9; 32];

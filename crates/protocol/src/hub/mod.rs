@@ -7,8 +7,11 @@
 //! The driver loops: feed it what arrives, call [`Hub::draft`], perform the [`Write`], report the outcome,
 //! and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work batches itself.
 
+mod calls;
 mod draft;
 mod leases;
+mod quota;
+mod recovery;
 mod roll;
 mod seats;
 mod term;
@@ -16,8 +19,9 @@ mod term;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub use draft::CALL_TOKENS_MAX;
+pub use calls::CALL_TOKENS_MAX;
 use ed25519_dalek::VerifyingKey;
+pub use quota::QUOTA_BYTES_DEFAULT;
 pub use roll::{Called, Roll};
 pub use seats::Merge;
 use term::Term;
@@ -50,6 +54,8 @@ pub struct Settings {
     pub charter: Charter,
     /// The hub's identity key.
     pub signer: Signer,
+    /// How much one site may add to the ledger in a day.
+    pub quota_bytes: u64,
 }
 
 /// A write to perform. Both kinds succeed only if the ledger has not grown meanwhile.
@@ -235,12 +241,7 @@ impl Hub {
                 }
                 self.role = Role::Claiming;
                 let found = (self.state.position() == 0).then(|| Event::Found(self.settings.charter.clone()));
-                // A ledger found in mid-recovery may itself be an old copy, and its vouches out of date.
-                let doubted = self.state.members().filter(|(site, member)| {
-                    let vouched = self.state.is_halted() && !self.state.awaiting_vouch().contains(site);
-                    vouched && !member.removed && !self.witnessed
-                });
-                found.into_iter().chain(doubted.map(|(site, _)| Event::Halt { site })).chain([lead]).collect()
+                found.into_iter().chain([lead]).collect()
             }
             Role::Claiming => return None,
             // A leader that can reach the ledger but no site gives another hub the chance.
@@ -270,13 +271,11 @@ impl Hub {
             Some(Write::Touch(_)) => None,
             None => return,
         };
-        let was_halted = self.state.is_halted();
         entry.iter().for_each(|entry| self.state.apply(entry));
         if let Role::Leading(term) = &mut self.role {
             let written = term::Written {
                 state: &self.state,
                 events: entry.as_ref().map_or(&[], |entry| &entry.events),
-                was_halted,
                 signer: &self.settings.signer,
                 hubs_voting: self.hubs_voting,
                 now,
@@ -284,7 +283,8 @@ impl Hub {
             term.announce(&written, &mut self.outputs);
             self.witnessed |= !term.is_canvassing();
         } else {
-            let term = Term::new(&self.state, now, !self.witnessed, self.links.keys().copied().collect());
+            let links = self.links.keys().copied().collect();
+            let term = Term::new(&self.state, now, !self.witnessed, links, self.settings.quota_bytes);
             self.role = Role::Leading(Box::new(term));
         }
     }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use super::GRACE_MS;
+use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::{
     Attestation, Contribution, Digest, Event, Member, Millis, Part, Position, Publication, Recipe,
-    SeatChange, SiteId, State, Version,
+    SeatChange, SiteId, State, Version, encoded_bytes,
 };
 
 /// Versions that clear no erasure are at least this far apart.
@@ -14,8 +15,6 @@ const REFRESH_MS: Millis = 250;
 /// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
 /// longer than the grace of a silent one, because withdrawing every busy site would stop all serving.
 const PATIENCE_MS: Millis = 10_000;
-/// A site's attestations beyond this many are dropped; it sends them again in its next session.
-const ATTESTATIONS_MAX: usize = 1_024;
 
 /// Contributions to merge.
 #[derive(Debug)]
@@ -38,12 +37,18 @@ struct Offer {
 struct Bench {
     heard_at: Millis,
     offer: Option<Offer>,
+    /// A newer offer, whose manifest the site's quota has yet to pay for.
+    unpaid: Option<Offer>,
     rejected: bool,
     /// The site's duties that its seat is not yet clean of, with when each was written.
     duties: VecDeque<(Position, Millis)>,
     /// Held back until the offers that came before them are published, so that by the time an
     /// erasure is complete, its retrained shard is in a version.
     attestations: Vec<Attestation>,
+    /// Those that wait for the version on its way.
+    publishing: Vec<Attestation>,
+    /// Those that wait for nothing any more.
+    released: Vec<Attestation>,
 }
 
 enum Verdict<'a> {
@@ -67,7 +72,8 @@ struct Next {
     step: Step,
     changes: Vec<SeatChange>,
     version: Version,
-    attestations: Vec<Event>,
+    /// The manifests that are not in the ledger yet.
+    descriptions: Vec<Event>,
 }
 
 /// The leading hub's contributions and version. They live in memory only.
@@ -78,8 +84,8 @@ pub(super) struct Seats {
     planned_at: Millis,
     next: Option<Next>,
     current: Option<Version>,
-    /// Attestations that wait for nothing any more.
-    released: Vec<Event>,
+    /// Whose attestation was written last. Sites take turns.
+    last_attester: SiteId,
 }
 
 impl Seats {
@@ -89,7 +95,7 @@ impl Seats {
             (site, Bench { heard_at: now, duties, ..Bench::default() })
         });
         let benches = benches.collect();
-        Self { benches, called_at: now, planned_at: 0, next: None, current: None, released: Vec::new() }
+        Self { benches, called_at: now, planned_at: 0, next: None, current: None, last_attester: SiteId(0) }
     }
 
     fn bench(&mut self, site: SiteId) -> &mut Bench {
@@ -127,27 +133,48 @@ impl Seats {
 
     pub(super) fn offer(&mut self, site: SiteId, applied: Position, contribution: Arc<Contribution>) {
         let bench = self.bench(site);
-        bench.offer = Some(Offer { applied, name: contribution.name(site), contribution });
+        bench.unpaid = Some(Offer { applied, name: contribution.name(site), contribution });
         bench.rejected = false;
     }
 
     pub(super) fn reject(&mut self, site: SiteId) {
         let bench = self.bench(site);
-        (bench.offer, bench.rejected) = (None, true);
+        (bench.offer, bench.unpaid, bench.rejected) = (None, None, true);
     }
 
-    /// Returns whether there was room for it.
-    pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) -> bool {
-        let attestations = &mut self.bench(site).attestations;
-        attestations.push(attestation);
-        attestations.len() <= ATTESTATIONS_MAX
+    pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) {
+        self.bench(site).attestations.push(attestation);
+    }
+
+    /// A new session attests all that its welcome says is owed, so nothing may be left over from the last.
+    pub(super) fn forget_attestations(&mut self, site: SiteId) {
+        let bench = self.bench(site);
+        (bench.attestations, bench.publishing, bench.released) = Default::default();
+    }
+
+    /// A site that is over its quota keeps its last offer, or loses its seat if an erasure will wait no longer.
+    fn pay_for_offers(&mut self, quotas: &mut Quotas, now: Millis) {
+        for (&site, bench) in &mut self.benches {
+            let bytes = |offer: &Offer| encoded_bytes(&offer.contribution.manifest) + 2 * OVERHEAD_BYTES;
+            if let Some(offer) =
+                bench.unpaid.take_if(|offer| quotas.spend(now, site, bytes(offer), Priority::Ordinary))
+            {
+                bench.offer = Some(offer);
+            }
+        }
     }
 
     /// Starts the next version if one is due. Also returns the sites whose offers were thrown away.
-    pub(super) fn plan(&mut self, state: &State, now: Millis) -> Option<(Merge, Vec<SiteId>)> {
+    pub(super) fn plan(
+        &mut self,
+        state: &State,
+        quotas: &mut Quotas,
+        now: Millis,
+    ) -> Option<(Merge, Vec<SiteId>)> {
         if self.next.is_some() {
             return None;
         }
+        self.pay_for_offers(quotas, now);
         let recipe = &state.courses().serving.recipe;
         let recipe_name = recipe.name();
         let mut seating = Vec::new();
@@ -164,8 +191,7 @@ impl Seats {
             seating.push((site, member, offer, clean_through));
         }
         if !changed && !urgent {
-            let attestations = self.take_attestations();
-            self.released.extend(attestations);
+            self.benches.values_mut().for_each(|bench| bench.released.append(&mut bench.attestations));
             return None;
         }
         urgent |= self.benches.values().any(|bench| !bench.attestations.is_empty());
@@ -175,16 +201,19 @@ impl Seats {
 
         let mut version = Version::empty(recipe_name);
         let (mut changes, mut contributions, mut names, mut unseated) = (vec![], vec![], vec![], vec![]);
+        let mut descriptions = Vec::new();
         for (site, member, offer, clean_through) in seating {
-            let contribution = offer.map(|offer| (offer.name, offer.contribution.manifest.clone()));
-            let change = SeatChange { site, clean_through, contribution };
-            let seat = member.seat.after(&change);
+            let contribution = offer.map(|offer| (offer.name, &offer.contribution.manifest));
+            let change @ SeatChange { seat, .. } =
+                SeatChange::new(site, member.seat, clean_through, contribution);
             if !member.removed {
                 version.shards_total += seat.shards;
                 version.rows_held = version.rows_held.saturating_add(seat.rows_held);
             }
             if seat != member.seat {
                 changes.push(change);
+                let manifest = contribution.map(|(_, manifest)| manifest.clone());
+                descriptions.extend(manifest.map(|manifest| Event::Describe { site, manifest }));
             }
             let Some(Offer { name, contribution, .. }) = offer else {
                 unseated.push(site);
@@ -199,10 +228,15 @@ impl Seats {
         version.name = Digest::of("tamsin version 1", &[&recipe_name.0, &names]);
 
         // An offer that is not seated may have seen an erased patient, so it may not stay in memory.
-        unseated.retain(|&site| self.bench(site).offer.take().is_some());
+        unseated.retain(|&site| {
+            let bench = self.bench(site);
+            let clean_through = state.erasures().last_duty(site);
+            let tainted = bench.unpaid.take_if(|offer| offer.applied < clean_through);
+            bench.offer.take().or(tainted).is_some() && bench.unpaid.is_none()
+        });
         let id = state.position();
-        let attestations = self.take_attestations();
-        self.next = Some(Next { id, step: Step::Merging, changes, version, attestations });
+        self.benches.values_mut().for_each(|bench| bench.publishing.append(&mut bench.attestations));
+        self.next = Some(Next { id, step: Step::Merging, changes, version, descriptions });
         self.planned_at = now;
         Some((Merge { id, recipe: recipe.clone(), contributions }, unseated))
     }
@@ -240,15 +274,6 @@ impl Seats {
         }
     }
 
-    fn take_attestations(&mut self) -> Vec<Event> {
-        let of_site = |(&site, bench): (&SiteId, &mut Bench)| {
-            std::mem::take(&mut bench.attestations)
-                .into_iter()
-                .map(move |attestation| Event::Attest { site, attestation })
-        };
-        self.benches.iter_mut().flat_map(of_site).collect()
-    }
-
     pub(super) fn merged(&mut self, id: Position, parts: Vec<Part>) {
         if let Some(next @ Next { step: Step::Merging, .. }) = &mut self.next
             && next.id == id
@@ -257,11 +282,14 @@ impl Seats {
         }
     }
 
-    /// The merged version, if there is one to write.
-    pub(super) fn publication(&mut self) -> Option<Event> {
+    /// The next event of a version that is merged: its manifests one by one, and then the version itself.
+    pub(super) fn next_publishing(&mut self) -> Option<Event> {
         let next = self.next.as_mut().filter(|next| matches!(next.step, Step::Merged))?;
+        if let Some(description) = next.descriptions.pop() {
+            return Some(description);
+        }
         next.step = Step::Writing;
-        self.released.append(&mut next.attestations);
+        self.benches.values_mut().for_each(|bench| bench.released.append(&mut bench.publishing));
         Some(Event::Publish(Publication {
             name: next.version.name,
             changes: std::mem::take(&mut next.changes),
@@ -269,8 +297,11 @@ impl Seats {
     }
 
     /// The next attestation that is ready to write.
-    pub(super) fn release(&mut self) -> Option<Event> {
-        self.released.pop()
+    pub(super) fn next_attestation(&mut self) -> Option<Event> {
+        let ready = self.benches.iter_mut().filter(|(_, bench)| !bench.released.is_empty());
+        let (&site, bench) = ready.min_by_key(|&(&site, _)| (site <= self.last_attester, site))?;
+        self.last_attester = site;
+        bench.released.pop().map(|attestation| Event::Attest { site, attestation })
     }
 
     /// The publication is in the ledger.

@@ -1,22 +1,22 @@
 //! One hub's time as leader: its sessions, and what it tells them after each write.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 
+use super::calls::Calls;
 use super::draft::Promise;
 use super::leases::Leases;
+use super::quota::{Priority, Quotas};
+use super::recovery::Evidence;
 use super::roll::{Roll, Rolls};
 use super::seats::Seats;
 use super::{GRACE_MS, LinkId, Output};
 use crate::{
-    Application, Call, CallId, Decree, Denial, Event, Hello, Lessee, Membership, Millis, Position, Reply,
-    SignedHead, Signer, SiteId, State, ToHub, ToSite, Welcome,
+    Application, Attestation, Decree, Denial, Event, Hello, Lessee, Listing, Millis, Position, Reply,
+    SignedConfiguration, SignedHead, Signer, SiteId, State, ToHub, ToSite, Token, Welcome, encoded_bytes,
 };
-
-/// Calls beyond this many, from one site, are turned away.
-const CALLS_MAX: usize = 1_024;
 
 /// A site's one conversation with the leader.
 pub(super) struct Session {
@@ -26,7 +26,9 @@ pub(super) struct Session {
     pub(super) hello: Option<Hello>,
     /// The newest asking for a lease that no write has followed yet.
     pub(super) asked_at: Option<Millis>,
-    pub(super) calls: VecDeque<(CallId, Call)>,
+    pub(super) calls: Calls,
+    /// The patients of its attestations that are not in the ledger yet.
+    attesting: BTreeSet<Token>,
     /// The size of the last head sent; zero before the welcome.
     told: Position,
 }
@@ -35,13 +37,22 @@ impl Session {
     pub(super) fn is_welcome(&self) -> bool {
         self.told > 0
     }
+
+    /// Whether the site owes all that it attests, and attests it for the first time.
+    fn may_attest(&mut self, state: &State, attestation: &Attestation) -> bool {
+        let (site, purges) = (self.lessee.site, &attestation.purges);
+        let is_owed = |token| state.erasures().listing(site, token) == Listing::Owed;
+        state.contains(&attestation.head)
+            && (1..=Attestation::BYTES_MAX).contains(&purges.iter().map(encoded_bytes).sum())
+            && purges.iter().all(|purge| !purge.tokens.is_empty())
+            && attestation.tokens().all(|token| is_owed(token) && self.attesting.insert(token))
+    }
 }
 
 /// A write that has just succeeded.
 pub(super) struct Written<'a> {
     pub(super) state: &'a State,
     pub(super) events: &'a [Event],
-    pub(super) was_halted: bool,
     pub(super) signer: &'a Signer,
     pub(super) hubs_voting: u32,
     pub(super) now: Millis,
@@ -52,8 +63,8 @@ pub(super) struct Term {
     sites: BTreeMap<LinkId, SiteId>,
     pub(super) ungreeted: Vec<LinkId>,
     pub(super) applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
-    /// Sites that have shown a head which the ledger lacks. Their word stands even if they hang up.
-    pub(super) diverged: BTreeSet<SiteId>,
+    pub(super) evidence: Evidence,
+    pub(super) quotas: Quotas,
     pub(super) leases: Leases,
     pub(super) seats: Seats,
     rolls: Rolls,
@@ -65,18 +76,20 @@ pub(super) struct Term {
     canvass_ms: Option<Millis>,
     written_at: Millis,
     head: Option<SignedHead>,
+    configuration: Option<Arc<SignedConfiguration>>,
     heard_at: Millis,
     ticked_at: Millis,
 }
 
 impl Term {
-    pub(super) fn new(state: &State, now: Millis, cold: bool, links: Vec<LinkId>) -> Self {
+    pub(super) fn new(state: &State, now: Millis, cold: bool, links: Vec<LinkId>, quota_bytes: u64) -> Self {
         Self {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
             ungreeted: links,
             applicants: BTreeMap::new(),
-            diverged: BTreeSet::new(),
+            evidence: Evidence::new(now),
+            quotas: Quotas::new(quota_bytes),
             leases: Leases::inherit(state, now),
             seats: Seats::new(state, now),
             rolls: Rolls::default(),
@@ -85,6 +98,7 @@ impl Term {
             canvass_ms: cold.then_some(state.lease_ms().max(GRACE_MS)),
             written_at: now,
             head: None,
+            configuration: None,
             heard_at: now,
             ticked_at: now,
         }
@@ -107,7 +121,7 @@ impl Term {
 
     /// Whether the ledger may be acted on, as far as this hub can tell.
     pub(super) fn is_trusted(&self, state: &State) -> bool {
-        !self.is_canvassing() && !state.is_halted() && self.diverged.is_empty()
+        !self.is_canvassing() && !state.is_halted() && self.evidence.is_empty()
     }
 
     pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
@@ -151,20 +165,26 @@ impl Term {
             (_, Some(site)) => site,
         };
         // A site speaks only for itself.
-        if state.member(site).is_none_or(|member| member.key != *key) {
+        let is_itself = state.member(site).is_some_and(|member| member.key == *key);
+        if let ToHub::Hello(hello) = &message {
+            self.evidence.weigh(state, hello, is_itself.then_some(site));
+        }
+        if !is_itself {
             return self.close(outputs, link);
         }
-        self.heard_at = now;
+        // A removed hospital must not keep a leader in office that no member can reach.
+        if state.belongs(site) || !state.members().any(|(_, member)| !member.removed) {
+            self.heard_at = now;
+        }
         self.seats.hear(now, site);
         if let ToHub::Hello(hello) = message {
-            self.diverged.extend(hello.diverges_from(state).then_some(site));
             self.dismiss(outputs, site);
+            self.seats.forget_attestations(site);
             self.sites.insert(link, site);
             let (lessee, hello) = (hello.lessee, Some(hello));
-            self.sessions.insert(
-                site,
-                Session { link, lessee, hello, asked_at: None, calls: VecDeque::new(), told: 0 },
-            );
+            let (calls, attesting) = Default::default();
+            self.sessions
+                .insert(site, Session { link, lessee, hello, asked_at: None, calls, attesting, told: 0 });
             return;
         }
         let session = self.sessions.get_mut(&site).expect("`sites` lists only live sessions");
@@ -176,7 +196,7 @@ impl Term {
                 session.asked_at = Some(asked_at);
                 true
             }
-            ToHub::Offer { .. } if state.member(site).is_some_and(|member| member.removed) => true,
+            ToHub::Offer { .. } if !state.belongs(site) => true,
             ToHub::Offer { applied, contribution } => {
                 let possible = applied <= state.erasures().last_duty(site);
                 if possible {
@@ -195,16 +215,21 @@ impl Term {
                 self.rolls.answer(site, presence);
                 true
             }
-            ToHub::Attest(attestation) => {
-                state.contains(&attestation.head) && self.seats.attest(site, attestation)
-            }
-            ToHub::Call(id, _) if session.calls.len() >= CALLS_MAX => {
-                let busy = Reply::Unavailable("the hub is overloaded".into());
-                outputs.push(Output::Send(link, ToSite::Reply(id, busy)));
-                true
+            ToHub::Attest(mut attestation) => {
+                let possible = session.may_attest(state, &attestation);
+                if possible {
+                    if !self.quotas.spend(now, site, encoded_bytes(&attestation), Priority::Ordinary) {
+                        attestation.purges.iter_mut().for_each(|purge| purge.work.abridge());
+                    }
+                    self.seats.attest(site, attestation);
+                }
+                possible
             }
             ToHub::Call(id, call) => {
-                session.calls.push_back((id, call));
+                if !session.calls.push(id, call) {
+                    let busy = Reply::Unavailable("the hub is overloaded".into());
+                    outputs.push(Output::Send(link, ToSite::Reply(id, busy)));
+                }
                 true
             }
         };
@@ -229,7 +254,7 @@ impl Term {
         // When all sites fall silent at once, the fault is more likely here, and withdrawing helps nobody.
         if self.is_trusted(state)
             && !self.is_deserted(now, GRACE_MS / 2)
-            && let Some((merge, unseated)) = self.seats.plan(state, now)
+            && let Some((merge, unseated)) = self.seats.plan(state, &mut self.quotas, now)
         {
             // A new session makes the site catch up and offer again.
             unseated.into_iter().for_each(|site| self.dismiss(outputs, site));
@@ -274,56 +299,59 @@ impl Term {
                 self.tell(state, outputs, site, ToSite::Duty { position: state.position(), requests });
             }
         }
-        let is_turnover = |event: &Event| {
-            matches!(event, Event::Admit(_) | Event::Govern { decree: Decree::Remove(_), .. })
-        };
-        if written.events.iter().any(is_turnover) {
-            let membership = Membership::of(state);
-            state.members().for_each(|(site, _)| {
-                self.tell(state, outputs, site, ToSite::Membership(membership.clone()))
-            });
+        if self
+            .configuration
+            .as_ref()
+            .is_none_or(|signed| signed.configuration.head.size != state.configured_at())
+        {
+            let signed =
+                Arc::new(SignedConfiguration::sign(state.configuration(), state.origin(), written.signer));
+            for (site, _) in state.members() {
+                self.tell(state, outputs, site, ToSite::Configured(Arc::clone(&signed)));
+            }
+            self.configuration = Some(signed);
         }
         for event in written.events {
             self.announce_event(written, outputs, event);
         }
-        // Sessions from either side of a halt know the wrong things.
-        let resumed = written.was_halted && !state.is_halted();
-        let halted = !written.was_halted && state.is_halted();
-        let stale: Vec<LinkId> = (self.sessions.values())
-            .filter(|session| (resumed || halted) && session.is_welcome())
-            .map(|session| session.link)
-            .collect();
-        if halted {
-            stale.iter().for_each(|&link| self.close(outputs, link));
-        }
         for (link, promise) in std::mem::take(&mut self.promises) {
             self.keep(written, outputs, link, promise);
-        }
-        if resumed {
-            stale.iter().for_each(|&link| self.close(outputs, link));
-            self.seats.call_for_offers(now);
         }
     }
 
     fn announce_event(&mut self, written: &Written, outputs: &mut Vec<Output>, event: &Event) {
         let Written { state, now, .. } = *written;
-        let everyone =
-            |sessions: &BTreeMap<SiteId, Session>| sessions.keys().copied().collect::<BTreeSet<_>>();
         match event {
             Event::Join(lessee) => self.leases.grant(*lessee, now),
             Event::Lapse(lessee) => self.leases.lapse(*lessee),
             Event::Publish(_) => {
                 self.seats.published(state);
-                everyone(&self.sessions).into_iter().for_each(|site| self.tell_version(state, outputs, site));
+                state.members().for_each(|(site, _)| self.tell_version(state, outputs, site));
             }
             Event::Attest { site, attestation } => {
+                if let Some(session) = self.sessions.get_mut(site) {
+                    attestation.tokens().for_each(|token| _ = session.attesting.remove(&token));
+                }
                 self.tell(state, outputs, *site, ToSite::Attested(attestation.tokens().collect()));
             }
-            Event::Govern { decree: Decree::Remove(site), .. } => self.tell_version(state, outputs, *site),
+            Event::Govern { decree: Decree::Remove(site), .. } => {
+                let requests = state.requests_of(*site);
+                for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
+                    self.tell(state, outputs, heir, ToSite::Inherited(requests.clone()));
+                }
+                self.tell_version(state, outputs, *site);
+            }
             Event::Govern { decree: Decree::Propose(_) | Decree::Abandon | Decree::Switch, .. } => {
                 self.seats.call_for_offers(now);
-                for site in everyone(&self.sessions) {
-                    self.tell(state, outputs, site, ToSite::Courses(state.courses().clone()));
+            }
+            // Sessions from either side of these know the wrong things.
+            Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
+                let stale = self.sessions.values().filter(|session| session.is_welcome());
+                let stale: Vec<LinkId> = stale.map(|session| session.link).collect();
+                stale.into_iter().for_each(|link| self.close(outputs, link));
+                self.seats.call_for_offers(now);
+                if matches!(event, Event::Halt { .. }) {
+                    self.evidence.halted(now);
                 }
             }
             _ => {}
@@ -363,26 +391,30 @@ impl Term {
 
     fn welcome(&mut self, state: &State, outputs: &mut Vec<Output>, link: LinkId, hello: &Hello) {
         let site = hello.lessee.site;
-        let diverged = hello.diverges_from(state);
-        if diverged && !hello.recovering {
+        let known = hello.head.map(|signed| signed.head);
+        let (diverged, removed) = (known.is_some_and(|head| !state.contains(&head)), !state.belongs(site));
+        // A removed hospital serves nothing, so it needs no operator's consent to go on attesting.
+        if diverged && !hello.recovering && !removed {
             outputs.push(Output::Send(link, ToSite::Diverged));
             return self.close(outputs, link);
         }
-        let (Some(head), Some(session)) = (self.head, self.sessions.get_mut(&site)) else { return };
+        let (Some(head), Some(configuration)) = (self.head, self.configuration.clone()) else { return };
+        let Some(session) = self.sessions.get_mut(&site) else { return };
         session.told = head.head.size;
-        let known = hello.head.filter(|_| !diverged).map_or(0, |known| known.head.size);
+        let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
         let welcome = Welcome {
             head,
             proof: state.tree().consistency(known, head.head.size),
             halted: state.is_halted(),
+            vouched: state.knows_roster(site),
+            removed,
             lease_ms: state.lease_ms(),
-            courses: state.courses().clone(),
+            configuration,
             last_duty: state.erasures().last_duty(site),
             roster: state.listings(site),
-            requests: if diverged { Vec::new() } else { state.requests_since(known, site) },
+            requests: if removed { Vec::new() } else { state.requests_since(known, site) },
         };
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
-        self.tell(state, outputs, site, ToSite::Membership(Membership::of(state)));
         self.tell_version(state, outputs, site);
     }
 
@@ -405,11 +437,5 @@ impl Term {
             session.told = head.head.size;
         }
         outputs.push(Output::Send(session.link, message));
-    }
-}
-
-impl Hello {
-    pub(super) fn diverges_from(&self, state: &State) -> bool {
-        self.head.is_some_and(|known| !state.contains(&known.head))
     }
 }

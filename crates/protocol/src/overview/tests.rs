@@ -19,12 +19,14 @@ fn state(requests: &[(u64, &[u16])]) -> State {
         course: Course { recipe, layout: Layout { shards: 1, slices: 1 } },
         lease_ms: 5000,
     });
+    state.apply(&Entry { time_ms: 0, events: [1, 2].map(|site| Event::Vouch { site: SiteId(site) }).into() });
     let commitment = Commitment { root: Hash::EMPTY, signature: Signature::from_bytes(&[0; 64]) };
     for (&(hour, holders), patient) in requests.iter().zip(0..) {
         let (token, accepted_ms) = (Token([patient; 16]), hour * HOUR_MS);
         let enrol =
             holders.iter().map(|&site| Event::Enrol { site: SiteId(site), tokens: vec![token], commitment });
-        let erase = Event::Erase { site: SiteId(1), requests: vec![Request { token, accepted_ms }] };
+        let erase =
+            Event::Erase { site: SiteId(1), requests: vec![Request { token, accepted_ms }], restored: false };
         state.apply(&Entry {
             time_ms: accepted_ms + 10 * u64::from(patient),
             events: enrol.chain([erase]).collect(),

@@ -1,6 +1,7 @@
 //! What clients ask of the ledger through a site. An errand outlives sessions, so that a change of
 //! leader costs a client time and nothing else.
 
+use super::history::Note;
 use super::session::{Session, Verdict};
 use super::{Core, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
@@ -50,9 +51,6 @@ pub(super) struct Enrolment {
 impl Core {
     pub(super) fn submit(&mut self, now: Millis, errand: Errand) -> CallId {
         let id = self.next_call();
-        if let Errand::Confirm(holdings) = &errand {
-            holdings.iter().for_each(|(token, _)| _ = self.loading.remove(token));
-        }
         let wait_ms = match errand {
             Errand::Query(Query::Erasures { wait: Some((_, wait_ms)), .. }) => wait_ms,
             _ => 0,
@@ -90,18 +88,11 @@ impl Core {
 
 impl Session {
     /// Sends every errand that this session has not sent yet.
-    pub(super) fn send_errands(&mut self, core: &mut Core) -> Verdict {
+    pub(super) fn send_errands(&mut self, core: &mut Core) {
         let mut calls = Vec::new();
         for (&id, pending) in core.errands.range(self.errands_sent + 1..) {
             calls.push(match &pending.errand {
                 Errand::Enrol(_) => continue,
-                // The ledger was recovered in mid-load. The next welcome finds these patients as strays.
-                Errand::Confirm(holdings)
-                    if holdings.iter().any(|&(token, _)| self.holdings.is_unknown(token)) =>
-                {
-                    core.give_up(id, "the ledger was recovered during the load".into());
-                    return Err(None);
-                }
                 Errand::Confirm(holdings) => (id, Call::Confirm(self.holdings.confirm(holdings))),
                 Errand::Erase(tokens) => (id, Call::Erase(tokens.clone())),
                 Errand::Query(query) => (id, Call::Query(query.clone())),
@@ -110,26 +101,23 @@ impl Session {
         }
         self.errands_sent = core.last_call;
         calls.into_iter().for_each(|(id, call)| core.send(ToHub::Call(id, call)));
-        Ok(())
     }
 
-    /// Enrols strays and the patients of all waiting loads together.
+    /// Enrols the patients of all waiting loads together.
     pub(super) fn send_enrolment(&mut self, core: &mut Core) {
         if self.enrolment.is_some() {
             return;
         }
-        let mut tokens: Vec<Token> = self.holdings.strays().take(CALL_TOKENS_MAX).collect();
-        let mut errands = Vec::new();
+        let (mut tokens, mut errands) = (Vec::<Token>::new(), Vec::new());
         for (&id, pending) in &core.errands {
             if let Errand::Enrol(wanted) = &pending.errand
-                && !self.halted
                 && tokens.len() + wanted.len() <= CALL_TOKENS_MAX
             {
                 tokens.extend(wanted.iter().filter(|&&token| self.holdings.is_unknown(token)));
                 errands.push(id);
             }
         }
-        if tokens.is_empty() && errands.is_empty() {
+        if errands.is_empty() {
             return;
         }
         tokens.sort_unstable();
@@ -150,12 +138,12 @@ impl Session {
             self.enrolled(core, enrolment, reply);
             return Ok(());
         }
-        let requests = match (core.errands.get(&id).map(|pending| &pending.errand), &reply) {
+        let notes = match (core.errands.get(&id).map(|pending| &pending.errand), &reply) {
             (Some(Errand::Erase(_)), Reply::Accepted(statuses)) => statuses
                 .iter()
-                .map(|status| Request { token: status.token, accepted_ms: status.accepted_ms })
+                .map(|status| Note::Request(Request { token: status.token, accepted_ms: status.accepted_ms }))
                 .collect(),
-            (Some(Errand::Confirm(_)), Reply::Done) => Vec::new(),
+            (Some(Errand::Confirm(_) | Errand::Govern(_)), Reply::Done) => Vec::new(),
             // The site has counted these holdings as confirmed, and only a new welcome can undo that.
             (Some(Errand::Confirm(_)) | None, Reply::Unavailable(_)) => return Err(None),
             _ => {
@@ -165,41 +153,29 @@ impl Session {
         };
         // The head goes to disk before the client hears, so a ledger that loses this write is noticed.
         core.errands.remove(&id);
-        core.outputs.push(Output::Save {
-            head: self.head,
-            requests,
-            then: Some((id, Outcome::Reply(reply))),
-        });
+        let head = core.memory.head.expect("a welcome leaves a site with a head");
+        core.outputs.push(Output::Save { head, notes, then: Some((id, Outcome::Reply(reply))) });
         Ok(())
     }
 
     fn enrolled(&mut self, core: &mut Core, enrolment: Enrolment, reply: Reply) {
         match reply {
             Reply::Done => {
-                let strays = self.holdings.enrol(&enrolment.tokens);
-                self.confirm(core, &strays);
+                self.holdings.enrol(&enrolment.tokens);
+                let notes = core.enrol(enrolment.tokens.into_iter());
+                if !notes.is_empty() {
+                    core.save(notes);
+                }
                 for id in enrolment.errands {
                     if let Some(Pending { errand: Errand::Enrol(tokens), .. }) = core.errands.get(&id) {
                         let enrolled = self.holdings.enrolled(tokens);
-                        core.loading.extend(enrolled.iter().map(|&(token, _)| token));
                         core.finish(id, Outcome::Enrolled(enrolled));
                     }
                 }
             }
             // The errands stay, and the next enrolment goes without these patients.
-            Reply::Erased(tokens) => {
-                let strays = self.holdings.refuse(&tokens);
-                if !strays.is_empty() {
-                    self.erase_before_offering(core, strays);
-                }
-            }
+            Reply::Erased(tokens) => self.holdings.refuse(&tokens),
             refusal => {
-                // A removed hospital can enrol nobody, and no erasure would ever find a stray that it kept.
-                let strays: Vec<Token> = self.holdings.strays().collect();
-                if refusal == Reply::Removed && !strays.is_empty() {
-                    self.holdings.refuse(&strays);
-                    self.erase_before_offering(core, strays);
-                }
                 enrolment.errands.into_iter().for_each(|id| core.finish(id, Outcome::Reply(refusal.clone())))
             }
         }

@@ -15,12 +15,12 @@ pub(super) struct Holdings {
     erased: BTreeSet<Token>,
     /// Duties whose attestation is not in the ledger yet.
     owed: BTreeSet<Token>,
+    /// Those of them whose attestation is on its way.
+    attesting: BTreeSet<Token>,
     confirmed: BTreeMap<Token, Holding>,
     /// Patients of whom the disk may have less than was confirmed. Only the disk can clear one, because
     /// news of loads and of damage arrives in any order.
     doubted: BTreeSet<Token>,
-    /// Patients on the disk but not on the roster, which only a rolled-back ledger can cause.
-    strays: BTreeMap<Token, Holding>,
 }
 
 /// What a welcome leaves to be done.
@@ -46,8 +46,8 @@ impl Holdings {
         let mut disk: BTreeMap<Token, Holding> = disk.into_iter().collect();
         let mut roster = Roster::new(site.0);
         roster.extend(&listings.iter().map(|(token, _)| token.0).collect::<Vec<_>>());
-        let (erased, owed, confirmed, doubted, strays) = Default::default();
-        let mut this = Self { secret, roster, erased, owed, confirmed, doubted, strays };
+        let (erased, owed, attesting, confirmed, doubted) = Default::default();
+        let mut this = Self { secret, roster, erased, owed, attesting, confirmed, doubted };
         let mut arrears = Arrears::default();
         for &(token, listing) in listings {
             let held = disk.remove(&token);
@@ -70,19 +70,7 @@ impl Holdings {
             };
             list.push(token);
         }
-        this.strays = disk;
         (this, arrears)
-    }
-
-    /// A load that a rollback has overtaken is about to write `token`, so it must be enrolled again.
-    pub(super) fn expect(&mut self, token: Token) {
-        if self.is_unknown(token) {
-            self.strays.entry(token).or_default();
-        }
-    }
-
-    pub(super) fn strays(&self) -> impl ExactSizeIterator<Item = Token> {
-        self.strays.keys().copied()
     }
 
     /// Whether the ledger has told this site nothing about `token`.
@@ -98,16 +86,13 @@ impl Holdings {
         self.roster.root_with(&tokens.iter().map(|token| token.0).collect::<Vec<_>>())
     }
 
-    /// Returns the strays among `tokens`, which can now be confirmed.
-    pub(super) fn enrol(&mut self, tokens: &[Token]) -> Vec<(Token, Holding)> {
+    pub(super) fn enrol(&mut self, tokens: &[Token]) {
         self.roster.extend(&tokens.iter().map(|token| token.0).collect::<Vec<_>>());
-        tokens.iter().filter_map(|token| self.strays.remove_entry(token)).collect()
     }
 
-    /// The ledger would not enrol `tokens`. Returns the strays among them, which must be erased.
-    pub(super) fn refuse(&mut self, tokens: &[Token]) -> Vec<Token> {
+    /// The ledger would not enrol `tokens`, because they are erased.
+    pub(super) fn refuse(&mut self, tokens: &[Token]) {
         self.erased.extend(tokens);
-        tokens.iter().copied().filter(|token| self.strays.remove(token).is_some()).collect()
     }
 
     /// Those of `tokens` whose records may be written, each with what was last confirmed.
@@ -141,8 +126,14 @@ impl Holdings {
         self.owed.contains(&token)
     }
 
+    /// Returns whether this session has yet to attest for `token`. The hub takes a second time for a lie.
+    pub(super) fn attest(&mut self, token: Token) -> bool {
+        self.attesting.insert(token)
+    }
+
     pub(super) fn discharge(&mut self, token: Token) {
         self.owed.remove(&token);
+        self.attesting.remove(&token);
     }
 
     pub(super) fn owes_nothing(&self) -> bool {

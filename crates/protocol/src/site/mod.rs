@@ -1,11 +1,13 @@
 //! A site's rules: what it may write, contribute and serve, and what it must save before it answers.
 //!
-//! A site trusts its disk for nothing but records and one signed head. At the start of every session
+//! A site does not trust its disk to be the latest. At the start of every session
 //! the hub tells it its whole roster, and it sets the disk against that; a restart, a wiped disk and an
 //! old backup are therefore one and the same case.
 
 mod errands;
+mod history;
 mod holdings;
+mod recovery;
 mod serving;
 mod session;
 
@@ -14,12 +16,15 @@ use std::sync::Arc;
 
 use errands::Pending;
 pub use errands::{Errand, Outcome};
+use history::History;
+pub use history::{Memory, Note};
+use recovery::Recovery;
 use serving::Serving;
-use session::Session;
+use session::{Session, Verdict};
 
 use crate::{
-    CallId, Contribution, Courses, Hello, Holding, Lessee, Membership, Millis, Position, Purge, Request,
-    SignedHead, Signer, SiteId, ToHub, ToSite, Token, Version,
+    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Request,
+    SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, Token, Version, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -45,10 +50,6 @@ pub trait Disk {
     fn holdings(&self) -> Vec<(Token, Holding)>;
     /// One patient's entry among them.
     fn holding(&self, token: Token) -> Option<Holding>;
-    /// Every request ever handed to [`Output::Save`], even if that save has not finished.
-    fn requests(&self) -> Vec<Request>;
-    /// What was saved with [`Output::Remember`].
-    fn membership(&self) -> Membership;
 }
 
 /// Something for the driver to do.
@@ -61,10 +62,12 @@ pub enum Output {
     Hangup,
     /// Ends an errand.
     Finish(CallId, Outcome),
-    /// Saves the head and adds to the saved requests. Once that is durable, ends the errand, if any.
-    Save { head: SignedHead, requests: Vec<Request>, then: Option<(CallId, Outcome)> },
-    /// Saves this in place of a membership with fewer changes.
-    Remember(Membership),
+    /// Saves the head and adds to the saved notes. Once that is durable, ends the errand, if any.
+    Save { head: SignedHead, notes: Vec<Note>, then: Option<(CallId, Outcome)> },
+    /// Saves this in place of the last configuration, before any later output is carried out.
+    Remember(Arc<SignedConfiguration>),
+    /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link changes first.
+    Recall,
     /// Trains these courses.
     Follow(Courses),
     /// Erases patients. Each order is answered by [`Site::contributed`], and each token by [`Site::purged`].
@@ -92,6 +95,9 @@ pub enum Trouble {
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,
+    /// The hub turned away what the site remembers.
+    #[error("the ledger would not take back what this site remembers: {0}")]
+    Unrestored(String),
     /// The hub's check refused the contribution.
     #[error("the hub rejected this site's contribution: {0}")]
     Rejected(String),
@@ -105,18 +111,18 @@ pub enum Trouble {
 enum Link {
     Down,
     Greeted,
+    Recovering(Box<Recovery>),
     Open(Box<Session>),
 }
 
 /// What outlives a session.
 struct Core {
     settings: Settings,
-    /// The newest head that the site has accepted.
-    head: Option<SignedHead>,
+    memory: Memory,
+    /// The head last handed to [`Output::Save`].
+    saved: Option<SignedHead>,
     serving: Serving,
     errands: BTreeMap<CallId, Pending>,
-    /// Patients enrolled for a load that may yet write them. All were once on the roster, which bounds it.
-    loading: BTreeSet<Token>,
     last_call: CallId,
     last_order: u64,
     /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
@@ -137,14 +143,14 @@ pub struct Site {
 }
 
 impl Site {
-    /// A site that has just started, with the head that its disk remembers.
-    pub fn new(settings: Settings, head: Option<SignedHead>) -> Self {
+    /// A site that has just started, with what its disk remembers.
+    pub fn new(settings: Settings, memory: Memory) -> Self {
         let core = Core {
             settings,
-            head,
+            saved: memory.head,
+            memory,
             serving: Serving::default(),
             errands: BTreeMap::new(),
-            loading: BTreeSet::new(),
             last_call: 0,
             last_order: 0,
             recovery: None,
@@ -166,8 +172,12 @@ impl Site {
     pub fn greeted(&mut self) {
         self.link = Link::Greeted;
         let core = &mut self.core;
-        let hello =
-            Hello { lessee: core.settings.lessee, head: core.head, recovering: core.recovery.is_some() };
+        let hello = Hello {
+            lessee: core.settings.lessee,
+            head: core.memory.head,
+            configuration: core.memory.configuration.clone(),
+            recovering: core.recovery.is_some(),
+        };
         core.send(ToHub::Hello(hello));
     }
 
@@ -181,12 +191,11 @@ impl Site {
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
             (Link::Greeted, ToSite::Welcome(welcome)) => {
-                Session::open(&mut self.core, *welcome, disk).map(|session| {
-                    (self.link, self.asked_at) = (Link::Open(Box::new(session)), None);
-                })
+                self.core.begin(*welcome, disk).map(|link| (self.link, self.asked_at) = (link, None))
             }
             (Link::Greeted, ToSite::Diverged) => Err(Some(Trouble::Diverged)),
             (Link::Greeted, _) => Err(None),
+            (Link::Recovering(recovery), message) => recovery.receive(&mut self.core, message),
             (Link::Open(session), message) => session.receive(&mut self.core, now, message),
         };
         if let Err(trouble) = verdict {
@@ -195,6 +204,13 @@ impl Site {
                 self.core.trouble = trouble;
             }
             self.hang_up();
+        }
+    }
+
+    /// Answers [`Output::Recall`].
+    pub fn recalled(&mut self, requests: Vec<Request>) {
+        if let Link::Recovering(recovery) = &mut self.link {
+            recovery.recalled(&mut self.core, requests);
         }
     }
 
@@ -242,11 +258,8 @@ impl Site {
         core.expire_errands(now);
         let may_serve = match &mut self.link {
             Link::Down => return,
-            Link::Greeted => false,
-            Link::Open(session) => match session.advance(core, disk) {
-                Ok(may_serve) => may_serve,
-                Err(_) => return self.hang_up(),
-            },
+            Link::Greeted | Link::Recovering(_) => false,
+            Link::Open(session) => session.advance(core, disk),
         };
         if self.asked_at.is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8)) {
             self.asked_at = Some(now);
@@ -266,7 +279,7 @@ impl Site {
 
     /// The newest head that the site has accepted.
     pub fn head(&self) -> Option<SignedHead> {
-        self.core.head
+        self.core.memory.head
     }
 
     /// What an operator should know, if anything.
@@ -308,6 +321,25 @@ impl Site {
 }
 
 impl Core {
+    /// Begins the kind of session that a welcome calls for.
+    fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
+        let mut history = History::open(self, &welcome)?;
+        let holdings = disk.holdings();
+        let listed: BTreeSet<Token> = welcome.roster.iter().map(|&(token, _)| token).collect();
+        let known: BTreeSet<Token> =
+            holdings.iter().map(|(token, _)| token).chain(&self.memory.roster).copied().collect();
+        let strays: Vec<Token> = known.difference(&listed).copied().collect();
+        let in_doubt = welcome.halted || !history.is_consistent() || !strays.is_empty();
+        Ok(if !welcome.vouched || (in_doubt && !welcome.removed) {
+            Link::Recovering(Box::new(Recovery::open(self, history, &welcome, strays)))
+        } else {
+            if self.recovery.take().is_some() {
+                history.adopt(self);
+            }
+            Link::Open(Box::new(Session::open(self, history, welcome, holdings, strays, disk)))
+        })
+    }
+
     fn send(&mut self, message: ToHub) {
         self.outputs.push(Output::Send(message));
     }

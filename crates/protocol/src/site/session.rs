@@ -3,32 +3,29 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tamsin_transparency::{Hash, Head, verify_consistency};
+use tamsin_transparency::{Hash, Head};
 
 use super::errands::Enrolment;
+use super::history::{History, Note};
 use super::holdings::Holdings;
 use super::{Core, Disk, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
 use crate::{
-    Attestation, Call, CallId, Contribution, Digest, Holding, Millis, Position, Presence, Purge, Reply,
-    Request, SignedHead, ToHub, ToSite, Token, Welcome,
+    Attestation, Call, CallId, Contribution, Courses, Digest, Holding, Millis, Position, Presence, Purge,
+    SignedHead, ToHub, ToSite, Token, Welcome,
 };
-
-/// The most purges under one signature, which keeps an attestation well within an entry.
-const ATTESTATION_PURGES_MAX: usize = 256;
 
 /// An error ends the session; with trouble, it also ends the lease.
 pub(super) type Verdict<T = ()> = Result<T, Option<Trouble>>;
 
 pub(super) struct Session {
-    pub(super) head: SignedHead,
-    pub(super) halted: bool,
+    history: History,
+    courses: Courses,
+    removed: bool,
     pub(super) holdings: Holdings,
     pub(super) enrolment: Option<Enrolment>,
     /// The newest errand that this session has sent.
     pub(super) errands_sent: CallId,
-    /// Whether `head` extends the site's own. Only in a recovery may it not.
-    consistent: bool,
     lease_ms: Millis,
     /// Each order to the trainer, with the last duty that it covers. Older ones cannot be offered.
     orders: VecDeque<(u64, Position)>,
@@ -43,32 +40,31 @@ pub(super) struct Session {
     cosigned_floor: Option<Position>,
     /// A roll call not yet answered: its head, and the root of the roster at that head.
     roll: Option<(Head, Hash)>,
-    vouch: Option<CallId>,
-}
-
-fn extends(old: Option<SignedHead>, new: SignedHead, proof: &[Hash]) -> bool {
-    old.is_none_or(|SignedHead { head: old, .. }| {
-        old.floor <= new.head.floor
-            && verify_consistency(old.size, old.root, new.head.size, new.head.root, proof)
-    })
 }
 
 impl Session {
-    pub(super) fn open(core: &mut Core, welcome: Welcome, disk: &dyn Disk) -> Verdict<Self> {
-        let Welcome { head, proof, halted, lease_ms, courses, last_duty, roster, requests } = welcome;
-        let consistent = extends(core.head, head, &proof);
-        if !(consistent || (halted && core.recovery.is_some())) {
-            return Err(Some(Trouble::Forked));
-        }
-        let (holdings, arrears) =
-            Holdings::reconcile(core.settings.lessee.site, core.settings.secret, &roster, disk.holdings());
+    /// Only a removed hospital gets here with `strays`. It can enrol nobody, so it erases them.
+    pub(super) fn open(
+        core: &mut Core,
+        history: History,
+        welcome: Welcome,
+        on_disk: Vec<(Token, Holding)>,
+        strays: Vec<Token>,
+        disk: &dyn Disk,
+    ) -> Self {
+        let Welcome { removed, lease_ms, configuration, last_duty, roster, .. } = welcome;
+        let (holdings, mut arrears) =
+            Holdings::reconcile(core.settings.lessee.site, core.settings.secret, &roster, on_disk);
+        arrears.on_disk.extend(&strays);
+        arrears.to_erase.extend(strays);
+        let courses = configuration.configuration.courses.clone();
         let mut session = Self {
-            head,
-            halted,
+            history,
+            courses: courses.clone(),
+            removed,
             holdings,
             enrolment: None,
             errands_sent: 0,
-            consistent,
             lease_ms: lease_ms.min(core.settings.lease_ms),
             orders: VecDeque::new(),
             lingering: arrears.on_disk,
@@ -78,43 +74,38 @@ impl Session {
             seated: None,
             cosigned_floor: None,
             roll: None,
-            vouch: None,
         };
-        core.loading.iter().for_each(|&token| session.holdings.expect(token));
-        session.accept(core, head);
-        session.save(core, requests);
-        core.trouble = halted.then_some(Trouble::Halted);
+        core.trouble = None;
         core.outputs.extend([Output::Follow(courses), Output::Attested(arrears.attested)]);
         session.order(core, last_duty, arrears.to_erase);
-        session.confirm(core, &arrears.unconfirmed);
-        core.records_missing = session.holdings.lacks_records(disk);
-        if halted {
-            core.serving.withdraw(&mut core.outputs);
-            session.call(core, Call::Reinstate(disk.membership()));
-            for requests in disk.requests().chunks(CALL_TOKENS_MAX) {
-                session.call(core, Call::Restore(requests.to_vec()));
-            }
-        } else {
-            core.recovery = None;
+        match removed {
+            true => session.leave(core),
+            false => session.confirm(core, &arrears.unconfirmed),
         }
-        Ok(session)
+        core.records_missing = session.holdings.lacks_records(disk);
+        session
     }
 
     pub(super) fn receive(&mut self, core: &mut Core, now: Millis, message: ToSite) -> Verdict {
         match message {
-            ToSite::Head { head, proof } if extends(Some(self.head), head, &proof) => self.accept(core, head),
-            ToSite::Head { .. } => return Err(Some(Trouble::Forked)),
+            ToSite::Head { head, proof } => return self.history.extend(core, head, &proof),
+            ToSite::Grant { .. } | ToSite::Version { .. } if self.removed => {}
             ToSite::Grant { asked_at, floor, hubs_voting } => {
                 core.hubs_voting = hubs_voting;
                 core.serving.grant(&mut core.outputs, asked_at.min(now), self.lease_ms, floor);
+                // The newer the heads that sites have saved, the smaller a rollback that they can miss.
+                if core.saved != core.memory.head {
+                    core.save(Vec::new());
+                }
             }
             ToSite::Duty { position, requests } => {
                 let tokens: Vec<Token> = requests.iter().map(|request| request.token).collect();
                 tokens.iter().for_each(|&token| self.holdings.owe(token));
                 self.order(core, position, tokens);
                 // A second copy, in case the site that took the requests loses its own.
-                self.save(core, requests);
+                core.save(requests.into_iter().map(Note::Request).collect());
             }
+            ToSite::Inherited(requests) => core.save(requests.into_iter().map(Note::Request).collect()),
             ToSite::Attested(tokens) => {
                 tokens.iter().for_each(|&token| self.holdings.discharge(token));
                 core.outputs.push(Output::Attested(tokens));
@@ -124,28 +115,19 @@ impl Session {
                 if yours.is_some() && matches!(core.trouble, Some(Trouble::Rejected(_))) {
                     core.trouble = None;
                 }
-                core.serving.install(&mut core.outputs, version, self.head.head.floor);
+                core.serving.install(&mut core.outputs, version, self.head().floor);
             }
-            ToSite::Roll => self.roll = Some((self.head.head, self.holdings.root())),
-            ToSite::Courses(courses) => {
-                core.outputs.push(Output::Follow(courses));
-                self.order(core, self.last_duty(), Vec::new());
+            ToSite::Roll => self.roll = Some((self.head(), self.holdings.root())),
+            ToSite::Configured(signed) => {
+                if self.courses != signed.configuration.courses {
+                    self.courses = signed.configuration.courses.clone();
+                    core.outputs.push(Output::Follow(self.courses.clone()));
+                    self.order(core, self.last_duty(), Vec::new());
+                }
+                core.configure(signed);
             }
-            ToSite::Membership(membership) => {
-                core.outputs.push(Output::Remember(membership));
-                self.save(core, Vec::new());
-            }
-            ToSite::Removed => {
-                core.serving.withdraw(&mut core.outputs);
-                core.trouble = Some(Trouble::Removed);
-            }
+            ToSite::Removed => self.leave(core),
             ToSite::Rejected(reason) => core.trouble = Some(Trouble::Rejected(reason)),
-            ToSite::Reply(id, Reply::Done) if self.vouch == Some(id) => {
-                // All that the site remembered is in the new history, so it can let go of the old.
-                (self.consistent, core.recovery) = (true, None);
-                self.accept(core, self.head);
-                self.save(core, Vec::new());
-            }
             ToSite::Reply(id, reply) => return self.replied(core, id, reply),
             ToSite::Greeting | ToSite::Welcome(_) | ToSite::Diverged | ToSite::Decision(_) => {
                 return Err(None);
@@ -155,57 +137,52 @@ impl Session {
     }
 
     /// Returns whether the site may ask for a lease.
-    pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> Verdict<bool> {
+    pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> bool {
         while self.lingering.pop_if(|token| disk.holding(*token).is_none()).is_some() {}
         core.caught_up |= self.lingering.is_empty();
         self.send_enrolment(core);
-        let all_enrolled = self.holdings.strays().len() == 0;
-        if self.halted {
-            if all_enrolled && self.vouch.is_none() {
-                let excused = core.recovery.clone().unwrap_or_default();
-                self.vouch = Some(self.call(core, Call::Vouch { excused }));
-            }
-            return Ok(false);
-        }
-        self.send_errands(core)?;
+        self.send_errands(core);
         core.records_missing = self.holdings.lacks_records(disk);
-        if core.caught_up && all_enrolled {
+        if core.caught_up {
             self.send_offer(core);
             self.send_attestations(core);
+        }
+        // A removed hospital attests in any history, but endorses only one that continues its own.
+        if self.history.is_consistent() {
             self.answer_roll(core);
+            self.cosign(core);
         }
-        let floor = self.head.head.floor;
-        if self.cosigned_floor < Some(floor) && core.serving.has_left(floor) {
-            self.cosigned_floor = Some(floor);
-            core.send(ToHub::Cosign(SignedHead::sign(
-                self.head.head,
-                &core.settings.origin,
-                &core.settings.signer,
-            )));
-            self.save(core, Vec::new());
+        core.caught_up
+    }
+
+    fn cosign(&mut self, core: &mut Core) {
+        let (head, settings) = (self.head(), &core.settings);
+        if self.cosigned_floor < Some(head.floor) && core.serving.has_left(head.floor) {
+            self.cosigned_floor = Some(head.floor);
+            core.send(ToHub::Cosign(SignedHead::sign(head, &settings.origin, &settings.signer)));
+            core.save(Vec::new());
         }
-        Ok(core.caught_up)
+    }
+
+    fn head(&self) -> Head {
+        self.history.head.head
+    }
+
+    fn leave(&mut self, core: &mut Core) {
+        core.serving.withdraw(&mut core.outputs);
+        (self.removed, core.trouble) = (true, Some(Trouble::Removed));
     }
 
     fn answer_roll(&mut self, core: &mut Core) {
-        if let Some((head, root)) = self.roll.take_if(|(head, _)| core.serving.has_left(head.floor)) {
+        if let Some((head, root)) =
+            self.roll.take_if(|(head, _)| core.caught_up && core.serving.has_left(head.floor))
+        {
             let settings = &core.settings;
             let presence =
                 Presence::sign(head, root, settings.lessee.site, &settings.origin, &settings.signer);
             core.send(ToHub::Present(presence));
-            self.save(core, Vec::new());
+            core.save(Vec::new());
         }
-    }
-
-    fn accept(&mut self, core: &mut Core, head: SignedHead) {
-        self.head = head;
-        if self.consistent {
-            core.head = Some(head);
-        }
-    }
-
-    fn save(&self, core: &mut Core, requests: Vec<Request>) {
-        core.outputs.extend(core.head.map(|head| Output::Save { head, requests, then: None }));
     }
 
     pub(super) fn call(&self, core: &mut Core, call: Call) -> CallId {
@@ -230,20 +207,13 @@ impl Session {
         self.orders.back().map_or(0, |&(_, last_duty)| last_duty)
     }
 
-    /// Erases patients that no duty names, so that no ledger position could mark a contribution as stale.
-    pub(super) fn erase_before_offering(&mut self, core: &mut Core, tokens: Vec<Token>) {
-        let last_duty = self.last_duty();
-        self.orders.clear();
-        self.order(core, last_duty, tokens);
-    }
-
     pub(super) fn contributed(&mut self, core: &Core, order: u64, contribution: Arc<Contribution>) {
         self.latest = Some((order, contribution.name(core.settings.lessee.site)));
         self.unsent_offer = Some((order, contribution));
     }
 
     fn send_offer(&mut self, core: &mut Core) {
-        let Some((order, contribution)) = self.unsent_offer.take() else { return };
+        let Some((order, contribution)) = self.unsent_offer.take().filter(|_| !self.removed) else { return };
         let covered = self.orders.partition_point(|&(given, _)| given <= order);
         if covered > 0 {
             self.orders.drain(..covered - 1);
@@ -256,21 +226,17 @@ impl Session {
     }
 
     fn send_attestations(&mut self, core: &mut Core) {
-        let mut purges = Vec::new();
-        for Purge { tokens, retirements } in std::mem::take(&mut self.unsent_purges) {
-            let (owed, unowed): (Vec<Token>, Vec<Token>) =
-                tokens.iter().partition(|&&token| self.holdings.is_owed(token));
+        let mut purges = std::mem::take(&mut self.unsent_purges);
+        for Purge { tokens, .. } in &mut purges {
+            let unowed: Vec<Token> = tokens.extract_if(.., |token| !self.holdings.is_owed(*token)).collect();
             core.outputs.extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
-            let chunks = owed.chunks(CALL_TOKENS_MAX / ATTESTATION_PURGES_MAX);
-            purges.extend(
-                chunks.map(|tokens| Purge { tokens: tokens.to_vec(), retirements: retirements.clone() }),
-            );
+            tokens.retain(|&token| self.holdings.attest(token));
         }
-        for purges in purges.chunks(ATTESTATION_PURGES_MAX) {
+        for batch in Attestation::batches(purges) {
             let settings = &core.settings;
             let attestation = Attestation::sign(
-                purges.to_vec(),
-                self.head.head,
+                batch,
+                self.head(),
                 settings.lessee.site,
                 &settings.origin,
                 &settings.signer,

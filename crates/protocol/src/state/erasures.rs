@@ -66,16 +66,45 @@ pub struct Erasures {
     /// Where each ended, by the erasure's index, which takes far less room than its token.
     attestations: Map<(u32, SiteId), Position>,
     duties: BTreeMap<SiteId, Duties>,
-    /// For each erasure not yet cleared, how many seats stand in its way.
+    /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing completes.
+    unknown_rosters: BTreeSet<SiteId>,
+    /// For each erasure that has holders and awaits a fence, how many seats stand in its way.
     tainted_seats: BTreeMap<usize, u16>,
     /// Cleared but not fenced, oldest first.
     unfenced: VecDeque<usize>,
 }
 
 impl Erasures {
-    pub(super) fn enrol(&mut self, site: SiteId, token: Token) {
-        if self.tenures.get((token, site)).is_none() && !self.has_attested(site, token) {
+    /// Only a site that restores its roster can enrol patients who are erased. Their erasures gain a holder, and
+    /// are open again if they were complete.
+    pub(super) fn enrol(&mut self, position: Position, site: SiteId, tokens: &[Token]) {
+        let mut reopened = false;
+        for &token in tokens {
+            if self.tenures.get((token, site)).is_some() || self.has_attested(site, token) {
+                continue;
+            }
             self.tenures.insert((token, site), None);
+            if self.is_assigned(token) {
+                let index = self.index_of(token);
+                self.add_duty(position, site, index);
+                self.all[index].1.completed = 0;
+                reopened |= self.open.insert(index);
+            }
+        }
+        if reopened {
+            let completed = std::mem::take(&mut self.completed);
+            let kept = completed.iter().filter(|&index| !self.open.contains(&(index as usize)));
+            kept.for_each(|index| self.completed.push(index));
+        }
+    }
+
+    pub(super) fn doubt_roster(&mut self, site: SiteId) {
+        self.unknown_rosters.insert(site);
+    }
+
+    pub(super) fn trust_roster(&mut self, position: Position, site: SiteId) {
+        if self.unknown_rosters.remove(&site) && self.unknown_rosters.is_empty() {
+            self.open.clone().into_iter().for_each(|index| self.complete_if_done(position, index));
         }
     }
 
@@ -106,21 +135,22 @@ impl Erasures {
         for index in self.assigned..self.all.len() {
             let (token, _) = self.all[index];
             let holders: Vec<SiteId> = self.waiting_for(token).collect();
-            for &site in &holders {
-                let duties = self.duties.entry(site).or_default();
-                duties.last = position;
-                duties.uncleared.push_back((position, index));
-                duties.owed.insert(index);
-            }
+            holders.iter().for_each(|&site| self.add_duty(position, site, index));
             if holders.is_empty() {
                 self.all[index].1.cleared = position;
                 self.all[index].1.fenced = position;
                 self.complete_if_done(position, index);
-            } else {
-                self.tainted_seats.insert(index, holders.len() as u16);
             }
         }
         self.assigned = self.all.len();
+    }
+
+    fn add_duty(&mut self, position: Position, site: SiteId, index: usize) {
+        let duties = self.duties.entry(site).or_default();
+        duties.last = position;
+        duties.uncleared.push_back((position, index));
+        duties.owed.insert(index);
+        *self.tainted_seats.entry(index).or_default() += 1;
     }
 
     /// The version at `position` owes nothing to the duties of `site` up to `through`.
@@ -130,7 +160,6 @@ impl Erasures {
             let seats = self.tainted_seats.get_mut(&index).expect("each uncleared duty is counted");
             *seats -= 1;
             if *seats == 0 {
-                self.tainted_seats.remove(&index);
                 self.all[index].1.cleared = position;
                 self.unfenced.push_back(index);
             }
@@ -139,8 +168,12 @@ impl Erasures {
 
     pub(super) fn fence(&mut self, position: Position, floor: Position) {
         while let Some(index) = self.unfenced.pop_front_if(|index| self.all[*index].1.cleared <= floor) {
-            self.all[index].1.fenced = position;
-            self.complete_if_done(position, index);
+            // One that has gained a holder since it was cleared comes by again.
+            if self.tainted_seats.get(&index) == Some(&0) {
+                self.tainted_seats.remove(&index);
+                self.all[index].1.fenced = position;
+                self.complete_if_done(position, index);
+            }
         }
     }
 
@@ -156,7 +189,9 @@ impl Erasures {
 
     fn complete_if_done(&mut self, position: Position, index: usize) {
         let (token, erasure) = self.all[index];
-        if erasure.fenced != 0 && self.waiting_for(token).next().is_none() && self.open.remove(&index) {
+        let fenced = erasure.fenced != 0 && !self.tainted_seats.contains_key(&index);
+        let purged = self.unknown_rosters.is_empty() && self.waiting_for(token).next().is_none();
+        if fenced && purged && self.open.remove(&index) {
             self.all[index].1.completed = position;
             self.completed.push(index as u32);
         }
@@ -178,7 +213,15 @@ impl Erasures {
 
     /// The indexes of those that wait for `site`, if any ever named it.
     pub(crate) fn owed_indexes(&self, site: SiteId) -> Option<&BTreeSet<usize>> {
-        self.duties.get(&site).map(|duties| &duties.owed)
+        match self.unknown_rosters.contains(&site) {
+            true => Some(&self.open),
+            false => self.duties.get(&site).map(|duties| &duties.owed),
+        }
+    }
+
+    /// The sites that have not vouched for their rosters: since the founding, or since the ledger lost entries.
+    pub fn unknown_rosters(&self) -> &BTreeSet<SiteId> {
+        &self.unknown_rosters
     }
 
     /// The erasure of `token`, if one was accepted.

@@ -2,11 +2,13 @@
 
 mod erasures;
 mod paged;
+mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ed25519_dalek::VerifyingKey;
 pub use erasures::{Erasure, Erasures};
+use itertools::Itertools;
 pub use paged::List;
 use paged::Map;
 use serde::{Deserialize, Serialize};
@@ -15,7 +17,8 @@ use tamsin_transparency::{Hash, Head, Roster, Tree};
 use crate::overview::Coverage;
 use crate::{
     Admission, Admitted, Charter, Commitment, Courses, Decree, Digest, Entry, ErasureStatus, Event, Header,
-    Invitation, Lessee, Listing, Millis, Position, Publication, Request, SiteId, Token,
+    Invitation, Lessee, Listing, Millis, Position, Publication, Request, Revision, SeatChange, SiteId, Stage,
+    Token,
 };
 
 /// A site's place in the newest version.
@@ -42,7 +45,7 @@ pub struct Member {
     pub admission: Option<Admission>,
     /// Whether an operator has removed it.
     pub removed: bool,
-    /// Every token that it has ever enrolled. None can be enrolled after its erasure, so this
+    /// Every token that it has ever enrolled. None can be loaded after its erasure, so this
     /// proves for all time whether the site was a holder.
     pub roster: Roster,
     /// Its signature on that roster, unless it has never enrolled anyone.
@@ -68,6 +71,9 @@ pub struct State {
     origin: String,
     lease_ms: Millis,
     courses: Courses,
+    revision: Revision,
+    /// The head just after the last change to the [`Configuration`](crate::Configuration).
+    configured: Head,
     members: Vec<Member>,
     /// By ticket, with who issued each.
     invitations: BTreeMap<[u8; 32], (SiteId, Invitation)>,
@@ -76,7 +82,10 @@ pub struct State {
     versions: Map<Digest, Position>,
     floor: Position,
     fenced_floor: Position,
-    awaiting_vouch: BTreeSet<SiteId>,
+    /// Each position at which an epoch began, and its number.
+    epochs: List<(Position, u32)>,
+    /// During a halt, the sites that it still waits for.
+    halt: Option<BTreeSet<SiteId>>,
     tree: Tree,
     times_ms: List<u64>,
     /// Each position at which [`Header::rosters`] changed, and to what.
@@ -91,6 +100,8 @@ impl State {
             origin: charter.origin.clone(),
             lease_ms: charter.lease_ms,
             courses: Courses { serving: charter.course.clone(), candidate: None },
+            revision: Revision::default(),
+            configured: Head::default(),
             members: Vec::new(),
             invitations: BTreeMap::new(),
             lessees: BTreeSet::new(),
@@ -98,13 +109,18 @@ impl State {
             versions: Map::default(),
             floor: 0,
             fenced_floor: 0,
-            awaiting_vouch: BTreeSet::new(),
+            epochs: List::default(),
+            halt: None,
             tree: Tree::default(),
             times_ms: List::default(),
             rosters_roots: List::default(),
             header: None,
         };
-        charter.sites.iter().for_each(|&key| state.admit(key, None));
+        for &key in &charter.sites {
+            // A ledger that is new cannot be told from one that was lost whole.
+            let site = state.add_member(key, None);
+            state.erasures.doubt_roster(site);
+        }
         state
     }
 
@@ -113,7 +129,7 @@ impl State {
         let position = self.position() + 1;
         let mut rosters = self.header.map(|header| header.rosters);
         for event in &entry.events {
-            if matches!(event, Event::Enrol { .. } | Event::Admit(_)) {
+            if matches!(event, Event::Enrol { .. } | Event::Admit(_) | Event::Reinstate(_)) {
                 rosters = None;
             }
             self.apply_event(position, event);
@@ -123,6 +139,7 @@ impl State {
             time_ms: entry.time_ms,
             facts: entry.fact_tree().root(),
             rosters: rosters.unwrap_or_else(|| self.rosters_root()),
+            epoch: self.epoch(),
         };
         self.tree.push(header.leaf());
         self.times_ms.push(entry.time_ms);
@@ -130,27 +147,30 @@ impl State {
             self.rosters_roots.push((position, header.rosters));
         }
         self.header = Some(header);
+        if entry.events.iter().any(|event| self.is_reconfigured_by(event)) {
+            self.configured = self.head();
+        }
     }
 
     fn apply_event(&mut self, position: Position, event: &Event) {
         match event {
             // The ledger's charter overrules this hub's own settings.
             Event::Found(charter) => *self = Self::new(charter),
-            Event::Lead { .. } => {}
+            Event::Lead { .. } | Event::Describe { .. } => {}
             Event::Join(lessee) => _ = self.lessees.insert(*lessee),
             Event::Lapse(lessee) => _ = self.lessees.remove(lessee),
             Event::Enrol { site, tokens, commitment } => {
                 let member = self.member_mut(*site);
                 member.roster.extend(&tokens.iter().map(|token| token.0).collect::<Vec<_>>());
                 member.commitment = Some(*commitment);
-                tokens.iter().for_each(|&token| self.erasures.enrol(*site, token));
+                self.erasures.enrol(position, *site, tokens);
             }
             Event::Confirm { site, seals } => {
                 seals.iter().for_each(|&(token, seal)| self.erasures.confirm(*site, token, seal));
             }
-            Event::Erase { site, requests } => {
+            Event::Erase { site, requests, .. } => {
                 requests.iter().for_each(|&request| self.erasures.accept(position, *site, request));
-                // In a halt the rosters are still being put back, so holders are not yet known.
+                // In a halt, versions from the lost history may still be leased, so nothing can be fenced.
                 if !self.is_halted() {
                     self.erasures.assign(position);
                 }
@@ -164,34 +184,29 @@ impl State {
                 attestation.tokens().for_each(|token| self.erasures.attest(position, *site, token));
             }
             Event::Govern { site, decree } => self.govern(*site, decree),
-            Event::Admit(admission) => {
-                let inviter =
-                    self.member(admission.inviter).filter(|_| !self.is_full()).map(|inviter| inviter.key);
-                if let Some(key) = inviter.and_then(|inviter| admission.vouched_key(&inviter, &self.origin)) {
-                    self.admit(key, Some(*admission));
-                    // A newcomer whom a recovery has put back has memories of its own to vouch for.
-                    if self.is_halted() {
-                        self.awaiting_vouch.insert(SiteId(self.members.len() as u16));
-                    }
-                }
-            }
-            Event::Halt { site } => {
-                if !self.is_halted() {
-                    let members = self.members().filter(|(_, member)| !member.removed);
-                    self.awaiting_vouch = members.map(|(site, _)| site).collect();
-                }
-                self.awaiting_vouch.insert(*site);
-            }
-            Event::Vouch { site } => {
-                self.awaiting_vouch.remove(site);
-                if !self.is_halted() {
-                    self.erasures.assign(position);
-                }
-            }
+            Event::Admit(admission) => _ = self.admit(admission),
+            Event::Halt { epoch } => self.halt(position, *epoch),
+            Event::Reinstate(configuration) => self.reinstate(position, configuration),
+            Event::Doubt { site } => self.erasures.doubt_roster(*site),
+            Event::Vouch { site } => self.vouch(position, *site),
+            Event::Excuse { site } => self.excuse(*site),
+            Event::Resume => self.resume(position),
         }
     }
 
-    fn admit(&mut self, key: VerifyingKey, admission: Option<Admission>) {
+    /// The newcomer's key, if a site of this ledger invited it and it is no site yet.
+    fn admissible(&self, admission: &Admission) -> Option<VerifyingKey> {
+        if self.is_full() || self.site_of(&admission.key).is_some() {
+            return None;
+        }
+        admission.vouched_key(&self.member(admission.inviter)?.key, &self.origin)
+    }
+
+    fn admit(&mut self, admission: &Admission) -> Option<SiteId> {
+        self.admissible(admission).map(|key| self.add_member(key, Some(*admission)))
+    }
+
+    fn add_member(&mut self, key: VerifyingKey, admission: Option<Admission>) -> SiteId {
         let seat = Seat { shards: self.courses.serving.layout.shards, ..Seat::default() };
         let roster = Roster::new(self.members.len() as u16 + 1);
         self.members.push(Member {
@@ -203,19 +218,18 @@ impl State {
             seat,
             contributions: List::default(),
         });
+        SiteId(self.members.len() as u16)
     }
 
     fn publish(&mut self, position: Position, publication: &Publication) {
         self.versions.insert(publication.name, position);
-        for change in &publication.changes {
-            let member = self.member_mut(change.site);
-            let name = change.contribution.as_ref().map(|(name, _)| *name);
-            member.contributions.push((position, name));
-            let before = member.seat;
-            member.seat = before.after(change);
-            if change.clean_through > before.clean_through {
+        for &SeatChange { site, seat, .. } in &publication.changes {
+            let member = self.member_mut(site);
+            member.contributions.push((position, seat.contribution));
+            let before = std::mem::replace(&mut member.seat, seat);
+            if seat.clean_through > before.clean_through {
                 self.floor = position;
-                self.erasures.clear(position, change.site, change.clean_through);
+                self.erasures.clear(position, site, seat.clean_through);
             }
         }
     }
@@ -227,14 +241,19 @@ impl State {
             }
             Decree::Remove(site) if self.member(*site).is_some() => self.member_mut(*site).removed = true,
             Decree::Remove(_) => {}
-            Decree::Propose(course) => self.courses.candidate = Some(course.clone()),
-            Decree::Abandon => self.courses.candidate = None,
+            Decree::Propose(course) => self.revise().candidate = Some(course.clone()),
+            Decree::Abandon => self.revise().candidate = None,
             Decree::Switch => {
                 if let Some(candidate) = self.courses.candidate.take() {
-                    self.courses.serving = candidate;
+                    self.revise().serving = candidate;
                 }
             }
         }
+    }
+
+    fn revise(&mut self) -> &mut Courses {
+        self.revision = Revision { epoch: self.epoch(), changes: self.revision.changes + 1 };
+        &mut self.courses
     }
 
     fn rosters_root(&self) -> Hash {
@@ -268,6 +287,16 @@ impl State {
     /// One site, if it was ever admitted.
     pub fn member(&self, site: SiteId) -> Option<&Member> {
         self.members.get(usize::from(site.0).checked_sub(1)?)
+    }
+
+    /// The site whose key this is, if it was ever admitted.
+    pub fn site_of(&self, key: &[u8; 32]) -> Option<SiteId> {
+        self.members().find(|(_, member)| member.key.as_bytes() == key).map(|(site, _)| site)
+    }
+
+    /// Whether `site` was admitted, and has not been removed.
+    pub fn belongs(&self, site: SiteId) -> bool {
+        self.member(site).is_some_and(|member| !member.removed)
     }
 
     /// Every site ever admitted, in order.
@@ -311,16 +340,6 @@ impl State {
         self.fenced_floor
     }
 
-    /// Whether the ledger was found rolled back and is not yet recovered.
-    pub fn is_halted(&self) -> bool {
-        !self.awaiting_vouch.is_empty()
-    }
-
-    /// The sites that a recovery waits for.
-    pub fn awaiting_vouch(&self) -> &BTreeSet<SiteId> {
-        &self.awaiting_vouch
-    }
-
     /// The Merkle tree of all entries' headers.
     pub fn tree(&self) -> &Tree {
         &self.tree
@@ -340,7 +359,7 @@ impl State {
 
     /// The ledger's head.
     pub fn head(&self) -> Head {
-        Head { size: self.tree.len(), root: self.tree.root(), floor: self.floor }
+        Head { size: self.tree.len(), root: self.tree.root(), floor: self.floor, epoch: self.epoch() }
     }
 
     /// Whether this ledger extends `head`.
@@ -358,12 +377,16 @@ impl State {
         let erasure = self.erasures.get(token)?;
         // Wall clocks jump, but an erasure's times should still read in order.
         let fenced_ms = self.time_ms(erasure.fenced).map(|time_ms| time_ms.max(erasure.accepted_ms));
-        let waiting_for: Vec<SiteId> = self.erasures.waiting_for(token).collect();
-        let is_removed = |site: &SiteId| self.member(*site).is_some_and(|member| member.removed);
+        let is_open = erasure.stage() < Stage::Complete;
+        let unknown: Vec<SiteId> =
+            self.erasures.unknown_rosters().iter().copied().filter(|_| is_open).collect();
+        let waiting_for: Vec<SiteId> =
+            self.erasures.waiting_for(token).merge(unknown.clone()).dedup().collect();
         Some(ErasureStatus {
             token,
             stage: erasure.stage(),
-            removed: waiting_for.iter().copied().filter(is_removed).collect(),
+            removed: waiting_for.iter().copied().filter(|&site| !self.belongs(site)).collect(),
+            unknown,
             waiting_for,
             accepted_ms: erasure.accepted_ms,
             fenced_ms,
@@ -378,37 +401,30 @@ impl State {
         Some(seats.collect())
     }
 
-    /// The requests accepted after `position` that `site` took, or whose patient it has held.
+    /// The requests that `site` should keep and may not have, if it has all up to `position`: those that it took,
+    /// those whose patient it has held, and those that removed hospitals took.
     pub fn requests_since(&self, position: Position, site: SiteId) -> Vec<Request> {
-        let (all, member) = (self.erasures.all(), self.member(site));
-        let recent = all.iter().rev().take_while(|(_, erasure)| erasure.accepted > position);
-        recent
-            .filter(|(token, erasure)| {
-                erasure.taken_at == site || member.is_some_and(|member| member.roster.contains(&token.0))
-            })
-            .map(|(token, erasure)| Request { token, accepted_ms: erasure.accepted_ms })
-            .collect()
+        let holds = |token: &Token| self.member(site).is_some_and(|member| member.roster.contains(&token.0));
+        let may_inherit = self.configured_at() > position && self.members.iter().any(|member| member.removed);
+        let all = self.erasures.all().iter().rev();
+        let wanted = all.take_while(|(_, erasure)| may_inherit || erasure.accepted > position).filter(
+            |(token, erasure)| {
+                !self.belongs(erasure.taken_at)
+                    || (erasure.accepted > position && (erasure.taken_at == site || holds(token)))
+            },
+        );
+        wanted.map(|(token, erasure)| Request { token, accepted_ms: erasure.accepted_ms }).collect()
+    }
+
+    /// The requests that `site` took.
+    pub(crate) fn requests_of(&self, site: SiteId) -> Vec<Request> {
+        let taken = self.erasures.all().iter().filter(|(_, erasure)| erasure.taken_at == site);
+        taken.map(|(token, erasure)| Request { token, accepted_ms: erasure.accepted_ms }).collect()
     }
 
     /// Where each token of a site's roster stands.
     pub fn listings(&self, site: SiteId) -> Vec<(Token, Listing)> {
         let tokens = self.member(site).into_iter().flat_map(|member| member.roster.iter());
         tokens.map(|bytes| Token(*bytes)).map(|token| (token, self.erasures.listing(site, token))).collect()
-    }
-}
-
-impl Seat {
-    pub(crate) fn after(self, change: &crate::SeatChange) -> Self {
-        let clean_through = change.clean_through;
-        match &change.contribution {
-            None => Self { contribution: None, clean_through, coverage: self.coverage.withdrawn(), ..self },
-            Some((name, manifest)) => Self {
-                contribution: Some(*name),
-                clean_through,
-                shards: manifest.shards.len() as u32,
-                rows_held: manifest.rows_held,
-                coverage: self.coverage.after(manifest),
-            },
-        }
     }
 }

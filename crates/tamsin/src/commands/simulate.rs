@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
             .collect();
         println!("{}", json!({"seeds": args.seeds, "passed": tally, "failures": failures}));
     } else {
-        let Tally { steps, simulated_ms, faults, takeovers, recoveries, erasures } = tally;
+        let Tally { steps, simulated_ms, faults, takeovers, recoveries, erasures, .. } = tally;
         println!(
             "{} seeds kept every promise: {:.1} simulated hours, {steps} steps, {faults} faults, \
              {takeovers} takeovers, {recoveries} recoveries, {erasures} erasures completed",

@@ -18,7 +18,8 @@ pub struct Args {
     /// The federation's public keys: the trust.json that `tamsin init` wrote
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
-    /// Also fail if any hospital was silent, so that the hub had to speak for its roster
+    /// Also fail if any hospital was silent, so that the hub had to speak for its roster, or if the ledger has
+    /// lost part of the erasure's history
     #[arg(long)]
     strict: bool,
     /// Print the result as JSON
@@ -43,5 +44,6 @@ pub fn run(Args { file, trust, strict, json }: Args) -> Result<()> {
         "{} did not confirm their rosters; fetch the certificate again once they are back",
         explanation.silent.join(", ")
     );
+    ensure!(!(strict && explanation.recovered), "the ledger has lost part of this erasure's history");
     Ok(())
 }

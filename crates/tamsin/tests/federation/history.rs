@@ -8,7 +8,9 @@ use serde_json::json;
 use tamsin_node::link::Listener;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{HubConfig, Node};
-use tamsin_protocol::{Course, Courses, SignedHead, Signer, ToHub, ToSite, Welcome};
+use tamsin_protocol::{
+    Charter, Course, SignedConfiguration, SignedHead, Signer, State, ToHub, ToSite, Welcome,
+};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
 use tokio::sync::mpsc;
@@ -78,7 +80,7 @@ impl Liar {
     /// The head of `ledger`, and the best proof that it has of extending a head of size `known`.
     fn head(&self, ledger: &Tree, known: u64) -> (SignedHead, Vec<Hash>) {
         let signer: Signer = Box::new(self.config.signing_key.clone());
-        let head = Head { size: ledger.len(), root: ledger.root(), floor: ledger.len() };
+        let head = Head { size: ledger.len(), root: ledger.root(), floor: ledger.len(), epoch: 0 };
         (
             SignedHead::sign(head, &self.config.trust.origin, &signer),
             ledger.consistency(known.min(head.size), head.size),
@@ -98,15 +100,20 @@ impl Liar {
         };
         let known = hello.head.map_or(0, |signed| signed.head.size);
         let (head, proof) = self.head(ledger, known);
-        let serving = Course { recipe: self.config.recipe.clone(), layout: self.config.layout };
-        let courses = Courses { serving, candidate: None };
+        let HubConfig { trust, recipe, layout, signing_key, .. } = self.config.clone();
+        let (origin, course) = (trust.origin, Course { recipe, layout });
+        let state = State::new(&Charter { origin, sites: trust.sites, course, lease_ms: 3_000 });
+        let signer: Signer = Box::new(signing_key);
+        let configuration = SignedConfiguration::sign(state.configuration(), state.origin(), &signer).into();
         let welcome = Welcome {
             requests: Vec::new(),
             head,
             proof,
             halted: false,
             lease_ms: 3_000,
-            courses,
+            vouched: true,
+            removed: false,
+            configuration,
             last_duty: 0,
             roster: Vec::new(),
         };

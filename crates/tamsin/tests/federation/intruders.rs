@@ -34,7 +34,10 @@ impl Rogue {
         let mut rogue = Self { inbox: Inbox::new(reader), outbox };
         rogue.hear(|message| (message == ToSite::Greeting).then_some(())).await?;
         let lessee = Lessee { site: SiteId(claiming), run: 1 };
-        rogue.outbox.send(ToHub::Hello(Hello { lessee, head: None, recovering: false })).await?;
+        rogue
+            .outbox
+            .send(ToHub::Hello(Hello { lessee, head: None, configuration: None, recovering: false }))
+            .await?;
         Ok(rogue)
     }
 

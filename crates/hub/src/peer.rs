@@ -1,0 +1,69 @@
+//! What the driver keeps for one link. All of it is bounded link by link, so that no site pays for another.
+
+use std::collections::VecDeque;
+
+use tamsin_protocol::{Millis, State, ToSite, encoded_bytes};
+use tokio::sync::mpsc;
+
+use crate::answers::Question;
+
+/// A site that asks for more replies than it reads is cut off at this many bytes of them.
+const UNSENT_BYTES_MAX: usize = 64 << 20;
+/// A site's queries beyond this many bytes are answered at once, instead of being held.
+const HELD_BYTES_MAX: usize = 4 << 20;
+
+pub(crate) struct Peer {
+    outbox: mpsc::Sender<ToSite>,
+    /// For each message that may still be in the outbox, its size if it is a reply.
+    unsent: VecDeque<usize>,
+    unsent_bytes: usize,
+    held: Vec<Question>,
+}
+
+impl Peer {
+    pub(crate) fn new(outbox: mpsc::Sender<ToSite>) -> Self {
+        Self { outbox, unsent: VecDeque::new(), unsent_bytes: 0, held: Vec::new() }
+    }
+
+    /// Returns whether there was room for the message.
+    pub(crate) fn send(&mut self, message: ToSite) -> bool {
+        let queued = self.outbox.max_capacity() - self.outbox.capacity();
+        self.unsent_bytes -= self.unsent.drain(..self.unsent.len().saturating_sub(queued)).sum::<usize>();
+        let bytes = if matches!(message, ToSite::Reply(..)) { encoded_bytes(&message) } else { 0 };
+        self.unsent.push_back(bytes);
+        self.unsent_bytes += bytes;
+        self.unsent_bytes <= UNSENT_BYTES_MAX && self.outbox.try_send(message).is_ok()
+    }
+
+    pub(crate) fn hold(&mut self, question: Question) {
+        self.held.push(question);
+    }
+
+    /// The queries to answer now.
+    pub(crate) fn take_due(&mut self, state: &State, now: Millis) -> Vec<Question> {
+        let mut held_bytes = 0;
+        let due = self.held.extract_if(.., |question| {
+            question.is_due(state, now) || {
+                held_bytes += question.bytes();
+                held_bytes > HELD_BYTES_MAX
+            }
+        });
+        due.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_protocol::Reply;
+
+    use super::*;
+
+    #[test]
+    fn a_site_that_reads_its_replies_gets_any_number_and_one_that_does_not_is_cut_off() {
+        let (outbox, mut queue) = mpsc::channel(1_000);
+        let (mut peer, reply) =
+            (Peer::new(outbox), || ToSite::Reply(0, Reply::Forbidden("x".repeat(1 << 20))));
+        assert!((0..100).all(|_| peer.send(reply()) && queue.try_recv().is_ok()));
+        assert_eq!((0..100).take_while(|_| peer.send(reply())).count(), 63);
+    }
+}

@@ -1,0 +1,66 @@
+//! Who belongs to the federation and what it trains, in a form that outlives the ledger.
+//!
+//! Hubs sign it whenever it changes, and every site keeps the latest. A ledger that has lost entries takes back
+//! what any site can show. Since no site can forge one, it does not matter who shows it, or who shows it first.
+
+use ed25519_dalek::{Signature, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use tamsin_transparency::{Hash, Head};
+
+use crate::entry::encode;
+use crate::{Admission, Courses, Signer};
+
+/// All that operators have changed since the founding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// The ledger just after the last change.
+    pub head: Head,
+    /// The hospitals that have joined, in order.
+    pub admissions: Vec<Admission>,
+    /// Those that have been removed.
+    pub removals: Vec<Removal>,
+    /// What is trained.
+    pub courses: Courses,
+    /// When that last changed.
+    pub revision: Revision,
+}
+
+/// A hospital that was removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// Its identity.
+    pub key: [u8; 32],
+    /// The root of its roster, which can grow no more; nothing if the ledger lacked part of it.
+    pub roster: Option<Hash>,
+}
+
+/// Orders changes of model, across histories too: one made after a recovery beats all that the recovery lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revision {
+    pub(crate) epoch: u32,
+    pub(crate) changes: u64,
+}
+
+/// A configuration under a hub's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedConfiguration {
+    /// What is signed.
+    pub configuration: Configuration,
+    signature: Signature,
+}
+
+impl SignedConfiguration {
+    /// Signs `configuration`.
+    pub fn sign(configuration: Configuration, origin: &str, signer: &Signer) -> Self {
+        Self { signature: signer.sign(&statement(&configuration, origin)), configuration }
+    }
+
+    /// Whether `key` signed it.
+    pub fn is_by(&self, key: &VerifyingKey, origin: &str) -> bool {
+        key.verify_strict(&statement(&self.configuration, origin), &self.signature).is_ok()
+    }
+}
+
+fn statement(configuration: &Configuration, origin: &str) -> Vec<u8> {
+    encode(&("tamsin configuration 1", origin, configuration))
+}

@@ -1,0 +1,212 @@
+//! What a site may ask of the ledger, and what each call adds to it.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::draft::{Draft, Promise};
+use super::quota::{Priority, Quotas};
+use crate::{Call, CallId, Commitment, Decree, Event, Query, Reply, Request, SiteId, Token, encoded_bytes};
+
+/// The most patients in one call.
+pub const CALL_TOKENS_MAX: usize = 50_000;
+/// Every hello carries two courses, so neither may be large.
+const COURSE_BYTES_MAX: usize = 256 << 10;
+/// A site's calls are turned away once this many wait, or this many bytes of them.
+const QUEUE_CALLS_MAX: usize = 1_024;
+const QUEUE_BYTES_MAX: usize = 16 << 20;
+
+/// One site's calls that wait for an entry, each with its size.
+#[derive(Default)]
+pub(super) struct Calls {
+    queue: VecDeque<(CallId, Call, usize)>,
+    bytes: usize,
+}
+
+impl Calls {
+    /// Returns whether there was room.
+    pub(super) fn push(&mut self, id: CallId, call: Call) -> bool {
+        let has_room = self.queue.len() < QUEUE_CALLS_MAX && self.bytes < QUEUE_BYTES_MAX;
+        if has_room {
+            let bytes = encoded_bytes(&call);
+            self.bytes += bytes;
+            self.queue.push_back((id, call, bytes));
+        }
+        has_room
+    }
+
+    pub(super) fn pop(&mut self) -> Option<(CallId, Call, usize)> {
+        self.queue.pop_front().inspect(|(.., bytes)| self.bytes -= bytes)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+}
+
+type Outcome = Result<(), Reply>;
+
+fn over_quota() -> Reply {
+    let reason =
+        "this site has used up its quota of the ledger; wait, or raise `site_quota_mib` in each hub.toml";
+    Reply::Unavailable(reason.into())
+}
+
+impl Draft<'_> {
+    pub(super) fn call(&mut self, quotas: &mut Quotas, site: SiteId, id: CallId, call: Call) -> Promise {
+        if let Err(refusal) = self.permit(quotas, site, &call) {
+            return Promise::Reply(id, refusal);
+        }
+        let outcome = match call {
+            Call::Query(query) => return Promise::Answer(id, query),
+            Call::Erase(tokens) => {
+                let requests = tokens.iter().map(|&token| Request { token, accepted_ms: self.wall_ms });
+                match self.erase(quotas, site, requests.collect(), false) {
+                    Ok(()) => return Promise::Statuses(id, tokens),
+                    refused => refused,
+                }
+            }
+            Call::RestoreRequests(requests) => self.erase(quotas, site, requests, true),
+            Call::Enrol { tokens, commitment } => (self.refuse_the_erased(&tokens))
+                .and_then(|()| self.enrol(quotas, site, tokens, commitment, Priority::Ordinary)),
+            Call::RestoreRoster { tokens, commitment } => {
+                self.enrol(quotas, site, tokens, commitment, Priority::Vital)
+            }
+            // A load that enrols nobody begins with this, and is turned away here rather than half done.
+            Call::Confirm(seals) if seals.is_empty() => {
+                quotas.spend(self.now, site, 0, Priority::Ordinary).then_some(()).ok_or_else(over_quota)
+            }
+            Call::Confirm(seals) => {
+                self.charge(quotas, site, Event::Confirm { site, seals }, Priority::Vital)
+            }
+            Call::Govern(decree) => self.govern(quotas, site, decree),
+            Call::Vouch { excused } => {
+                self.vouch(site, &excused);
+                Ok(())
+            }
+        };
+        Promise::Reply(id, outcome.err().unwrap_or(Reply::Done))
+    }
+
+    fn permit(&self, quotas: &Quotas, site: SiteId, call: &Call) -> Outcome {
+        let state = self.state;
+        if call.tokens() > CALL_TOKENS_MAX {
+            return Err(Reply::Forbidden("too many patients in one call".into()));
+        }
+        if let Some(member) = state.member(site).filter(|member| member.removed) {
+            // It may say what it owes if the ledger has lost that, once, and within bounds.
+            let allowed = match call {
+                Call::RestoreRoster { tokens, .. } => {
+                    member.roster.len() + tokens.len() <= quotas.patients_max()
+                }
+                other => matches!(other, Call::Vouch { .. }),
+            };
+            return (allowed && !state.knows_roster(site)).then_some(()).ok_or(Reply::Removed);
+        }
+        let restores =
+            matches!(call, Call::RestoreRequests(_) | Call::RestoreRoster { .. } | Call::Vouch { .. });
+        match state.is_halted() && !restores {
+            true => Err(Reply::Unavailable("the ledger was rolled back and is being recovered".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn charge(&mut self, quotas: &mut Quotas, site: SiteId, event: Event, priority: Priority) -> Outcome {
+        self.add(quotas, site, event, priority).then_some(()).ok_or_else(over_quota)
+    }
+
+    fn erase(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        mut requests: Vec<Request>,
+        restored: bool,
+    ) -> Outcome {
+        let mut new = BTreeSet::new();
+        requests.retain(|&Request { token, .. }| {
+            self.state.erasures().get(token).is_none() && !self.erasing.contains(&token) && new.insert(token)
+        });
+        if !requests.is_empty() {
+            self.charge(quotas, site, Event::Erase { site, requests, restored }, Priority::Vital)?;
+            self.erasing.extend(new);
+        }
+        Ok(())
+    }
+
+    fn refuse_the_erased(&self, tokens: &[Token]) -> Outcome {
+        let is_erased =
+            |token: &Token| self.state.erasures().get(*token).is_some() || self.erasing.contains(token);
+        let erased: Vec<Token> = tokens.iter().copied().filter(is_erased).collect();
+        if !erased.is_empty() {
+            return Err(Reply::Erased(erased));
+        }
+        Ok(())
+    }
+
+    fn enrol(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        tokens: Vec<Token>,
+        commitment: Commitment,
+        priority: Priority,
+    ) -> Outcome {
+        let roster = &self.state.member(site).expect("only sites have sessions").roster;
+        let additions: Vec<[u8; 16]> = tokens.iter().map(|token| token.0).collect();
+        // Every enrolment lengthens the roster, so that a bound on the roster is a bound on the writing.
+        let all_new = additions.iter().filter(|token| !roster.contains(token)).collect::<BTreeSet<_>>().len();
+        let matches = all_new == additions.len().max(1) && roster.root_with(&additions) == commitment.root;
+        if !matches || !self.enrolling.insert(site) {
+            return Err(Reply::Unavailable("the commitment does not match the roster".into()));
+        }
+        self.charge(quotas, site, Event::Enrol { site, tokens, commitment }, priority)
+    }
+
+    fn vouch(&mut self, site: SiteId, excused: &[SiteId]) {
+        let state = self.state;
+        if self.vouching.insert(site) && !state.knows_roster(site) {
+            self.events.push(Event::Vouch { site });
+        }
+        // A removed hospital has no say over others.
+        for other in state.awaited().filter(|other| state.belongs(site) && excused.contains(other)) {
+            self.events.push(Event::Excuse { site: other });
+            self.sealed = true;
+        }
+    }
+
+    fn govern(&mut self, quotas: &mut Quotas, site: SiteId, decree: Decree) -> Outcome {
+        let courses = self.state.courses();
+        let objection = match &decree {
+            Decree::Remove(site) if self.state.member(*site).is_none() => Some("there is no such site"),
+            Decree::Remove(site) if !self.state.belongs(*site) => return Ok(()),
+            Decree::Propose(course) if !course.layout.is_possible() => Some("no site can have that layout"),
+            Decree::Propose(course) if encoded_bytes(course) > COURSE_BYTES_MAX => {
+                Some("the features and settings are too long")
+            }
+            Decree::Propose(course) if course.recipe == courses.serving.recipe => {
+                Some("that recipe is serving already")
+            }
+            Decree::Abandon | Decree::Switch if courses.candidate.is_none() => Some("there is no candidate"),
+            _ => None,
+        };
+        if let Some(objection) = objection {
+            return Err(Reply::Forbidden(objection.into()));
+        }
+        self.charge(quotas, site, Event::Govern { site, decree }, Priority::Vital)?;
+        self.sealed = true;
+        Ok(())
+    }
+}
+
+impl Call {
+    fn tokens(&self) -> usize {
+        match self {
+            Self::Erase(tokens)
+            | Self::Enrol { tokens, .. }
+            | Self::RestoreRoster { tokens, .. }
+            | Self::Query(Query::Erasures { tokens, .. }) => tokens.len(),
+            Self::Confirm(seals) => seals.len(),
+            Self::RestoreRequests(requests) => requests.len(),
+            Self::Vouch { excused } => excused.len(),
+            Self::Query(_) | Self::Govern(_) => 0,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! How much each site may add to the ledger, so that none can fill a hub.
+//!
+//! A site can spend a whole day's quota at once, and earns it back evenly over a day.
+
+use std::collections::BTreeMap;
+
+use crate::{Millis, SiteId};
+
+/// What a site may add in a day, unless a hub's settings say otherwise: 1.7 million patients or requests.
+pub const QUOTA_BYTES_DEFAULT: u64 = 256 << 20;
+/// What a hub spends on a patient, or on an entry, besides the bytes that a site sends.
+pub(super) const OVERHEAD_BYTES: usize = 128;
+const DAY_MS: Millis = 24 * 3_600_000;
+
+/// What the bytes are for.
+#[derive(Clone, Copy)]
+pub(super) enum Priority {
+    /// Erasing, serving, and finishing a load that has begun. These may use all of the quota.
+    Vital,
+    /// All else. It leaves a quarter, so that a site's loads cannot starve its own erasures.
+    Ordinary,
+}
+
+pub(super) struct Quotas {
+    daily_bytes: u64,
+    /// When each site will have earned back all that it has spent.
+    repaid_at: BTreeMap<SiteId, Millis>,
+}
+
+impl Quotas {
+    pub(super) fn new(daily_bytes: u64) -> Self {
+        Self { daily_bytes: daily_bytes.max(1), repaid_at: BTreeMap::new() }
+    }
+
+    /// The most patients that a day's quota could enrol.
+    pub(super) fn patients_max(&self) -> usize {
+        self.daily_bytes as usize / OVERHEAD_BYTES
+    }
+
+    /// Charges `site`, if it can afford it.
+    pub(super) fn spend(&mut self, now: Millis, site: SiteId, bytes: usize, priority: Priority) -> bool {
+        let repaid_at = self.repaid_at.entry(site).or_default();
+        let debt_ms = repaid_at.saturating_sub(now) + (bytes as u64 * DAY_MS).div_ceil(self.daily_bytes);
+        let credit_ms = match priority {
+            Priority::Vital => DAY_MS,
+            Priority::Ordinary => DAY_MS / 4 * 3,
+        };
+        if debt_ms <= credit_ms {
+            *repaid_at = now + debt_ms;
+        }
+        debt_ms <= credit_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quarter_is_kept_for_what_is_vital_and_all_is_earned_back_in_a_day() {
+        let (mut quotas, site) = (Quotas::new(1_000), SiteId(1));
+        assert!(!quotas.spend(0, site, 751, Priority::Ordinary));
+        assert!(quotas.spend(0, site, 750, Priority::Ordinary));
+        assert!(quotas.spend(0, site, 250, Priority::Vital));
+        assert!(!quotas.spend(0, site, 1, Priority::Vital));
+        assert!(quotas.spend(0, SiteId(2), 1_000, Priority::Vital));
+        assert!(!quotas.spend(DAY_MS / 2, site, 501, Priority::Vital));
+        assert!(quotas.spend(DAY_MS / 2, site, 500, Priority::Vital));
+        assert!(!quotas.spend(9 * DAY_MS, site, 1_001, Priority::Vital), "nothing is saved up");
+    }
+}

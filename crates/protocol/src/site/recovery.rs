@@ -1,0 +1,112 @@
+//! A session in which a site gives the ledger all that it remembers, and does nothing else.
+//!
+//! Every site begins with one, because a new ledger may be one that was lost whole. It has another after a halt,
+//! and whenever it knows of a patient whom its roster in the ledger lacks. A crash at any step costs only time.
+
+use tamsin_transparency::Roster;
+
+use super::history::{History, Note};
+use super::session::Verdict;
+use super::{Core, Output, Trouble};
+use crate::hub::CALL_TOKENS_MAX;
+use crate::{Call, CallId, Commitment, Reply, Request, ToHub, ToSite, Token, Welcome};
+
+enum Step {
+    /// Waiting for the saved requests.
+    Recalling,
+    /// Waiting for the reply to a call that restores something.
+    Restoring(CallId),
+    Vouching(CallId),
+    /// Waiting for the halt to end.
+    Vouched,
+}
+
+pub(super) struct Recovery {
+    history: History,
+    halted: bool,
+    /// As the ledger has it, or will once the call in flight is done.
+    roster: Roster,
+    /// What is yet to be restored.
+    patients: Vec<Token>,
+    requests: Vec<Request>,
+    step: Step,
+}
+
+impl Recovery {
+    /// `strays` are the patients whom the site knows of, and the welcome does not list.
+    pub(super) fn open(core: &mut Core, history: History, welcome: &Welcome, strays: Vec<Token>) -> Self {
+        core.serving.withdraw(&mut core.outputs);
+        core.trouble = welcome.halted.then_some(Trouble::Halted);
+        let mut roster = Roster::new(core.settings.lessee.site.0);
+        roster.extend(&welcome.roster.iter().map(|(token, _)| token.0).collect::<Vec<_>>());
+        let (halted, requests) = (welcome.halted, Vec::new());
+        let mut recovery =
+            Self { history, halted, roster, patients: strays, requests, step: Step::Recalling };
+        // The requests of a removed hospital are not taken on its word.
+        match welcome.removed {
+            true => recovery.call_next(core),
+            false => core.outputs.push(Output::Recall),
+        }
+        recovery
+    }
+
+    pub(super) fn recalled(&mut self, core: &mut Core, requests: Vec<Request>) {
+        if matches!(self.step, Step::Recalling) {
+            self.requests = requests;
+            self.call_next(core);
+        }
+    }
+
+    pub(super) fn receive(&mut self, core: &mut Core, message: ToSite) -> Verdict {
+        match (message, &self.step) {
+            (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
+            (ToSite::Configured(signed), _) => core.configure(signed),
+            (ToSite::Duty { requests, .. } | ToSite::Inherited(requests), _) => {
+                core.save(requests.into_iter().map(Note::Request).collect())
+            }
+            (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => self.call_next(core),
+            (ToSite::Reply(id, Reply::Done), &Step::Vouching(call)) if id == call => {
+                if core.recovery.take().is_some() {
+                    self.history.adopt(core);
+                }
+                self.step = Step::Vouched;
+                // The next welcome says what the site owes now.
+                return if self.halted { Ok(()) } else { Err(None) };
+            }
+            (ToSite::Reply(_, Reply::Unavailable(reason)), _) => {
+                return Err(Some(Trouble::Unrestored(reason)));
+            }
+            (ToSite::Reply(..), _) => return Err(None),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// One call at a time, so that the vouch follows all else.
+    fn call_next(&mut self, core: &mut Core) {
+        let (id, settings) = (core.next_call(), &core.settings);
+        self.step = Step::Restoring(id);
+        let call = if !self.requests.is_empty() {
+            Call::RestoreRequests(take_some(&mut self.requests))
+        } else if !self.patients.is_empty() {
+            let tokens = take_some(&mut self.patients);
+            self.roster.extend(&tokens.iter().map(|token| token.0).collect::<Vec<_>>());
+            let commitment = Commitment::sign(
+                self.roster.root(),
+                settings.lessee.site,
+                &settings.origin,
+                &settings.signer,
+            );
+            Call::RestoreRoster { tokens, commitment }
+        } else {
+            self.step = Step::Vouching(id);
+            Call::Vouch { excused: core.recovery.clone().unwrap_or_default() }
+        };
+        core.send(ToHub::Call(id, call));
+    }
+}
+
+/// Oldest first, so that requests keep their order.
+fn take_some<T>(items: &mut Vec<T>) -> Vec<T> {
+    items.drain(..items.len().min(CALL_TOKENS_MAX)).collect()
+}

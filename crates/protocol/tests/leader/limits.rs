@@ -1,0 +1,138 @@
+//! No site can fill the ledger, or crowd out another, and nothing legal is too large.
+
+use tamsin_protocol::hub::CALL_TOKENS_MAX;
+use tamsin_protocol::*;
+
+use crate::script::*;
+
+/// Well below what the ledger takes.
+const ENTRY_BYTES_MAX: usize = 8 << 20;
+
+fn tokens(batch: usize, count: usize) -> Vec<Token> {
+    (0..count).map(|index| Token(((batch as u128 + 1) << 64 | index as u128).to_le_bytes())).collect()
+}
+
+fn purge(tokens: Vec<Token>, slices: u32) -> Purge {
+    let retired = (1..=slices).map(|slices| ShardHead { slices, checkpoint: Digest::default() }).collect();
+    let (recipe, layout) = (Digest::default(), Layout { shards: 1, slices });
+    Purge {
+        tokens,
+        retirements: vec![Retirement { recipe, layout, shard: 0, retired, replacements: Vec::new() }],
+    }
+}
+
+#[test]
+fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
+    let mut script = Script::new();
+    script.call(BYSTANDER, Call::Govern(Decree::Remove(SiteId(HOLDER))));
+    script.erase();
+    script.pass(2 * LEASE_MS, &[BYSTANDER]);
+    script.hello(HOLDER, 0, None);
+    let before = script.entries.len();
+    let request = Request { token: Token([9; 16]), accepted_ms: 1 };
+    let (new, commitment) = (tokens(0, 1), script.commitment(HOLDER, &tokens(0, 1)));
+    for call in [
+        Call::Erase(new.clone()),
+        Call::Enrol { tokens: new.clone(), commitment },
+        Call::RestoreRoster { tokens: new.clone(), commitment },
+        Call::RestoreRequests(vec![request]),
+        Call::Confirm(vec![(PATIENT, Holding::default().seal(&[0; 32]))]),
+        Call::Query(Query::Network),
+        Call::Govern(Decree::Remove(SiteId(BYSTANDER))),
+        Call::Vouch { excused: Vec::new() },
+    ] {
+        assert_eq!(script.call(HOLDER, call), Some(Reply::Removed));
+    }
+    let attest = |script: &mut Script, purges: Vec<Purge>| {
+        script.hello(HOLDER, 0, None);
+        let attested = |Purge { tokens, retirements }| Attested { tokens, work: Work::Listed(retirements) };
+        let attestation = script.attestation(HOLDER, purges.into_iter().map(attested).collect());
+        script.say(HOLDER, attestation);
+        script.pass(100, &[BYSTANDER]);
+    };
+    let owed = || purge(vec![PATIENT], 1);
+    for junk in [
+        vec![],
+        vec![purge(new.clone(), 1)],
+        vec![owed(), purge(new, 1)],
+        vec![owed(), purge(Vec::new(), 1)],
+        vec![owed(), owed()],
+        vec![purge(vec![PATIENT], 70_000)],
+    ] {
+        attest(&mut script, junk);
+    }
+    assert_eq!(script.entries.len(), before);
+    (0..3).for_each(|_| attest(&mut script, vec![owed()]));
+    assert_eq!((script.stage(), script.entries.len()), (Stage::Complete, before + 1));
+}
+
+#[test]
+fn a_member_that_floods_uses_up_its_own_quota_and_delays_no_other_request() {
+    let mut script = Script::new();
+    for batch in 0..20 {
+        script.hub.receive(script.now, 1, ToHub::Call(1, Call::Erase(tokens(batch, CALL_TOKENS_MAX))));
+    }
+    let before = script.hub.state().position();
+    assert_eq!(script.erase(), before + 1);
+    assert!(
+        script.hub.state().erasures().open().len() == 1 && script.ledger_bytes() < QUOTA_BYTES as usize / 4
+    );
+    let refused = |said: &&(u16, ToSite)| matches!(said, (HOLDER, ToSite::Reply(_, Reply::Unavailable(_))));
+    assert_eq!(script.said.iter().filter(refused).count(), 11);
+    assert!(matches!(script.enrol(HOLDER, Token([9; 16])), Some(Reply::Unavailable(_))));
+    assert_eq!(script.enrol(BYSTANDER, Token([9; 16])), Some(Reply::Done));
+}
+
+#[test]
+fn a_member_cannot_fill_the_ledger_with_contributions_and_its_erasures_complete_all_the_same() {
+    let mut script = Script::new();
+    for round in 0..200 {
+        script.say(HOLDER, offer(0, &round.to_string(), Layout::SHARDS_MAX as usize));
+        script.pass(250, &[HOLDER, BYSTANDER]);
+    }
+    assert!((QUOTA_BYTES / 2..QUOTA_BYTES).contains(&(script.ledger_bytes() as u64)));
+
+    let duty = script.erase();
+    script.say(HOLDER, offer(duty, "clean", Layout::SHARDS_MAX as usize));
+    let (before, batch) =
+        (script.ledger_bytes(), Attestation::batches(vec![purge(vec![PATIENT], 15_000)]).remove(0));
+    script.say(HOLDER, script.attestation(HOLDER, batch));
+    script.pass(4 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    assert_eq!(script.stage(), Stage::Complete);
+    assert!(script.ledger_bytes() < before + 10_000, "the list is abridged");
+}
+
+#[test]
+fn a_version_with_more_manifests_than_an_entry_takes_is_published_whole() {
+    let sites: Vec<u16> = (1..=70).collect();
+    let mut script = Script::founded(70);
+    sites
+        .iter()
+        .for_each(|&site| script.hub.receive(0, site.into(), offer(0, "", Layout::SHARDS_MAX as usize)));
+    script.pass(500, &sites);
+    assert!(script.ledger_bytes() > 32 << 20);
+    assert!(script.entries.iter().all(|entry| encoded_bytes(entry) < ENTRY_BYTES_MAX));
+    for site in sites.into_iter().map(SiteId) {
+        let (position, _) = script.hub.state().member(site).unwrap().seated_at(Position::MAX).unwrap();
+        let read = |position| Ok::<_, ()>(script.entries[position as usize - 1].clone());
+        assert_eq!(Entry::manifest_at(position, site, read).unwrap().unwrap().shards.len(), 16_384);
+    }
+}
+
+#[test]
+fn purges_of_any_size_are_attested_in_batches_that_the_hub_takes() {
+    let mut purges: Vec<Purge> = (0..300).map(|batch| purge(tokens(batch, 3), 1_500)).collect();
+    purges.extend([purge(tokens(300, 200_000), 15_000), purge(tokens(301, 1), Layout::SLICES_MAX)]);
+    let batches = Attestation::batches(purges.clone());
+    assert!(
+        batches.iter().all(|batch| batch.iter().map(encoded_bytes).sum::<usize>() <= Attestation::BYTES_MAX)
+    );
+
+    let leaves =
+        |tokens: &[Token], work: Digest| tokens.iter().map(|&token| (token, work)).collect::<Vec<_>>();
+    let attested = batches.iter().flatten();
+    assert_eq!(attested.clone().filter(|purge| matches!(purge.work, Work::Abridged(_))).count(), 1);
+    let expected =
+        purges.into_iter().flat_map(|purge| leaves(&purge.tokens, Work::Listed(purge.retirements).digest()));
+    assert!(attested.flat_map(|purge| leaves(&purge.tokens, purge.work.digest())).eq(expected));
+}

@@ -1,0 +1,7 @@
+//! The leading hub's rules, one short script each.
+#![allow(clippy::unwrap_used, reason = "a test")]
+
+mod erasure;
+mod limits;
+mod recovery;
+mod script;

@@ -1,0 +1,128 @@
+//! A ledger that has lost entries.
+
+use tamsin_protocol::*;
+
+use crate::script::*;
+
+fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
+    script.call(site, Call::Vouch { excused: excused.iter().copied().map(SiteId).collect() });
+}
+
+/// The ledger goes back to before the holder enrolled the patient, and is recovered without the holder.
+fn recovered_without_the_holder() -> (Script, Hello) {
+    let mut lost = Script::founded(2);
+    let backup = lost.entries.clone();
+    lost.enrol(HOLDER, PATIENT);
+    let mut script = Script::started(2, &backup);
+    script.show(lost.memory(BYSTANDER));
+    script.pass(LEASE_MS + 500, &[]);
+    vouch(&mut script, BYSTANDER, &[HOLDER]);
+    assert!(!script.hub.state().is_halted());
+    script.hello(BYSTANDER, 0, None);
+    (script, lost.memory(HOLDER))
+}
+
+#[test]
+fn a_site_that_a_recovery_left_out_holds_everyone_until_it_has_restored_its_roster() {
+    let (mut script, memory) = recovered_without_the_holder();
+    let stranger = Token([8; 16]);
+    script.call(BYSTANDER, Call::Erase(vec![PATIENT, stranger]));
+    script.pass(10 * LEASE_MS, &[BYSTANDER]);
+    let status =
+        |script: &Script, token| script.hub.state().status(token).map(|is| (is.stage, is.waiting_for));
+    assert_eq!(status(&script, PATIENT), Some((Stage::Fenced, vec![SiteId(HOLDER)])));
+    assert_eq!(status(&script, stranger), status(&script, PATIENT));
+
+    script.show(memory);
+    assert!(!script.hub.state().is_halted(), "the loss that it knows of is known");
+    script.restore(HOLDER, PATIENT);
+    vouch(&mut script, HOLDER, &[]);
+    assert_eq!(status(&script, stranger), Some((Stage::Complete, vec![])));
+    assert_eq!(status(&script, PATIENT), Some((Stage::Fenced, vec![SiteId(HOLDER)])));
+    script.attest(HOLDER);
+    script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+#[test]
+fn a_founder_that_has_never_been_heard_may_hold_anyone() {
+    let mut script = Script::started(2, &[]);
+    script.hello(BYSTANDER, 0, None);
+    script.pass(LEASE_MS + 500, &[]);
+    vouch(&mut script, BYSTANDER, &[HOLDER]);
+    script.erase();
+    assert_eq!(script.stage(), Stage::Fenced);
+    script.hello(HOLDER, 0, None);
+    vouch(&mut script, HOLDER, &[]);
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+#[test]
+fn a_complete_erasure_opens_again_when_a_holder_turns_up() {
+    let mut script = Script::founded(2);
+    script.erase();
+    assert_eq!(script.stage(), Stage::Complete);
+    script.restore(HOLDER, PATIENT);
+    assert_eq!(script.stage(), Stage::Fenced);
+    assert_eq!(script.hub.overview(script.now, 0).backlog().complete, 0);
+    script.attest(HOLDER);
+    script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
+    assert_eq!((script.stage(), script.hub.overview(script.now, 0).backlog().complete), (Stage::Complete, 1));
+}
+
+#[test]
+fn a_halt_outlasts_every_lease_even_if_all_vouch_at_once() {
+    let (lost, mut script) = (Script::new(), Script::started(2, &[]));
+    [HOLDER, BYSTANDER].into_iter().for_each(|site| script.show(lost.memory(site)));
+    [HOLDER, BYSTANDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
+    script.pass(LEASE_MS - 50, &[]);
+    assert!(script.hub.state().is_halted());
+    script.pass(50, &[]);
+    assert!(!script.hub.state().is_halted());
+}
+
+#[test]
+fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
+    let mut lost = Script::new();
+    let before_its_removal = lost.memory(HOLDER);
+    let course = Course { recipe: Recipe { seed: 1, ..recipe() }, layout: Layout { shards: 1, slices: 1 } };
+    for decree in [Decree::Remove(SiteId(HOLDER)), Decree::Propose(course), Decree::Switch] {
+        assert_eq!(lost.call(BYSTANDER, Call::Govern(decree)), Some(Reply::Done));
+    }
+    let mut script = Script::started(2, &[]);
+    let victim = vec![Request { token: Token([9; 16]), accepted_ms: 1 }];
+    script.show(before_its_removal.clone());
+    assert_eq!(script.call(HOLDER, Call::RestoreRequests(victim.clone())), None);
+    script.show(lost.memory(BYSTANDER));
+    script.show(before_its_removal.clone());
+    assert_eq!(script.hub.state().courses(), lost.hub.state().courses());
+    assert_eq!(script.call(HOLDER, Call::RestoreRequests(victim)), Some(Reply::Removed));
+
+    // It may say whom it holds, once, and speaks for nobody else.
+    assert_eq!(script.restore(HOLDER, PATIENT), Some(Reply::Done));
+    vouch(&mut script, HOLDER, &[BYSTANDER]);
+    assert_eq!(script.restore(HOLDER, Token([9; 16])), Some(Reply::Removed));
+    assert_eq!(Vec::from_iter(script.hub.state().awaited()), [SiteId(BYSTANDER)]);
+
+    vouch(&mut script, BYSTANDER, &[]);
+    script.pass(LEASE_MS, &[]);
+    let position = script.hub.state().position();
+    script.show(before_its_removal);
+    assert_eq!((script.hub.state().is_halted(), script.hub.state().position()), (false, position));
+}
+
+#[test]
+fn the_requests_of_a_removed_hospital_pass_to_the_members() {
+    let mut script = Script::founded(3);
+    script.erase();
+    let away = script.head(99);
+    script.hub.disconnect(3);
+    script.call(HOLDER, Call::Govern(Decree::Remove(SiteId(BYSTANDER))));
+    script.hello(3, 0, Some(away));
+    let heirs = script.said.iter().filter(|(_, message)| match message {
+        ToSite::Inherited(requests) => requests[0].token == PATIENT,
+        ToSite::Welcome(welcome) => !welcome.requests.is_empty(),
+        _ => false,
+    });
+    assert_eq!(Vec::from_iter(heirs.map(|&(site, _)| site)), [HOLDER, 3]);
+}

@@ -1,0 +1,211 @@
+//! A leader, and sites that say only what a test tells them to.
+
+use std::sync::Arc;
+
+use ed25519_dalek::{Signer, SigningKey};
+use tamsin_protocol::hub::{Hub, Output, Settings, Write};
+use tamsin_protocol::*;
+
+pub const LEASE_MS: Millis = 5_000;
+pub const QUOTA_BYTES: u64 = 64 << 20;
+pub const PATIENT: Token = Token([7; 16]);
+pub const HOLDER: u16 = 1;
+pub const BYSTANDER: u16 = 2;
+
+pub fn key(number: u16) -> SigningKey {
+    SigningKey::from_bytes(&[number as u8; 32])
+}
+
+pub fn recipe() -> Recipe {
+    Recipe { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() }
+}
+
+pub fn hub(index: u8, hubs: u8, sites: u16) -> Hub {
+    let charter = Charter {
+        origin: "test".into(),
+        sites: (1..=sites).map(|site| key(site).verifying_key()).collect(),
+        course: Course { recipe: recipe(), layout: Layout { shards: 1, slices: 1 } },
+        lease_ms: LEASE_MS,
+    };
+    let state = State::new(&charter);
+    Hub::new(
+        Settings { index, hubs, run: 0, charter, signer: Box::new(key(99)), quota_bytes: QUOTA_BYTES },
+        state,
+        0,
+    )
+}
+
+pub fn offer(applied: Position, content: &str, shards: usize) -> ToHub {
+    let shards = vec![ShardHead { slices: 1, checkpoint: Digest::of("test", &[content.as_bytes()]) }; shards];
+    let manifest = Manifest { recipe: recipe().name(), shards, rows_serving: 1, rows_held: 1 };
+    ToHub::Offer { applied, contribution: Arc::new(Contribution { manifest, parts: vec![] }) }
+}
+
+/// A leader with two sites. Site 1 holds the patient. Link numbers are site numbers.
+pub struct Script {
+    pub hub: Hub,
+    pub now: Millis,
+    pub said: Vec<(u16, ToSite)>,
+    pub entries: Vec<Entry>,
+}
+
+impl Script {
+    pub fn new() -> Self {
+        let mut script = Self::founded(2);
+        script.enrol(HOLDER, PATIENT);
+        script.offer(HOLDER, 0, "with the patient");
+        script.offer(BYSTANDER, 0, "without");
+        script.pass(1_000, &[HOLDER, BYSTANDER]);
+        script
+    }
+
+    /// A hub that starts cold on these entries.
+    pub fn started(sites: u16, entries: &[Entry]) -> Self {
+        let mut script = Self { hub: hub(1, 1, sites), now: 0, said: Vec::new(), entries: entries.to_vec() };
+        script.hub.observe(0, entries, 0);
+        script.write_all();
+        script
+    }
+
+    /// Every site has been heard, and holds nobody.
+    pub fn founded(sites: u16) -> Self {
+        let mut script = Self::started(sites, &[]);
+        (1..=sites).for_each(|site| script.hello(site, 0, None));
+        (1..=sites).for_each(|site| _ = script.call(site, Call::Vouch { excused: Vec::new() }));
+        script
+    }
+
+    pub fn write_all(&mut self) {
+        loop {
+            let write = self.hub.draft(self.now, self.now);
+            if let Some(Write::Append(_, entry)) = &write {
+                self.entries.push(entry.clone());
+            }
+            if write.is_some() {
+                self.hub.written(self.now);
+            }
+            let outputs = self.hub.take_outputs();
+            if write.is_none() && outputs.is_empty() {
+                return;
+            }
+            for output in outputs {
+                match output {
+                    Output::Send(link, message) => self.said.push((link as u16, message)),
+                    Output::Merge(merge) => self.hub.merged(merge.id, Vec::new()),
+                    Output::Close(link) => self.hub.disconnect(link),
+                    Output::Answer(..) => {}
+                }
+            }
+        }
+    }
+
+    pub fn say(&mut self, site: u16, message: ToHub) {
+        self.hub.receive(self.now, site.into(), message);
+        self.write_all();
+    }
+
+    /// Time passes, in which `awake` keep asking for leases.
+    pub fn pass(&mut self, duration_ms: Millis, awake: &[u16]) {
+        for _ in 0..duration_ms / 50 {
+            self.now += 50;
+            awake
+                .iter()
+                .for_each(|&site| self.hub.receive(self.now, site.into(), ToHub::Ask { asked_at: self.now }));
+            self.write_all();
+        }
+    }
+
+    pub fn hello(&mut self, site: u16, run: u64, head: Option<SignedHead>) {
+        let lessee = Lessee { site: SiteId(site), run };
+        self.show(Hello { lessee, head, configuration: None, recovering: false });
+    }
+
+    pub fn show(&mut self, hello: Hello) {
+        let site = hello.lessee.site.0;
+        self.hub.disconnect(site.into());
+        self.hub.connect(site.into(), key(site).verifying_key());
+        self.say(site, ToHub::Hello(hello));
+    }
+
+    /// What `site` would show if it knew all that this hub does, and an operator had told it to recover.
+    pub fn memory(&self, site: u16) -> Hello {
+        let signer: tamsin_protocol::Signer = Box::new(key(99));
+        let configuration = SignedConfiguration::sign(self.hub.state().configuration(), "test", &signer);
+        let lessee = Lessee { site: SiteId(site), run: 0 };
+        Hello {
+            lessee,
+            head: Some(self.head(99)),
+            configuration: Some(configuration.into()),
+            recovering: true,
+        }
+    }
+
+    /// The reply, unless the hub gives none.
+    pub fn call(&mut self, site: u16, call: Call) -> Option<Reply> {
+        let before = self.said.len();
+        self.say(site, ToHub::Call(0, call));
+        self.said[before..].iter().find_map(|said| match said {
+            (to, ToSite::Reply(_, reply)) if *to == site => Some(reply.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn commitment(&self, site: u16, tokens: &[Token]) -> Commitment {
+        let added: Vec<_> = tokens.iter().map(|token| token.0).collect();
+        let root = self.hub.state().member(SiteId(site)).unwrap().roster.root_with(&added);
+        Commitment { root, signature: key(site).sign(b"links check this") }
+    }
+
+    pub fn enrol(&mut self, site: u16, token: Token) -> Option<Reply> {
+        self.call(site, Call::Enrol { tokens: vec![token], commitment: self.commitment(site, &[token]) })
+    }
+
+    pub fn restore(&mut self, site: u16, token: Token) -> Option<Reply> {
+        self.call(
+            site,
+            Call::RestoreRoster { tokens: vec![token], commitment: self.commitment(site, &[token]) },
+        )
+    }
+
+    pub fn ledger_bytes(&self) -> usize {
+        self.entries.iter().map(encoded_bytes).sum()
+    }
+
+    pub fn offer(&mut self, site: u16, applied: Position, content: &str) {
+        self.say(site, offer(applied, content, 1));
+    }
+
+    /// Returns the position of the duty.
+    pub fn erase(&mut self) -> Position {
+        self.say(BYSTANDER, ToHub::Call(0, Call::Erase(vec![PATIENT])));
+        self.hub.state().erasures().get(PATIENT).unwrap().accepted
+    }
+
+    pub fn head(&self, signer: u16) -> SignedHead {
+        SignedHead { head: self.hub.state().head(), signature: key(signer).sign(b"links check this") }
+    }
+
+    pub fn cosign(&mut self, site: u16) {
+        self.say(site, ToHub::Cosign(self.head(site)));
+    }
+
+    pub fn attest(&mut self, site: u16) {
+        self.say(
+            site,
+            self.attestation(site, vec![Attested { tokens: vec![PATIENT], work: Work::Listed(vec![]) }]),
+        );
+    }
+
+    pub fn attestation(&self, site: u16, purges: Vec<Attested>) -> ToHub {
+        let SignedHead { head, signature } = self.head(site);
+        ToHub::Attest(Attestation { head, root: Attestation::tree(&purges).root(), purges, signature })
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.hub.state().status(PATIENT).unwrap().stage
+    }
+
+    pub fn is_seated(&self, site: u16) -> bool {
+        self.hub.state().member(SiteId(site)).unwrap().seat.contribution.is_some()
+    }
+}

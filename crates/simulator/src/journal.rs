@@ -1,0 +1,37 @@
+//! What a site has saved of the ledger.
+
+use tamsin_protocol::site::{Memory, Note};
+use tamsin_protocol::{Configuration, Request, SignedHead};
+
+use crate::Patients;
+
+#[derive(Clone, Default)]
+pub(crate) struct Journal {
+    pub memory: Memory,
+    pub requests: Vec<Request>,
+}
+
+impl Journal {
+    pub fn save(&mut self, head: SignedHead, notes: &[Note]) {
+        self.memory.head = Some(head);
+        for note in notes {
+            match *note {
+                Note::Request(request) if self.requests.contains(&request) => {}
+                Note::Request(request) => self.requests.push(request),
+                Note::Enrolled(token) => _ = self.memory.roster.insert(token),
+            }
+        }
+    }
+
+    pub fn requested(&self) -> Patients {
+        self.requests.iter().map(|request| request.token).collect()
+    }
+
+    pub fn enrolled(&self) -> Patients {
+        self.memory.roster.iter().copied().collect()
+    }
+
+    pub fn configuration(&self) -> Option<&Configuration> {
+        self.memory.configuration.as_ref().map(|signed| &signed.configuration)
+    }
+}

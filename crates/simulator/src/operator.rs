@@ -1,0 +1,131 @@
+//! What people do: take backups, invite hospitals, consent to recoveries, and misuse a removed hospital's key.
+
+use ed25519_dalek::SigningKey;
+use tamsin_protocol::site::{Errand, Trouble};
+use tamsin_protocol::{
+    Attestation, Attested, Call, Decree, Hello, Lessee, Millis, Request, SiteId, Ticket, ToHub, Work,
+};
+
+use crate::env::{Event, Node};
+use crate::oracle::site_id;
+use crate::scenario::{ORIGIN, blank_signer, signing_key, site_key};
+use crate::world::World;
+use crate::{Patients, Violation, hub, site};
+
+/// How often the operator takes backups, looks for trouble and checks whether all is done.
+const ROUNDS_MS: Millis = 500;
+
+impl World<'_> {
+    pub(crate) fn operate(&mut self, busy: bool) {
+        for site in 0..self.sites.len() {
+            if busy && self.env.dice.one_in(4) {
+                self.backups[site].push(self.disks[site].clone());
+            }
+            self.consent(site, busy);
+            if busy
+                && self.env.scenario.hostile
+                && self.env.oracle.knows_removed(site)
+                && self.env.dice.one_in(3)
+            {
+                self.intrude(site);
+            }
+        }
+        if busy && self.admitted < self.sites.len() {
+            self.invite();
+        }
+        self.env.at(self.now() + ROUNDS_MS, Event::Operator);
+    }
+
+    /// Consents where a site asks for it, and now and then gives up on some of those that a halt waits for.
+    fn consent(&mut self, site: usize, busy: bool) {
+        let Some(process) = &self.sites[site] else { return };
+        let (oracle, dice) = (&mut self.env.oracle, &mut self.env.dice);
+        let alarmed = matches!(process.site.trouble(), Some(Trouble::Diverged | Trouble::Forked));
+        if alarmed && !oracle.rolled_back {
+            oracle.violation = Some(Violation::FalseAlarm);
+        }
+        let impatient = busy && oracle.ledger.is_halted() && dice.one_in(6);
+        if (impatient || (alarmed && dice.one_in(2))) && !process.site.is_recovering() {
+            let others = (0..self.sites.len()).filter(|&other| impatient && other != site);
+            let without: Vec<usize> =
+                others.filter(|&other| self.sites[other].is_none() || dice.one_in(4)).collect();
+            without.iter().for_each(|&other| oracle.given_up[other] = true);
+            self.tell(site, site::Input::Recover(without.into_iter().map(site_id).collect()));
+        }
+    }
+
+    /// Each round, a member invites the next newcomer, and the newcomer applies with an invitation of an earlier one.
+    fn invite(&mut self) {
+        let newcomer = self.admitted;
+        // Sites have the numbers of their machines, so one may join only after the one before.
+        if self.env.oracle.ledger.members().count() < newcomer || !self.env.dice.one_in(3) {
+            return;
+        }
+        let inviter = self.env.dice.index(newcomer);
+        let ticket =
+            |inviter: usize| Ticket(SigningKey::from_bytes(&[(100 + 10 * newcomer + inviter) as u8; 32]));
+        let invitation = ticket(inviter).invitation(ORIGIN, &signing_key(inviter), [0; 32], u64::MAX);
+        self.tell(inviter, site::Input::Submit(Errand::Govern(Decree::Invite(invitation))));
+        let application = ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer));
+        let link = self.env.serial();
+        self.visit(0, link, newcomer, vec![ToHub::Apply(application)]);
+    }
+
+    pub(crate) fn admit(&mut self, site: SiteId) {
+        if site == site_id(self.admitted) {
+            self.env.at(self.now(), Event::Start(Node::Site(self.admitted)));
+            self.admitted += 1;
+            self.env.tally.admissions += 1;
+        }
+    }
+
+    /// Shows what some old disk remembers, and then asks for all that a removed hospital may not have.
+    fn intrude(&mut self, site: usize) {
+        let (dice, ledger) = (&mut self.env.dice, &self.env.oracle.ledger);
+        let disk =
+            self.backups[site].get(dice.index(self.backups[site].len() + 1)).unwrap_or(&self.disks[site]);
+        let (head, configuration) = (disk.journal.memory.head, disk.journal.memory.configuration.clone());
+        let hello =
+            Hello { lessee: Lessee { site: site_id(site), run: 0 }, head, configuration, recovering: true };
+        let tokens: Vec<_> = Patients(dice.bits()).tokens().collect();
+        let mut calls = vec![
+            Call::Erase(tokens.clone()),
+            Call::RestoreRequests(tokens.iter().map(|&token| Request { token, accepted_ms: 0 }).collect()),
+            Call::Govern(Decree::Remove(site_id(0))),
+        ];
+        // Its word on its own roster is taken, as its attestations are, so it tells no lie about that.
+        if self.env.oracle.witness.is_none() && ledger.knows_roster(site_id(site)) {
+            calls.push(Call::Vouch { excused: ledger.awaited().collect() });
+        }
+        let mut messages: Vec<ToHub> = calls.into_iter().map(|call| ToHub::Call(0, call)).collect();
+        let strangers = tokens.into_iter().filter(|token| !self.env.oracle.enrolled[site].has(*token));
+        let purges = vec![Attested { tokens: strangers.collect(), work: Work::Listed(Vec::new()) }];
+        messages.push(ToHub::Attest(Attestation::sign(
+            purges,
+            ledger.head(),
+            site_id(site),
+            ORIGIN,
+            &blank_signer(),
+        )));
+
+        self.env.tally.intrusions += 1;
+        let (link, delay_ms) = (self.env.serial(), self.env.dice.span(2_000));
+        self.visit(0, link, site, vec![ToHub::Hello(hello)]);
+        self.visit(delay_ms, link, site, messages);
+        for process in
+            (0..self.hubs.len()).filter_map(|hub| self.env.process(Node::Hub(hub))).collect::<Vec<_>>()
+        {
+            self.env.at(self.now() + delay_ms + ROUNDS_MS, Event::Hub(process, hub::Input::Closed(link)));
+        }
+    }
+
+    /// Says the same to every hub. Only a leader listens.
+    fn visit(&mut self, delay_ms: Millis, link: u64, site: usize, messages: Vec<ToHub>) {
+        for hub in 0..self.hubs.len() {
+            if let Some(process) = self.env.process(Node::Hub(hub)) {
+                let visit = hub::Input::Visit(link, site, messages.clone());
+                self.env.at(self.now() + delay_ms, Event::Hub(process, visit));
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The faults that take a node back in time, and the promises that they may cost.
+//!
+//! A promise is released only when every copy of what it rests on is gone at once: see [`World::forgive`].
+
+use tamsin_protocol::{Millis, SiteId, State};
+
+use crate::Patients;
+use crate::env::{Env, Node};
+use crate::oracle::site_id;
+use crate::world::World;
+
+impl World<'_> {
+    pub(crate) fn swap_disk(&mut self, site: usize, until: Millis) {
+        if self.is_spared(Node::Site(site)) {
+            return;
+        }
+        self.crash(Node::Site(site), until);
+        let (backups, oracle) = (&self.backups[site], &mut self.env.oracle);
+        self.disks[site] = backups.get(self.env.dice.index(backups.len() + 1)).cloned().unwrap_or_default();
+        oracle.restored[site] = self.disks[site].traces() & oracle.promised.accepted;
+        self.env.note(format_args!("its disk now holds {:?}", self.disks[site].held));
+        self.forgive();
+    }
+
+    /// Nobody can notice a rollback while all who know better are out of reach. So if a site that has
+    /// saved a later head is healthy, it is kept so until the ledger halts, and every promise must hold
+    /// throughout. If none is, the ledger's own promises must, and the rest once it is recovered.
+    pub(crate) fn roll_back_ledger(&mut self, until: Millis) {
+        let length = self.ledger.entries().len();
+        let length = length - self.env.dice.span(length as u64) as usize;
+        self.ledger.roll_back(&mut self.env, length);
+        let mut state = State::new(&self.env.scenario.charter());
+        self.ledger.entries().iter().for_each(|entry| state.apply(entry));
+
+        let witness = (0..self.sites.len()).find(|&site| self.can_witness(site, &state));
+        self.env.oracle.witness = witness;
+        (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
+        self.env.note(format_args!("the ledger has {length} entries; witness {:?}", witness.map(Node::Site)));
+
+        let oracle = &mut self.env.oracle;
+        oracle.owed_configuration =
+            witness.and_then(|site| self.disks[site].journal.configuration().cloned());
+        (oracle.ledger, oracle.rolled_back) = (state, true);
+        if witness.is_none() {
+            oracle.promised = oracle.in_ledger();
+            for site in (0..self.sites.len()).filter(|&site| oracle.ledger.knows_roster(site_id(site))) {
+                oracle.forgotten[site] |= oracle.enrolled[site];
+            }
+        }
+        self.forgive();
+    }
+
+    /// Whether a site is a member in good health that knows of a loss of which `ledger` does not.
+    fn can_witness(&self, site: usize, ledger: &State) -> bool {
+        let Env { network, now, .. } = &self.env;
+        // In mid-recovery a site is about to let go of what it knows.
+        let process = self.sites[site].as_ref().filter(|process| !process.site.is_recovering());
+        let heads = [self.disks[site].journal.memory.head, process.and_then(|process| process.site.head())];
+        let is_news = |head: &tamsin_protocol::SignedHead| {
+            !ledger.contains(&head.head) && head.head.epoch >= ledger.epoch()
+        };
+        heads.iter().all(|head| head.as_ref().is_some_and(is_news))
+            && ledger.belongs(site_id(site))
+            && !self.env.oracle.removed[site]
+            && self.env.machine(Node::Site(site)).paused_until <= *now
+            && (0..self.hubs.len()).all(|hub| network.is_clear(site, hub, *now))
+            && network.noticed_by <= *now
+    }
+
+    /// Releases the promises that rest on something of which neither the ledger nor any site has a copy. Sites that an
+    /// operator has given up on do not count while they are away, and removed hospitals do not count for requests.
+    pub(crate) fn forgive(&mut self) {
+        let oracle = &mut self.env.oracle;
+        let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
+        let mut at_hand = remembered;
+        let recovering = oracle.witness.is_some() || ledger.is_halted();
+        let is_known = |id: SiteId| {
+            let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
+            let admits = |site: usize| {
+                let admissions =
+                    self.disks[site].journal.configuration().map_or(0, |known| known.admissions.len());
+                usize::from(id.0) <= self.env.scenario.founders + admissions
+            };
+            ledger.member(id).is_some()
+                || members.any(|site| {
+                    admits(site) && (oracle.witness == Some(site) || !ledger.knows_roster(site_id(site)))
+                })
+        };
+        for (site, disk) in self.disks.iter().enumerate() {
+            let id = site_id(site);
+            let left_out = oracle.given_up[site] && !ledger.awaited().any(|awaited| awaited == id);
+            if !oracle.removed[site] {
+                remembered |= disk.journal.requested();
+                if recovering && is_known(id) && !(left_out && oracle.witness.is_none()) {
+                    at_hand |= disk.journal.requested();
+                }
+            }
+            let listed: Patients = ledger.listings(id).into_iter().map(|(token, _)| token).collect();
+            let saved = if is_known(id) { disk.journal.enrolled() | disk.held } else { Patients::default() };
+            // A load that is under way has left no trace yet, and the site's process remembers it.
+            let written = self.backups[site]
+                .iter()
+                .chain([disk])
+                .fold(oracle.confirmed[site], |all, disk| all | disk.traces());
+            oracle.forgotten[site] = (oracle.forgotten[site] | (written - saved)) - listed;
+        }
+        oracle.acknowledged &= remembered;
+        oracle.promised.keep(at_hand);
+    }
+}
