@@ -36,6 +36,8 @@ the sketch that we had before any code. F is the cost of one full retrain.
 
 ## Proof and security
 
+- [Checkpoints that know whom they saw](checkpoints-that-know-whom-they-saw.md): the end of the checkpoint too many.
+- [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
 - [Certificates and the roll call](certificates-and-the-roll-call.md): proving who did not hold the patient.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.

@@ -19,3 +19,4 @@ whenever a worker starts, under a name with a hash, so that two versions of one 
 test to say so (4ca94da). It failed: the purge waited for the candidate's shard to be retrained, which could never happen at a
 site without the command. One admin's proposal would have stopped every hospital's erasures. Now a failing candidate that has never had
 a record in a checkpoint releases them. One that has learned something still holds them open, visibly, like the model that serves.
+(Overturned: [no candidate is waited for](what-an-erasure-waits-for.md) any more.)

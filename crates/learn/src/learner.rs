@@ -8,6 +8,8 @@ use std::sync::Arc;
 use tamsin_protocol::{Contribution, Digest, Part};
 use tamsin_records::Row;
 
+use crate::Stop;
+
 /// The key of a ChaCha stream.
 pub type Seed = [u8; 32];
 
@@ -23,6 +25,9 @@ pub enum Error {
     /// Training failed and may be tried again.
     #[error("training failed: {0}")]
     Training(String),
+    /// Whoever asked for the training has stopped it.
+    #[error("training was stopped")]
+    Stopped,
 }
 
 /// Turns slices of records into checkpoints, checkpoints into contributions, and those into a model.
@@ -34,7 +39,18 @@ pub trait Learner: Send + Sync {
     fn start(&self, seed: Seed) -> Result<Vec<u8>, Error>;
 
     /// The checkpoint after one more slice. `stays` come in a canonical order and may be empty.
-    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error>;
+    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
+        self.train_until(checkpoint, stays, seed, &Stop::default())
+    }
+
+    /// As [`Self::train`], but gives up promptly once `stop` is requested: erasures may be waiting for that.
+    fn train_until(
+        &self,
+        checkpoint: Vec<u8>,
+        stays: &[&[Row]],
+        seed: Seed,
+        stop: &Stop,
+    ) -> Result<Vec<u8>, Error>;
 
     /// Present if this learner can take a stay back out of a checkpoint.
     fn reversible(&self) -> Option<&dyn Reversible> {

@@ -9,6 +9,8 @@ mod learner;
 pub mod metrics;
 mod mlp;
 mod registry;
+mod stop;
 
 pub use learner::{Driver, Error, Learner, Merger, Model, Reversible, Seed, Tally};
 pub use registry::{DEFAULT_LEARNER, default_layout, default_recipe, learner};
+pub use stop::Stop;

@@ -6,18 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tamsin_protocol::{ShardHead, Token};
+use tamsin_learn::Stop;
+use tamsin_protocol::Token;
 use tamsin_records::Row;
 
-use crate::checkpoint::{Body, Checkpoint, Leftovers};
+use crate::checkpoint::{Checkpoint, Leftovers};
 use crate::course::{Ancestry, Content};
+use crate::retirement::Patients;
 use crate::schedule::Ticket;
 use crate::store::{Chart, Frame, Summary};
-use crate::trainer::{Before, Change, Ended, Job, MEMORY_BUDGET_BYTES, Outlook, Tools, Trainer, Urgency};
-use crate::{Course, Error, Link, Placement};
+use crate::trainer::{Before, Change, Ended, Made, Outlook, Task, Tools, Trainer, Urgency};
+use crate::{Course, Error, Link, Moment, Placement};
 
 /// Loads are added in portions of about this many rows, since an erasure may have to wait for one.
 const PORTION_ROWS: u32 = 2048;
@@ -25,6 +26,8 @@ const PORTION_ROWS: u32 = 2048;
 const BRIEF_EDITS: usize = 4;
 /// An erasure of very many patients is decoded this many at a time.
 const DECODED_AT_ONCE: usize = 512;
+/// How much of one lineage's heads may wait in memory, instead of going to their files at once.
+const MEMORY_BUDGET_BYTES: u64 = 32 << 20;
 /// How long a head stays in memory only, in case it changes again.
 const SAVE_DELAY: Duration = Duration::from_millis(200);
 
@@ -51,6 +54,8 @@ struct Pending {
     tickets: Vec<Ticket>,
     /// It leaves nothing behind.
     catches_up: bool,
+    /// It only writes the head to its file.
+    saves: bool,
     /// The shard has started over, so the result is of no use.
     void: bool,
 }
@@ -62,7 +67,7 @@ struct Shard {
     whole: bool,
     /// The head's file, or else when to write one.
     saved: Option<Checkpoint>,
-    save_at: Option<Instant>,
+    save_at: Option<Moment>,
     /// Patients of whom the head, once the pending job is in it, has other records than the store: these.
     behind: BTreeMap<Token, Option<Frame>>,
     behind_bytes: usize,
@@ -80,14 +85,14 @@ impl Shard {
             || self.pending.as_ref().is_some_and(|job| !job.void && !job.erased.is_empty())
     }
 
-    /// Whether the head, as it is before the pending job, has any records of a patient whom the store held.
+    /// Whether the head has anything of a patient, or may have once the pending job is in it.
     fn has_seen(&self, token: Token) -> bool {
-        let mut edits = self.pending.iter().flat_map(|job| &job.edits);
-        let old = edits.find(|edit| edit.token == token).map(|edit| &edit.old);
-        old.or_else(|| self.behind.get(&token)).is_none_or(Option::is_some)
+        let mut edits = self.pending.iter().filter(|job| !job.void).flat_map(|job| &job.edits);
+        self.head.as_ref().is_some_and(|head| head.checkpoint.label.seen.contains(&token))
+            || edits.any(|edit| edit.token == token)
     }
 
-    fn urgency(&self, now: Instant) -> Option<Urgency> {
+    fn urgency(&self, now: Moment) -> Option<Urgency> {
         if !self.erased.is_empty() || (self.whole && !self.tickets.is_empty()) {
             Some(Urgency::Retraction)
         } else if !self.tickets.is_empty() {
@@ -109,25 +114,17 @@ impl Shard {
     }
 }
 
-enum Done {
-    Amended(Head),
-    Saved(Checkpoint),
-}
-
-type Outcome = (u32, Result<Done, Error>);
-
 pub(crate) struct Amend {
     tools: Arc<Tools>,
     course: Course,
     shards: Vec<Shard>,
     turns: u64,
-    outcomes: (Sender<Outcome>, Receiver<Outcome>),
 }
 
 impl Amend {
     pub fn new(tools: Arc<Tools>, course: Course, leftovers: &mut Leftovers) -> Self {
         let shards = (0..course.layout.shards).map(|_| Shard::default()).collect();
-        let mut amend = Self { tools, course, shards, turns: 0, outcomes: mpsc::channel() };
+        let mut amend = Self { tools, course, shards, turns: 0 };
         for number in 0..amend.course.layout.shards {
             let contents = amend.course.contents(&amend.tools.store.index.read(), number);
             let ancestry =
@@ -165,6 +162,8 @@ impl Amend {
         match &change.before {
             _ if shard.behind.contains_key(&change.token) => {}
             Before::Nothing => shard.put_behind(change.token, None),
+            // The shard has started over since the store let go of them.
+            _ if !shard.has_seen(change.token) => shard.put_behind(change.token, None),
             Before::Records(old) => shard.put_behind(change.token, Some(old.clone())),
             Before::Unknown => {
                 self.start_over(number);
@@ -196,18 +195,7 @@ impl Amend {
         let edits = tokens.into_iter().map(edit).collect();
         let catches_up = shard.behind.is_empty();
         let tickets = if shard.whole || catches_up { take(&mut shard.tickets) } else { Vec::new() };
-        Pending { edits, erased, tickets, catches_up, void: false }
-    }
-
-    fn job(
-        &self,
-        shard: u32,
-        bulk: bool,
-        work: impl FnOnce(&Tools, &Course) -> Result<Done, Error> + Send + 'static,
-    ) -> Job {
-        let (tools, course, outcomes) = (self.tools.clone(), self.course.clone(), self.outcomes.0.clone());
-        // Nobody listens if the workshop is stopping.
-        Job { bulk, work: Box::new(move || drop(outcomes.send((shard, work(&tools, &course))))) }
+        Pending { edits, erased, tickets, catches_up, ..Pending::default() }
     }
 }
 
@@ -220,28 +208,24 @@ impl Trainer for Amend {
         self.fall_behind(change);
     }
 
-    fn erase(&mut self, number: u32, changes: &[Change], ticket: Option<Ticket>) -> Vec<ShardHead> {
+    fn erase(&mut self, number: u32, changes: &[Change], ticket: Option<Ticket>) {
         let held: Vec<_> =
             changes.iter().filter(|change| !matches!(change.before, Before::Nothing)).collect();
-        // A head that saw none of them is not theirs to retire, and its digest may rightly serve again.
-        let shard = &self.shards[number as usize];
-        let saw_one = held.iter().any(|change| shard.has_seen(change.token));
-        let head = shard.head.as_ref().filter(|_| saw_one).map(|head| head.checkpoint.head());
         let subtractable = held.iter().all(|change| self.fall_behind(change));
         let shard = &mut self.shards[number as usize];
         shard.tickets.extend(ticket);
-        if held.is_empty() {
-            return Vec::new();
-        }
-        if subtractable {
+        if subtractable && !held.is_empty() {
             shard.erased.extend(held.iter().map(|change| change.token));
             // Its deletion can then be made durable while the learner works.
             shard.saved = None;
         }
-        head.into_iter().collect()
     }
 
-    fn may_have_seen(&self, shard: u32, token: Token) -> bool {
+    fn is_spoilt(&self, shard: u32) -> bool {
+        self.shards[shard as usize].pending.as_ref().is_some_and(|job| job.void)
+    }
+
+    fn must_subtract(&self, shard: u32, token: Token) -> bool {
         self.shards[shard as usize].has_seen(token)
     }
 
@@ -249,8 +233,7 @@ impl Trainer for Amend {
         self.start_over(shard);
     }
 
-    fn next_job(&mut self, allowed: Urgency, ready: &dyn Fn(u32) -> bool) -> Option<Job> {
-        let now = Instant::now();
+    fn next_task(&mut self, allowed: Urgency, now: Moment, ready: &dyn Fn(u32) -> bool) -> Option<Task> {
         let free = (0..).zip(&self.shards).filter(|(_, shard)| shard.pending.is_none());
         let ranked = free.filter_map(|(number, shard)| Some((shard.urgency(now)?, shard.turn, number)));
         let (urgency, _, number) =
@@ -262,36 +245,40 @@ impl Trainer for Amend {
             self.turns += 1;
             shard.turn = self.turns;
             if let Some(head) = head.clone().filter(|_| urgency == Urgency::Load && shard.behind.is_empty()) {
-                shard.pending = Some(Pending::default());
-                return Some(self.job(number, false, move |tools, course| {
-                    tools.vault.store(course.layout, &head.checkpoint).map(Done::Saved)
-                }));
+                shard.pending = Some(Pending { saves: true, ..Pending::default() });
+                let train = Box::new(|_: &_, _: &_, _: &_| Ok(head.checkpoint));
+                return Some(Task { shard: number, bulk: false, train, store_from_bytes: 0 });
             }
         }
         let pending = self.next_edits(number, urgency);
         let (edits, bulk) = (pending.edits.clone(), pending.edits.len() > BRIEF_EDITS);
         self.shards[number as usize].pending = Some(pending);
-        Some(self.job(number, bulk, move |tools, course| {
-            amend(tools, course, number, head, &edits).map(Done::Amended)
-        }))
+        Some(Task {
+            shard: number,
+            bulk,
+            train: Box::new(move |tools, course, stop| amend(tools, course, number, head, &edits, stop)),
+            store_from_bytes: MEMORY_BUDGET_BYTES / u64::from(self.course.layout.shards),
+        })
     }
 
-    fn collect(&mut self) -> Option<Ended> {
-        let (number, done) = self.outcomes.1.try_recv().ok()?;
+    fn finish(&mut self, number: u32, made: Result<Made, Error>, now: Moment) -> Ended {
         let shard = &mut self.shards[number as usize];
         let pending = shard.pending.take().expect("a job is pending until it is collected");
-        let mut ended = Ended { shard: number, result: Ok(()), cleared: Vec::new() };
-        match done {
+        let mut ended = Ended { result: Ok(()), cleared: Vec::new() };
+        match made {
             _ if pending.void => shard.tickets.extend(pending.tickets),
-            Ok(Done::Saved(saved)) => (shard.saved, shard.save_at) = (Some(saved), None),
-            Ok(Done::Amended(head)) => {
+            Ok(Made { stored, .. }) if pending.saves => match stored.transpose() {
+                Ok(saved) => (shard.saved, shard.save_at) = (saved, None),
+                Err(error) => ended.result = Err(error),
+            },
+            Ok(Made { checkpoint, stored }) => {
                 ended.cleared =
-                    pending.tickets.iter().map(|&ticket| (ticket, vec![head.checkpoint.head()])).collect();
-                shard.saved = matches!(head.checkpoint.body, Body::Disk(_)).then(|| head.checkpoint.clone());
-                let save_at = shard.save_at.unwrap_or_else(|| Instant::now() + SAVE_DELAY);
-                shard.save_at = shard.saved.is_none().then_some(save_at);
+                    pending.tickets.iter().map(|&ticket| (ticket, vec![checkpoint.head()])).collect();
+                shard.saved = stored.and_then(Result::ok);
+                shard.save_at = shard.saved.is_none().then_some(shard.save_at.unwrap_or(now + SAVE_DELAY));
                 shard.whole |= pending.catches_up;
-                shard.head = Some(head);
+                let contents = contents_after(shard.head.as_ref(), &pending.edits, &self.course);
+                shard.head = Some(Head { checkpoint: shard.saved.clone().unwrap_or(checkpoint), contents });
             }
             Err(error) => {
                 pending.edits.into_iter().for_each(|edit| shard.put_behind(edit.token, edit.old));
@@ -299,7 +286,7 @@ impl Trainer for Amend {
                 shard.tickets.extend(pending.tickets);
                 match error {
                     // The store has told us of the change, or soon will.
-                    Error::RecordsGone => return Some(ended),
+                    Error::RecordsGone => return ended,
                     Error::CheckpointLost | Error::Learner(tamsin_learn::Error::Malformed(_)) => {
                         self.start_over(number)
                     }
@@ -308,7 +295,7 @@ impl Trainer for Amend {
                 ended.result = Err(error);
             }
         }
-        Some(ended)
+        ended
     }
 
     fn serving(&self, shard: u32) -> Option<&Checkpoint> {
@@ -341,13 +328,25 @@ impl Trainer for Amend {
         self.course.layout.shards.into()
     }
 
-    fn saves(&self) -> Vec<Instant> {
+    fn saves(&self) -> Vec<Moment> {
         self.shards.iter().filter_map(|shard| shard.save_at).collect()
     }
 
     fn backlog_bytes(&self) -> usize {
         self.shards.iter().map(|shard| shard.behind_bytes).sum()
     }
+}
+
+/// What a head has of each slice once `edits` are applied.
+fn contents_after(head: Option<&Head>, edits: &[Edit], course: &Course) -> Vec<Content> {
+    let nothing = || vec![Content::default(); course.layout.slices as usize];
+    let mut contents = head.map_or_else(nothing, |head| head.contents.clone());
+    for Edit { token, old, new } in edits {
+        let content = &mut contents[Placement::of(*token, course.layout).slice as usize];
+        old.iter().for_each(|old| content.subtract(&old.summary));
+        new.iter().for_each(|new| content.add(new));
+    }
+    contents
 }
 
 /// The head with `edits` applied. Stays that a correction left alone are not fed to the learner.
@@ -357,13 +356,18 @@ fn amend(
     shard: u32,
     head: Option<Head>,
     edits: &[Edit],
-) -> Result<Head, Error> {
+    stop: &Stop,
+) -> Result<Checkpoint, Error> {
     let learner = course.learner.reversible().expect("only reversible learners are amended");
-    let (mut state, mut contents) = match head {
-        Some(head) => (Arc::unwrap_or_clone(head.checkpoint.state()?), head.contents),
-        None => (course.start(tools.site, shard)?, vec![Content::default(); course.layout.slices as usize]),
+    let contents = contents_after(head.as_ref(), edits, course);
+    let (mut state, mut seen) = match head {
+        Some(Head { checkpoint, .. }) => {
+            (Arc::unwrap_or_clone(checkpoint.state()?), checkpoint.label.seen.clone())
+        }
+        None => (course.start(tools.site, shard)?, Patients::new()),
     };
     for edits in edits.chunks(DECODED_AT_ONCE) {
+        stop.check()?;
         let mut charts = Vec::new();
         for Edit { token, old, new } in edits {
             let read = |wanted: Summary| {
@@ -373,9 +377,7 @@ fn amend(
                     .ok_or(Error::RecordsGone)
             };
             let new = new.map(read).transpose()?;
-            let content = &mut contents[Placement::of(*token, course.layout).slice as usize];
-            old.iter().for_each(|old| content.subtract(&old.summary));
-            new.iter().for_each(|new| content.add(&new.summary));
+            _ = if new.is_some() { seen.insert(*token) } else { seen.remove(token) };
             charts.push([old, &new].map(|frame| frame.as_ref().map_or_else(Chart::default, Frame::chart)));
         }
         let removed: Vec<&[Row]> = charts.iter().flat_map(|[old, new]| old.stays_not_in(new)).collect();
@@ -384,9 +386,5 @@ fn amend(
         state = learner.amend(state, &removed, &added)?;
     }
     let ancestry = contents.iter().fold(course.origin(tools.site, shard), Ancestry::then);
-    let mut checkpoint = Checkpoint::new(&tools.secret, ancestry, state);
-    if checkpoint.length_bytes() * u64::from(course.layout.shards) > MEMORY_BUDGET_BYTES {
-        checkpoint = tools.vault.store(course.layout, &checkpoint)?;
-    }
-    Ok(Head { checkpoint, contents })
+    Ok(tools.vault.make(course, shard, ancestry, seen, state))
 }

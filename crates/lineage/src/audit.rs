@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tamsin_learn::Stop;
 use tamsin_protocol::{Contribution, Digest, Manifest, Part, ShardHead, SiteId, Token};
 use tamsin_records::{Row, Stay};
 
+use crate::checkpoint::state_in;
 use crate::disk::{Disk, SystemDisk};
 use crate::keys::Secret;
 use crate::store::{Chart, Folders, Frame};
@@ -46,7 +48,8 @@ impl Inspection {
         Self::read_on(Arc::new(SystemDisk), settings, course, shards)
     }
 
-    pub(crate) fn read_on(
+    /// The same, on another disk than the system's.
+    pub fn read_on(
         disk: Arc<dyn Disk>,
         settings: &Settings,
         course: Course,
@@ -54,7 +57,8 @@ impl Inspection {
     ) -> Result<Self, Error> {
         let secret = Secret(settings.secret);
         let vault = settings.checkpoint_folder();
-        let digest = |name: &String| Ok(secret.checkpoint_digest(&disk.read_all(&vault.join(name))?));
+        let digest =
+            |name: &String| Ok(secret.checkpoint_digest(state_in(&disk.read_all(&vault.join(name))?)));
         let checkpoints = disk.list(&vault)?.iter().map(digest).collect::<Result<_, Error>>()?;
 
         let (mut tokens, mut stray_bytes, mut frames) = (BTreeSet::new(), 0, BTreeMap::<Token, Frame>::new());
@@ -116,7 +120,7 @@ impl Inspection {
         for at in (0..course.layout.slices).map(|slice| Placement { shard, slice }) {
             let patients: Vec<Frame> =
                 self.frames.range(at.tokens(course.layout)).map(|(_, frame)| frame.clone()).collect();
-            state = course.train(*site, at, state, &patients)?;
+            state = course.train(*site, at, state, &patients, &Stop::default())?;
             heads.push(ShardHead { slices: at.slice + 1, checkpoint: self.secret.checkpoint_digest(&state) });
             let slice_rows = patients.iter().map(|patient| u64::from(patient.summary.rows)).sum();
             progress(slice_rows);

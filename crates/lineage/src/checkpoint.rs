@@ -3,26 +3,35 @@
 //! A file belongs to a [`Stored`] handle. Slots, tallies and running retrains share that handle, and the
 //! file becomes trash when the last of them lets go; so nothing that is needed can be collected.
 //! Files are never synced, since a lost one is recomputed. Their deletion is, before any purge.
+//!
+//! A file ends with its checkpoint's [`Label`], so a later process knows whom it saw even if it has no use for it:
+//!
+//! ```text
+//! the learner's state | label | check 32 | the label's length 4
+//! ```
 
-use std::collections::HashMap;
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tamsin_protocol::{Digest, Layout, ShardHead};
 
-use crate::Error;
 use crate::course::Ancestry;
 use crate::disk::Disk;
 use crate::keys::Secret;
+use crate::retirement::{Label, Patients};
+use crate::{Course, Error, salvage};
 
-const FORMAT: &str = "v1";
+const FORMAT: &str = "v2";
+/// What follows the label in a file.
+const FOOTER_BYTES: usize = size_of::<Digest>() + size_of::<u32>();
 
 /// A learner's whole state after some slices.
 #[derive(Clone)]
 pub(crate) struct Checkpoint {
     pub ancestry: Ancestry,
-    pub digest: Digest,
+    pub label: Arc<Label>,
     pub body: Body,
 }
 
@@ -30,21 +39,24 @@ pub(crate) struct Checkpoint {
 pub(crate) enum Body {
     Memory(Arc<Vec<u8>>),
     Disk(Arc<Stored>),
+    /// The disk had no room for it, and a later checkpoint has taken its place in memory.
+    Dropped,
 }
 
 impl Checkpoint {
-    pub fn new(secret: &Secret, ancestry: Ancestry, state: Vec<u8>) -> Self {
-        Self { ancestry, digest: secret.checkpoint_digest(&state), body: Body::Memory(Arc::new(state)) }
+    pub fn head(&self) -> ShardHead {
+        self.label.head
     }
 
-    pub fn head(&self) -> ShardHead {
-        ShardHead { slices: self.ancestry.slices, checkpoint: self.digest }
+    pub fn digest(&self) -> Digest {
+        self.label.head.checkpoint
     }
 
     pub fn length_bytes(&self) -> u64 {
         match &self.body {
             Body::Memory(state) => state.len() as u64,
             Body::Disk(stored) => stored.file.length_bytes,
+            Body::Dropped => 0,
         }
     }
 
@@ -54,10 +66,13 @@ impl Checkpoint {
             Body::Memory(state) => Ok(state.clone()),
             Body::Disk(stored) => {
                 let Stored { vault, file } = &**stored;
-                let state = vault.disk.read(&file.path, 0, file.length_bytes as usize).ok().flatten();
-                let intact = state.filter(|state| vault.secret.checkpoint_digest(state) == self.digest);
-                intact.map(Arc::new).ok_or(Error::CheckpointLost)
+                let bytes = vault.disk.read(&file.path, 0, file.length_bytes as usize).ok().flatten();
+                let mut state = bytes.ok_or(Error::CheckpointLost)?;
+                state.truncate(state_in(&state).len());
+                let is_intact = vault.secret.checkpoint_digest(&state) == self.digest();
+                is_intact.then(|| Arc::new(state)).ok_or(Error::CheckpointLost)
             }
+            Body::Dropped => Err(Error::CheckpointLost),
         }
     }
 }
@@ -67,6 +82,8 @@ impl Checkpoint {
 pub(crate) struct VaultFile {
     path: PathBuf,
     length_bytes: u64,
+    /// An erasure names a checkpoint for as long as its label lives, so also while its file waits to be deleted.
+    label: Option<Arc<Label>>,
 }
 
 /// Keeps a file from being collected.
@@ -84,15 +101,15 @@ impl Drop for Stored {
 /// The checkpoints that an earlier process left. Those that no lineage claims become trash.
 #[derive(Default)]
 pub(crate) struct Leftovers {
-    by_name: HashMap<Digest, (Digest, Arc<Stored>)>,
+    by_name: BTreeMap<Digest, Arc<Stored>>,
     /// The layouts that they were trained under.
     pub layouts: Vec<Layout>,
 }
 
 impl Leftovers {
     pub fn claim(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
-        let (digest, stored) = self.by_name.remove(&ancestry.name)?;
-        Some(Checkpoint { ancestry, digest, body: Body::Disk(stored) })
+        let stored = self.by_name.remove(&ancestry.name)?;
+        Some(Checkpoint { ancestry, label: stored.file.label.clone()?, body: Body::Disk(stored) })
     }
 }
 
@@ -104,9 +121,11 @@ struct Inventory {
     /// Deleted, but not durably.
     unsynced: bool,
     next_serial: u64,
+    /// Of the checkpoints that were made or found since the foreman last asked.
+    new_labels: Vec<Arc<Label>>,
 }
 
-/// The folder of checkpoints. A file holds the learner's bytes, and its name holds all the rest.
+/// The folder of checkpoints. A file is named by its checkpoint's name and digest.
 pub(crate) struct Vault {
     disk: Arc<dyn Disk>,
     secret: Secret,
@@ -127,22 +146,60 @@ impl Vault {
         let mut leftovers = Leftovers::default();
         for file_name in vault.disk.list(&vault.folder)? {
             let path = vault.folder.join(&file_name);
-            let stored = vault.track(VaultFile { length_bytes: vault.disk.length(&path)?, path });
-            // A file of another format is as good as lost, and may have seen anyone.
-            let Some((layout, name, digest, serial)) = parse_file_name(&file_name) else { continue };
+            let length_bytes = vault.disk.length(&path)?;
+            let label = vault.read_label(&path, length_bytes)?.map(Arc::new);
+            let stored = vault.track(VaultFile { path, length_bytes, label: label.clone() });
             let mut inventory = vault.inventory.lock();
-            inventory.next_serial = inventory.next_serial.max(serial.saturating_add(1));
+            inventory.new_labels.extend(label.clone());
+            let parsed = parse_file_name(&file_name);
+            let after = parsed.map_or(0, |(_, serial)| serial.saturating_add(1));
+            inventory.next_serial = inventory.next_serial.max(after);
             drop(inventory);
-            leftovers.by_name.insert(name, (digest, stored));
-            if !leftovers.layouts.contains(&layout) {
-                leftovers.layouts.push(layout);
+            // A file that is torn or of another format is as good as lost, and may have seen anyone.
+            let Some(((name, _), label)) = parsed.zip(label) else { continue };
+            leftovers.by_name.insert(name, stored);
+            if !leftovers.layouts.contains(&label.layout) {
+                leftovers.layouts.push(label.layout);
             }
         }
         Ok((vault, leftovers))
     }
 
+    fn read_label(&self, path: &Path, length: u64) -> Result<Option<Label>, Error> {
+        let last = |bytes: usize| match length.checked_sub(bytes as u64) {
+            Some(start) => salvage::read(&*self.disk, path, start..length),
+            None => Ok(None),
+        };
+        let Some(bytes) = last(FOOTER_BYTES)?.as_deref().and_then(trailer_bytes) else { return Ok(None) };
+        let Some(trailer) = last(bytes)? else { return Ok(None) };
+        let (label, footer) = trailer.split_at(bytes - FOOTER_BYTES);
+        let is_intact = footer.starts_with(&self.secret.hash("label", &[label]).0);
+        Ok(is_intact.then(|| postcard::from_bytes(label).ok()).flatten())
+    }
+
+    /// A new checkpoint, in memory. None is made in any other way, so none escapes the foreman's notice.
+    pub fn make(
+        &self,
+        course: &Course,
+        shard: u32,
+        ancestry: Ancestry,
+        seen: Patients,
+        state: Vec<u8>,
+    ) -> Checkpoint {
+        let head = ShardHead { slices: ancestry.slices, checkpoint: self.secret.checkpoint_digest(&state) };
+        let label =
+            Arc::new(Label { recipe: course.recipe.name(), layout: course.layout, shard, head, seen });
+        self.inventory.lock().new_labels.push(label.clone());
+        Checkpoint { ancestry, label, body: Body::Memory(Arc::new(state)) }
+    }
+
+    /// The labels of the checkpoints that were made or found since the last call.
+    pub fn take_new_labels(&self) -> Vec<Arc<Label>> {
+        std::mem::take(&mut self.inventory.lock().new_labels)
+    }
+
     /// The same checkpoint, in a file.
-    pub fn store(self: &Arc<Self>, layout: Layout, checkpoint: &Checkpoint) -> Result<Checkpoint, Error> {
+    pub fn store(self: &Arc<Self>, checkpoint: &Checkpoint) -> Result<Checkpoint, Error> {
         let state = checkpoint.state()?;
         // Names recur, and the file of an earlier checkpoint of this name may be waiting in the trash.
         let serial = {
@@ -150,14 +207,18 @@ impl Vault {
             inventory.next_serial += 1;
             inventory.next_serial - 1
         };
-        let (Layout { shards, slices }, name, digest) = (layout, checkpoint.ancestry.name, checkpoint.digest);
-        let path = self.folder.join(format!("{FORMAT}-{shards}-{slices}-{name}-{digest}-{serial}"));
-        let stored = self.track(VaultFile { path, length_bytes: state.len() as u64 });
+        let Checkpoint { ancestry, label, .. } = checkpoint.clone();
+        let path = self.folder.join(format!("{FORMAT}-{}-{}-{serial}", ancestry.name, checkpoint.digest()));
+        let encoded = postcard::to_stdvec(&*label).expect("a label is plain data");
+        let (check, length) = (self.secret.hash("label", &[&encoded]), encoded.len() as u32);
+        let bytes = [&state[..], &encoded, &check.0, &length.to_le_bytes()].concat();
+        let stored =
+            self.track(VaultFile { path, length_bytes: bytes.len() as u64, label: Some(label.clone()) });
         // Someone short of room may have deleted the whole folder, and the next try would fail as well.
         self.disk
-            .write(&stored.file.path, 0, &state)
+            .write(&stored.file.path, 0, &bytes)
             .inspect_err(|_| _ = self.disk.create_folder(&self.folder))?;
-        Ok(Checkpoint { body: Body::Disk(stored), ..*checkpoint })
+        Ok(Checkpoint { ancestry, label, body: Body::Disk(stored) })
     }
 
     fn track(self: &Arc<Self>, file: VaultFile) -> Arc<Stored> {
@@ -180,6 +241,11 @@ impl Vault {
     /// The files that nothing needs any more, for [`Self::delete`].
     pub fn take_trash(&self) -> Vec<VaultFile> {
         std::mem::take(&mut self.inventory.lock().trash)
+    }
+
+    /// Makes files trash again.
+    pub fn put_back(&self, files: Vec<VaultFile>) {
+        self.inventory.lock().trash.extend(files);
     }
 
     /// Deletes files. Those that cannot be deleted are trash again.
@@ -206,10 +272,19 @@ impl Vault {
     }
 }
 
-fn parse_file_name(text: &str) -> Option<(Layout, Digest, Digest, u64)> {
-    let [FORMAT, shards, slices, name, digest, serial] = text.split('-').collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    let layout = Layout { shards: shards.parse().ok()?, slices: slices.parse().ok()? };
-    Some((layout, name.parse().ok()?, digest.parse().ok()?, serial.parse().ok()?))
+/// The learner's state in a checkpoint's file.
+pub(crate) fn state_in(file: &[u8]) -> &[u8] {
+    let length = trailer_bytes(file).and_then(|trailer| file.len().checked_sub(trailer));
+    &file[..length.unwrap_or(file.len())]
+}
+
+/// How much of a file with this end is label and footer.
+fn trailer_bytes(end: &[u8]) -> Option<usize> {
+    Some(u32::from_le_bytes(*end.last_chunk()?) as usize + FOOTER_BYTES)
+}
+
+/// The checkpoint's name, and the file's serial number.
+fn parse_file_name(text: &str) -> Option<(Digest, u64)> {
+    let [FORMAT, name, _digest, serial] = text.split('-').collect::<Vec<_>>()[..] else { return None };
+    Some((name.parse().ok()?, serial.parse().ok()?))
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tamsin_learn::{Learner, Seed};
+use tamsin_learn::{Learner, Seed, Stop};
 use tamsin_protocol::{Digest, Layout, Recipe, SiteId};
 use tamsin_records::Row;
 
@@ -105,11 +105,12 @@ impl Course {
         at: Placement,
         state: Vec<u8>,
         patients: &[Frame],
+        stop: &Stop,
     ) -> Result<Vec<u8>, Error> {
         let charts: Vec<_> = patients.iter().map(Frame::chart).collect();
         let stays: Vec<&[Row]> =
             charts.iter().flat_map(|chart| chart.stays.values()).map(Vec::as_slice).collect();
-        Ok(self.learner.train(state, &stays, self.seed(site, at.shard, at.slice + 1))?)
+        Ok(self.learner.train_until(state, &stays, self.seed(site, at.shard, at.slice + 1), stop)?)
     }
 
     /// The seed with which a shard reaches `slices` slices. It owes nothing to any record.

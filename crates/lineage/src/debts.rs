@@ -1,6 +1,7 @@
 //! The erasures that the site has yet to see attested, and how far each has come.
 //!
-//! A debt is retrained in every lineage, then covered by a contribution, then swept, and only then reported.
+//! A debt is retrained in the lineage that contributes and forgotten in all others, then covered by a contribution,
+//! then swept, and only then reported.
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
@@ -8,57 +9,49 @@ use std::sync::Arc;
 
 use tamsin_protocol::{Purge, Retirement, ShardHead, Token};
 
-use crate::Placement;
 use crate::lineage::LineageId;
 use crate::lineages::Lineages;
+use crate::retirement::Register;
 use crate::schedule::Ticket;
 use crate::trainer::{Before, Change};
 
-/// Patients who share a shard in every lineage, and so are retrained together.
+/// Patients who share a shard of the lineage that contributes, and so are retrained together.
 #[derive(Clone)]
 pub(crate) struct Debt {
-    purge: Purge,
-    /// The journal keeps this for as long as we do.
-    note: Arc<Purge>,
-    /// The lineages that have yet to retrain, each with its place in the purge's retirements.
-    awaiting: Vec<(LineageId, Option<usize>)>,
+    tokens: Vec<Token>,
+    /// That lineage, its shard, and the checkpoints that it has trained without them. Nothing if the site knew
+    /// nothing of them.
+    retraining: Option<(LineageId, Retirement)>,
+    awaiting: Vec<LineageId>,
 }
 
 enum Standing {
-    /// The journal has this note from an earlier process, which may not have finished.
-    Recovered(Arc<Purge>),
     Open,
     Reported(Arc<Debt>),
 }
 
 #[derive(Default)]
 pub(crate) struct Debts {
+    pub register: Register,
     standings: HashMap<Token, Standing>,
     retraining: BTreeMap<Ticket, Debt>,
     retrained: Vec<Debt>,
     /// Waiting for a sweep to take them.
     pub contributed: Vec<Debt>,
-    /// Notes for the journal, which must have them before anything of theirs is deleted.
-    pub notes: Vec<Arc<Purge>>,
     next_ticket: Ticket,
 }
 
 impl Debts {
-    pub fn recover(notes: Vec<Purge>) -> Self {
-        let mut debts = Self::default();
-        for note in notes.into_iter().map(Arc::new) {
-            debts
-                .standings
-                .extend(note.tokens.iter().map(|&token| (token, Standing::Recovered(note.clone()))));
-        }
-        debts
+    /// `notes` are the journal's, from earlier processes that may not have finished.
+    pub fn recover(notes: Vec<Arc<Purge>>) -> Self {
+        Self { register: Register::recover(notes), ..Self::default() }
     }
 
     /// Of the distinct `tokens` of an order, those that need a new debt. A purge that was reported and is
     /// asked for again is reported again.
     pub fn sift(&mut self, mut tokens: Vec<Token>) -> Vec<Token> {
         tokens.retain(|token| match self.standings.get(token) {
-            None | Some(Standing::Recovered(_)) => true,
+            None => true,
             Some(Standing::Open) => false,
             Some(Standing::Reported(debt)) => {
                 let debt = Debt::clone(debt);
@@ -72,49 +65,48 @@ impl Debts {
 
     /// Opens debts for patients who have just left the store, and takes them out of every lineage.
     pub fn open(&mut self, changes: Vec<Change>, lineages: &mut Lineages) {
-        let mut groups = BTreeMap::<_, (Vec<Change>, Option<Arc<Purge>>)>::new();
+        let mut groups = BTreeMap::<_, Vec<Change>>::new();
         for change in changes {
-            let recovered = match self.standings.insert(change.token, Standing::Open) {
-                Some(Standing::Recovered(note)) => Some(note),
-                _ => None,
-            };
-            let shards = lineages
-                .active
-                .iter()
-                .map(|lineage| Placement::of(change.token, lineage.course.layout).shard);
-            let held = !matches!(change.before, Before::Nothing);
-            let key = (
-                shards.collect::<Vec<_>>(),
-                recovered.as_ref().map(|note| note.tokens[0]),
-                held || recovered.is_some(),
-            );
-            groups.entry(key).or_insert((Vec::new(), recovered)).0.push(change);
+            self.standings.insert(change.token, Standing::Open);
+            let is_known =
+                !matches!(change.before, Before::Nothing) || self.register.has_retired(change.token);
+            groups
+                .entry((lineages.contributing().shard_of(change.token), is_known))
+                .or_default()
+                .push(change);
         }
-        for ((_, _, seen), (changes, recovered)) in groups {
+        for ((_, is_known), changes) in groups {
             self.next_ticket += 1;
-            let mut retirements = recovered.map_or(Vec::new(), |note| note.retirements.clone());
-            let mut awaiting: Vec<_> = lineages.leaving().map(|lineage| (lineage, None)).collect();
-            for lineage in &mut lineages.active {
-                let (retirement, waits) = lineage.erase(&changes, self.next_ticket);
-                let place = seen.then(|| merge(&mut retirements, retirement));
-                awaiting.extend(waits.then_some((lineage.id, place)));
+            let (ticket, mut awaiting) = (self.next_ticket, Vec::from_iter(lineages.leaving()));
+            let (contributing, others) = lineages.active.split_first_mut().expect("one lineage contributes");
+            let (work, waits) = contributing.erase(&changes, ticket);
+            awaiting.extend(waits.then_some(contributing.id));
+            for lineage in others {
+                lineage.forget(&changes, ticket);
+                awaiting.push(lineage.id);
             }
-            let purge = Purge { tokens: changes.iter().map(|change| change.token).collect(), retirements };
-            let mut note = purge.clone();
-            note.retirements.iter_mut().for_each(|retirement| retirement.replacements.clear());
-            let note = Arc::new(note);
-            self.notes.extend(seen.then(|| note.clone()));
-            self.file(self.next_ticket, Debt { purge, note, awaiting });
+            let tokens = changes.iter().map(|change| change.token).collect();
+            self.file(
+                ticket,
+                Debt { tokens, retraining: is_known.then_some((contributing.id, work)), awaiting },
+            );
+        }
+        self.clear_forgotten(lineages);
+    }
+
+    /// Stops waiting for the lineages that had only to forget, and have.
+    pub fn clear_forgotten(&mut self, lineages: &mut Lineages) {
+        for lineage in &mut lineages.active {
+            lineage.take_forgotten().into_iter().for_each(|ticket| self.clear(lineage.id, ticket, &[]));
         }
     }
 
-    /// A lineage has retrained for a ticket.
+    /// A lineage has done its part for a ticket.
     pub fn clear(&mut self, lineage: LineageId, ticket: Ticket, replacements: &[ShardHead]) {
         let Some(mut debt) = self.retraining.remove(&ticket) else { return };
-        for (_, place) in debt.awaiting.extract_if(.., |(awaited, _)| *awaited == lineage) {
-            if let Some(place) = place {
-                debt.purge.retirements[place].replacements = replacements.to_vec();
-            }
+        let was_awaited = debt.awaiting.extract_if(.., |awaited| *awaited == lineage).count() > 0;
+        if let Some((_, work)) = debt.retraining.as_mut().filter(|(id, _)| was_awaited && *id == lineage) {
+            work.replacements = replacements.to_vec();
         }
         self.file(ticket, debt);
     }
@@ -134,18 +126,15 @@ impl Debts {
     }
 
     /// The purges to report for a debt that has been swept.
-    pub fn settle(&mut self, mut debt: Debt) -> Vec<Purge> {
-        for Retirement { retired, replacements, .. } in &mut debt.purge.retirements {
-            // A patient who was loaded but not yet trained leaves the checkpoints as they were.
-            retired.retain(|head| !replacements.contains(head));
-        }
+    pub fn settle(&mut self, debt: Debt) -> Vec<Purge> {
         let debt = Arc::new(debt);
         self.set_standing(&debt, || Standing::Reported(debt.clone()));
-        apportion(&debt.purge)
+        self.register.purges(&debt.tokens, debt.retraining.as_ref().map(|(_, work)| work))
     }
 
-    pub fn attested(&mut self, tokens: Vec<Token>) {
+    pub fn attested(&mut self, tokens: &[Token]) {
         tokens.iter().for_each(|token| drop(self.standings.remove(token)));
+        self.register.close(tokens);
     }
 
     /// Whether none is open, apart from those that a sweep has taken.
@@ -163,42 +152,8 @@ impl Debts {
 
     /// Leaves out the patients who have been attested.
     fn set_standing(&mut self, debt: &Debt, standing: impl Fn() -> Standing) {
-        for &token in &debt.note.tokens {
+        for &token in &debt.tokens {
             self.standings.entry(token).and_modify(|old| *old = standing());
         }
     }
-}
-
-/// Names for each patient only the checkpoints from their own slice on. Those before it were retired for another
-/// patient, and may rightly have served after this one's erasure was fenced.
-fn apportion(shared: &Purge) -> Vec<Purge> {
-    let mut purges: Vec<Purge> = Vec::new();
-    for &token in &shared.tokens {
-        let mut retirements = shared.retirements.clone();
-        for Retirement { layout, retired, replacements, .. } in &mut retirements {
-            let slice = Placement::of(token, *layout).slice;
-            retired.retain(|head| head.slices > slice);
-            replacements.retain(|head| head.slices > slice);
-        }
-        // Tokens are in order, and so are their slices.
-        match purges.last_mut().filter(|last| last.retirements == retirements) {
-            Some(last) => last.tokens.push(token),
-            None => purges.push(Purge { tokens: vec![token], retirements }),
-        }
-    }
-    purges
-}
-
-/// Adds to the retirement of the same shard of the same lineage, if there is one. Says where it went.
-fn merge(retirements: &mut Vec<Retirement>, mut new: Retirement) -> usize {
-    let subject = |retirement: &Retirement| (retirement.recipe, retirement.layout, retirement.shard);
-    let Some(place) = retirements.iter().position(|old| subject(old) == subject(&new)) else {
-        retirements.push(new);
-        return retirements.len() - 1;
-    };
-    let old = &mut retirements[place];
-    new.retired.retain(|head| !old.retired.contains(head));
-    old.retired.extend(new.retired);
-    old.replacements = new.replacements;
-    place
 }

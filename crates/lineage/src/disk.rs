@@ -5,10 +5,12 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::fs::FallocateFlags;
+
 use crate::Error;
 
 /// A file system. Nothing is durable until it is synced: content by its file, names by their folder.
-pub(crate) trait Disk: Send + Sync {
+pub trait Disk: Send + Sync {
     /// Makes a folder and its parents, durably.
     fn create_folder(&self, path: &Path) -> Result<(), Error>;
     /// The names in a folder.
@@ -29,6 +31,12 @@ pub(crate) trait Disk: Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> Result<(), Error>;
     /// Removes a file, if it is there.
     fn remove(&self, path: &Path) -> Result<(), Error>;
+    /// Sets room aside so that a file, which is made if it is missing, can grow to `length` on a full disk.
+    fn reserve(&self, path: &Path, length: u64) -> Result<(), Error>;
+    /// How much more could be written to the disk that has `folder`.
+    fn free_bytes(&self, folder: &Path) -> Result<u64, Error>;
+    /// A number to name a file by, which no copy of this disk has used or will use.
+    fn unique_number(&self) -> u64;
 
     /// A whole file; empty if it is missing.
     fn read_all(&self, path: &Path) -> Result<Vec<u8>, Error> {
@@ -80,8 +88,9 @@ impl Disk for SystemDisk {
     }
 
     fn write(&self, path: &Path, offset: u64, bytes: &[u8]) -> Result<(), Error> {
-        let file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path);
-        file.and_then(|file| file.write_all_at(bytes, offset)).map_err(Error::disk("write", path))
+        open_to_write(path)
+            .and_then(|file| file.write_all_at(bytes, offset))
+            .map_err(Error::disk("write", path))
     }
 
     fn truncate(&self, path: &Path, length: u64) -> Result<(), Error> {
@@ -106,6 +115,25 @@ impl Disk for SystemDisk {
     fn remove(&self, path: &Path) -> Result<(), Error> {
         if_present(fs::remove_file(path)).map(drop).map_err(Error::disk("remove", path))
     }
+
+    fn reserve(&self, path: &Path, length: u64) -> Result<(), Error> {
+        let allocate = |file| Ok(rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, length)?);
+        open_to_write(path).and_then(allocate).map_err(Error::disk("make room for", path))
+    }
+
+    fn free_bytes(&self, folder: &Path) -> Result<u64, Error> {
+        let space =
+            rustix::fs::statvfs(folder).map_err(|errno| Error::disk("measure", folder)(errno.into()))?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn unique_number(&self) -> u64 {
+        getrandom::u64().expect("the system has randomness")
+    }
+}
+
+fn open_to_write(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {

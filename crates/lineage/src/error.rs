@@ -33,6 +33,9 @@ pub enum Error {
     /// The learner failed.
     #[error(transparent)]
     Learner(#[from] tamsin_learn::Error),
+    /// What is left of the disk is kept for erasures.
+    #[error("the disk of {} is nearly full, and what is left is kept for erasures; free some space", .0.display())]
+    Full(PathBuf),
     /// Corrections arrive faster than they are trained.
     #[error("too many corrections are waiting to be trained; try again shortly")]
     Busy,
@@ -42,6 +45,12 @@ impl Error {
     /// Wraps the error of a file call.
     pub(crate) fn disk(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |source| Self::Disk { action, path: path.to_owned(), source }
+    }
+
+    /// Whether a write failed for lack of room.
+    pub(crate) fn is_disk_full(&self) -> bool {
+        let Self::Disk { source, .. } = self else { return false };
+        matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
     }
 
     /// Whether the device failed, or a checksum of the file system's did, and not just this process.

@@ -1,75 +1,321 @@
-//! The one thread that decides. It alone adds patients to the index and takes them out, so every lineage
-//! hears of each change before it is given another job. It never waits for a sync or for a learner's training.
+//! Every decision of a workshop, with no thread and no clock: it is told what has happened and what time it is,
+//! and answers with reports and jobs. [`Workshop`](crate::Workshop) steps it on a thread, and the simulator by a seed.
+//!
+//! It alone adds patients to the index and takes them out, so every lineage hears of each change before it is
+//! given another job. It never waits for a sync or for a learner's training.
 
 use std::collections::HashSet;
+use std::mem::take;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::sync::atomic::AtomicU64;
 
-use tamsin_protocol::Token;
+use tamsin_protocol::{Holding, Token};
 
-use crate::checkpoint::Leftovers;
+use crate::checkpoint::{Leftovers, Vault};
 use crate::debts::Debts;
-use crate::inbox::{Bulletin, Commit, Inbox, Orders, Requests};
+use crate::disk::Disk;
+use crate::inbox::{Bulletin, Orders};
+use crate::job::{Finished, Job, Outcome};
+use crate::journal::Journal;
+use crate::keys::Secret;
 use crate::lineage::Lineage;
-use crate::lineages::Lineages;
+use crate::lineages::{Courses, Lineages};
+use crate::load::{Intake, Loader, Losses};
 use crate::pacing::{Pacing, Situation};
+use crate::store::{Entry, Store};
 use crate::sweep::Sweeper;
-use crate::trainer::{Before, Change, Job, Outlook, Tools, Urgency};
-use crate::{Keep, Placement, Report, Status};
+use crate::trainer::{Before, Change, Outlook, Tools, Urgency};
+use crate::{Course, Error, Keep, Link, Loaded, Moment, Patient, Report, Scrub, Settings, Status};
 
-/// How far bulk training gives way to predictions, as the system's niceness.
-const BULK_NICENESS: i32 = 10;
-
-/// What the foreman starts with.
-pub(crate) struct Foreman {
-    pub tools: Arc<Tools>,
-    pub inbox: Arc<Inbox>,
-    pub report: Box<dyn Fn(Report) + Send + Sync>,
-    pub keep: Keep,
-    pub debts: Debts,
-    pub sweeper: Sweeper,
+/// What a step leaves to whoever runs the foreman.
+#[derive(Default)]
+pub struct Step {
+    /// To be passed on, in order.
+    pub reports: Vec<Report>,
+    /// To be run, in any order or all at once, and each brought back to [`Foreman::finish`].
+    pub jobs: Vec<Job>,
+    /// When to step again, if nothing happens before.
+    pub alarm: Option<Moment>,
 }
 
-/// The foreman, once it knows what to train and whom to erase first.
-struct Shift {
-    foreman: Foreman,
-    lineages: Lineages,
+/// A workshop's state. Each method that changes it must be followed by a [`Self::step`]. Dropping it stops
+/// the training of all its jobs.
+pub struct Foreman {
+    pub(crate) tools: Arc<Tools>,
+    pub(crate) loader: Arc<Loader>,
+    keep: Keep,
+    /// Nothing until it knows what to train and whom to erase first.
+    lineages: Option<Lineages>,
+    leftovers: Leftovers,
+    debts: Debts,
+    sweeper: Sweeper,
     pacing: Pacing,
+    /// What has come since the last step.
+    courses: Option<Courses>,
+    finished: Vec<Finished>,
     /// The last order that every lineage has taken in, and those that came since.
     order: u64,
     orders: Option<Orders>,
     /// Patients dropped for damage. Checkpoints may have seen them although the store has nothing.
     lost: HashSet<Token>,
-    threads: Vec<JoinHandle<()>>,
     /// Lineages take turns at free threads.
     turn: usize,
+    next: Step,
 }
 
 impl Foreman {
-    pub fn run(mut self, leftovers: Leftovers) {
-        let (mut courses, mut orders) = (None, None);
-        let courses = loop {
-            let requests = self.inbox.take(None);
-            if requests.stop {
-                return;
-            }
-            courses = requests.courses.or(courses);
-            requests.orders.into_iter().for_each(|more| more.add(&mut orders));
-            self.debts.attested(requests.attested);
-            requests.commit.into_iter().for_each(|commit| self.commit(commit, &mut []));
-            if let Some(courses) = courses.take_if(|_| orders.is_some()) {
-                break courses;
-            }
-        };
-        let lineages = Lineages::new(self.tools.clone(), self.keep, courses, leftovers);
-        let (pacing, lost, threads) = Default::default();
-        Shift { foreman: self, lineages, pacing, order: 0, orders, lost, threads, turn: 0 }.run();
+    /// Reads what is on the disk.
+    pub fn open(disk: Arc<dyn Disk>, settings: &Settings) -> Result<Self, Error> {
+        let secret = Secret(settings.secret);
+        let store = Store::open(disk.clone(), secret.clone(), settings.record_folders())?;
+        let (vault, leftovers) = Vault::open(disk.clone(), secret.clone(), settings.checkpoint_folder())?;
+        let loader = Arc::new(Loader::new(disk.unique_number() as u32));
+        let (journal, notes) = Journal::open(disk, &settings.dir.join("retired"))?;
+        let (site, threads, rows_trained) = (settings.site, settings.threads.max(1), AtomicU64::new(0));
+        let tools = Arc::new(Tools { site, secret, store, vault, threads, rows_trained });
+        Ok(Self {
+            loader,
+            keep: settings.checkpoints.unwrap_or(Keep::Head),
+            lineages: None,
+            leftovers,
+            debts: Debts::recover(notes),
+            sweeper: Sweeper::new(tools.clone(), journal),
+            pacing: Pacing::default(),
+            courses: None,
+            finished: Vec::new(),
+            order: 0,
+            orders: None,
+            lost: HashSet::new(),
+            turn: 0,
+            next: Step::default(),
+            tools,
+        })
     }
 
-    /// Puts durable frames in the index, unless an erasure has overtaken them.
-    fn commit(&self, commit: Commit, lineages: &mut [Lineage]) {
-        for (entry, mut change) in commit.entries {
+    /// See [`Workshop::follow`](crate::Workshop::follow).
+    pub fn follow(&mut self, serving: Course, candidate: Option<Course>) {
+        self.courses = Some(Courses { serving, candidate });
+    }
+
+    /// See [`Workshop::erase`](crate::Workshop::erase).
+    pub fn erase(&mut self, order: u64, tokens: Vec<Token>) {
+        self.tools.suppress(&tokens);
+        self.debts.register.made(self.tools.vault.take_new_labels());
+        self.debts.register.erase(&tokens);
+        Orders { last: order, tokens }.add(&mut self.orders);
+    }
+
+    /// See [`Workshop::attested`](crate::Workshop::attested).
+    pub fn attested(&mut self, tokens: &[Token]) {
+        self.debts.attested(tokens);
+    }
+
+    /// As [`Workshop::load`](crate::Workshop::load), for a caller that has no other thread to wait for the disk.
+    pub fn load(&mut self, patients: Vec<Patient>) -> Result<Loaded, Error> {
+        self.loader.clone().load(&self.tools.clone(), self, patients, Losses::Carry)
+    }
+
+    /// See [`Workshop::scrub`](crate::Workshop::scrub).
+    pub fn scrub(&mut self, scrub: &mut Scrub) -> Result<u64, Error> {
+        self.tools.store.scrub(scrub)
+    }
+
+    /// A job has ended.
+    pub fn finish(&mut self, finished: Finished) {
+        self.finished.push(finished);
+    }
+
+    /// Does all that has become possible. `now` never goes back.
+    pub fn step(&mut self, now: Moment) -> Step {
+        let Some(mut lineages) = self.lineages.take().or_else(|| self.resume()) else {
+            return take(&mut self.next);
+        };
+        self.take_in(&mut lineages, now);
+        // Orders wait for the subtraction under way, or a steady stream would never leave a clean moment.
+        if self.pacing.owes_order() {
+            self.contribute_if_due(lineages.contributing_mut(), now);
+        }
+        if lineages.contributing().outlook() != Outlook::Retracting
+            && let Some(orders) = self.orders.take()
+        {
+            self.take_orders(&mut lineages, orders, now);
+        }
+        let contribution_due = self.contribute_if_due(lineages.contributing_mut(), now);
+        self.hand_out_jobs(&mut lineages, now);
+        let alarms = lineages.active.iter().flat_map(Lineage::alarms).chain(self.sweeper.alarms());
+        self.next.alarm = alarms.chain(contribution_due).filter(|&alarm| alarm > now).min();
+        self.lineages = Some(lineages);
+        take(&mut self.next)
+    }
+
+    /// See [`Workshop::holdings`](crate::Workshop::holdings).
+    pub fn holdings(&self) -> Vec<(Token, Holding)> {
+        self.tools.holdings()
+    }
+
+    /// One patient's entry among them.
+    pub fn holding(&self, token: Token) -> Option<Holding> {
+        self.tools.holding(token)
+    }
+
+    /// Whether nothing is left to train, purge, report or write.
+    pub fn is_idle(&self) -> bool {
+        let owes_nothing = self.orders.is_none() && !self.pacing.owes_order() && self.debts.is_empty();
+        owes_nothing && self.sweeper.is_idle() && self.lineages.as_ref().is_some_and(Lineages::is_idle)
+    }
+
+    /// The checkpoints that a shard of the contributing lineage has, in order.
+    pub(crate) fn chain(&self, shard: u32) -> Vec<Link> {
+        let lineage = self.lineages.as_ref().map(Lineages::contributing);
+        let lineage = lineage.filter(|lineage| shard < lineage.course.layout.shards);
+        lineage.map_or(Vec::new(), |lineage| lineage.trainer.chain(shard))
+    }
+
+    /// Nothing before it has begun to train.
+    pub(crate) fn bulletin(&self) -> Option<Bulletin> {
+        let lineages = self.lineages.as_ref()?;
+        let contributing = lineages.contributing();
+        let status = Status {
+            idle: self.is_idle(),
+            layout: Some(contributing.course.layout),
+            candidate: lineages.candidate(),
+            candidate_ready: lineages.is_candidate_ready(),
+            trouble: self.sweeper.trouble().or_else(|| lineages.active.iter().find_map(Lineage::trouble)),
+            shards: contributing.shard_statuses(),
+            ..Status::default()
+        };
+        let backlog_bytes = lineages.active.iter().map(|lineage| lineage.trainer.backlog_bytes()).sum();
+        Some(Bulletin { status, course: Some(contributing.course.clone()), backlog_bytes })
+    }
+
+    /// Takes up the checkpoints on disk, once there are courses and a first order.
+    fn resume(&mut self) -> Option<Lineages> {
+        let courses = self.courses.take_if(|_| self.orders.is_some())?;
+        Some(Lineages::new(self.tools.clone(), self.keep, courses, take(&mut self.leftovers)))
+    }
+
+    /// Takes in the results of jobs that have ended, and new courses.
+    fn take_in(&mut self, lineages: &mut Lineages, now: Moment) {
+        self.debts.register.made(self.tools.vault.take_new_labels());
+        for Finished(outcome) in take(&mut self.finished) {
+            match *outcome {
+                Outcome::Trained { lineage, shard, made } => {
+                    for (ticket, replacements) in lineages.get_mut(lineage).finish(shard, made, now) {
+                        self.debts.clear(lineage, ticket, &replacements);
+                    }
+                }
+                Outcome::Swept(swept) => {
+                    let debts = self.sweeper.finish(swept, &mut self.debts, now);
+                    let purges: Vec<_> = debts.into_iter().flat_map(|debt| self.debts.settle(debt)).collect();
+                    self.next.reports.extend((!purges.is_empty()).then_some(Report::Purged(purges)));
+                }
+            }
+        }
+        match self.courses.take() {
+            Some(courses) => lineages.follow(courses),
+            None => lineages.arrange(),
+        }
+        lineages.drop_dismissed().into_iter().for_each(|lineage| self.debts.forgive(lineage));
+        self.drop_damaged(lineages);
+        self.debts.clear_forgotten(lineages);
+    }
+
+    fn take_orders(&mut self, lineages: &mut Lineages, Orders { last, mut tokens }: Orders, now: Moment) {
+        let store = &self.tools.store;
+        let wants_records = lineages.active.iter().any(|lineage| lineage.trainer.wants_old_records());
+        tokens.sort_unstable();
+        tokens.dedup();
+        let forget = |token| {
+            let records = wants_records.then(|| store.read(token).ok().flatten()).flatten();
+            let entry = store.index.write().remove(token);
+            self.sweeper.erased.extend(entry.map(|entry| entry.place));
+            let seen = self.lost.remove(&token) || entry.is_some();
+            Change {
+                token,
+                before: records.map_or(if seen { Before::Unknown } else { Before::Nothing }, Before::Records),
+            }
+        };
+        let changes = self.debts.sift(tokens).into_iter().map(forget).collect();
+        self.debts.open(changes, lineages);
+        self.order = self.order.max(last);
+        self.pacing.take_order(now);
+    }
+
+    /// Treats damaged records as gone, so that the model is again a function of those that are present.
+    fn drop_damaged(&mut self, lineages: &mut Lineages) {
+        let index = &self.tools.store.index;
+        let damaged = index.read().damaged.clone();
+        for &token in &damaged {
+            let entry = index.write().remove(token);
+            entry.into_iter().for_each(|entry| index.write().discard(entry.place));
+            self.lost.insert(token);
+            for lineage in &mut lineages.active {
+                let shard = lineage.shard_of(token);
+                lineage.trainer.erase(shard, &[Change { token, before: Before::Unknown }], None);
+            }
+        }
+        if !damaged.is_empty() {
+            self.next.reports.push(Report::Damaged(damaged.into_iter().collect()));
+        }
+    }
+
+    /// Reports a contribution if one is due, or else says when one will be.
+    fn contribute_if_due(&mut self, lineage: &mut Lineage, now: Moment) -> Option<Moment> {
+        let situation = Situation {
+            outlook: lineage.outlook(),
+            purges_wait: self.debts.awaits_contribution(),
+            has_news: lineage.has_news(),
+            is_current: lineage.trainer.is_current(),
+        };
+        let due = self.pacing.due(now, &situation)?;
+        if due > now {
+            return Some(due);
+        }
+        let contribution = Arc::new(lineage.contribute(now));
+        self.next.reports.push(Report::Contribution { order: self.order, contribution });
+        self.debts.register.contributed(lineage.labels());
+        self.debts.contribute();
+        self.pacing.contributed(now, &situation);
+        None
+    }
+
+    fn hand_out_jobs(&mut self, lineages: &mut Lineages, now: Moment) {
+        self.next.jobs.extend(self.sweeper.next_job(&mut self.debts, now));
+        let count = lineages.active.len();
+        for urgency in [Urgency::Retraction, Urgency::Erasure, Urgency::Load] {
+            while let Some((turn, job)) =
+                (1..=count).map(|step| (self.turn + step) % count).find_map(|turn| {
+                    let has_room = self.has_room(lineages, &lineages.active[turn], urgency);
+                    Some((turn, has_room.then(|| lineages.active[turn].next_job(urgency, now))??))
+                })
+            {
+                self.turn = turn;
+                self.next.jobs.push(job);
+            }
+        }
+    }
+
+    /// Lineages share the threads, but none waits for another's slice, which may never end: an erasure may use
+    /// them all, and each lineage may use one.
+    fn has_room(&self, lineages: &Lineages, lineage: &Lineage, urgency: Urgency) -> bool {
+        let Tools { threads, vault, .. } = &*self.tools;
+        let jobs = lineages.jobs();
+        // Training waits for the sweeper rather than keep more than 1.2 lineages on disk.
+        let capacity: u64 = lineages.active.iter().map(|lineage| lineage.trainer.capacity()).sum();
+        let crowded = 5 * (vault.usage().0 + jobs as u64 + 1) > 6 * capacity;
+        match urgency {
+            // Brief, so they do not wait for other shards' jobs to end.
+            Urgency::Retraction => lineage.jobs() < 2 * threads,
+            _ if crowded && (self.sweeper.is_deleting() || vault.has_trash()) => false,
+            Urgency::Erasure => lineage.jobs() < *threads,
+            Urgency::Load => jobs < *threads || lineage.jobs() == 0,
+        }
+    }
+}
+
+impl Intake for Foreman {
+    fn commit(&mut self, entries: Vec<(Entry, Change)>) {
+        for (entry, mut change) in entries {
             let mut index = self.tools.store.index.write();
             if index.suppressed.contains(&change.token) {
                 index.discard(entry.place);
@@ -79,7 +325,7 @@ impl Foreman {
             let old = index.insert(change.token, entry).map(|old| old.summary.fingerprint);
             drop(index);
             if was_damaged {
-                (self.report)(Report::Damaged(vec![change.token]));
+                self.next.reports.push(Report::Damaged(vec![change.token]));
             }
             change.before = match (old, change.before) {
                 (None, _) => Before::Nothing,
@@ -89,194 +335,8 @@ impl Foreman {
                 (Some(_), records @ Before::Records(_)) => records,
                 (Some(_), _) => Before::Unknown,
             };
-            lineages.iter_mut().for_each(|lineage| lineage.load(&change));
+            let lineages = self.lineages.iter_mut().flat_map(|lineages| &mut lineages.active);
+            lineages.for_each(|lineage| lineage.trainer.load(&change));
         }
     }
-}
-
-impl Shift {
-    fn run(mut self) {
-        let mut requests = Requests::default();
-        while !requests.stop {
-            self.take_in(requests);
-            let now = Instant::now();
-            // Orders wait for the subtraction under way, or a steady stream would never leave a clean moment.
-            if self.pacing.owes_order() {
-                self.contribute_if_due(now);
-            }
-            if self.lineages.contributing().outlook() != Outlook::Retracting
-                && let Some(orders) = self.orders.take()
-            {
-                self.erase(orders, now);
-            }
-            let contribution_due = self.contribute_if_due(now);
-            self.hand_out_jobs(now);
-            self.publish();
-            let alarms =
-                self.lineages.active.iter().flat_map(Lineage::alarms).chain(self.foreman.sweeper.alarms());
-            requests =
-                self.foreman.inbox.take(alarms.chain(contribution_due).filter(|&alarm| alarm > now).min());
-        }
-        // The folder stays locked until nothing writes to it any more.
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
-    }
-
-    /// Takes in what was asked, and the results of jobs that have ended.
-    fn take_in(&mut self, requests: Requests) {
-        let Foreman { debts, sweeper, report, .. } = &mut self.foreman;
-        let purges: Vec<_> = sweeper.collect(debts).into_iter().flat_map(|debt| debts.settle(debt)).collect();
-        if !purges.is_empty() {
-            report(Report::Purged(purges));
-        }
-        debts.attested(requests.attested);
-        for (rank, lineage) in self.lineages.active.iter_mut().enumerate() {
-            for (ticket, replacements) in lineage.collect(rank == 0) {
-                debts.clear(lineage.id, ticket, &replacements);
-            }
-        }
-        match requests.courses {
-            Some(courses) => self.lineages.follow(courses),
-            None => self.lineages.arrange(),
-        }
-        self.lineages.drop_dismissed().into_iter().for_each(|lineage| debts.forgive(lineage));
-        requests.commit.into_iter().for_each(|commit| self.foreman.commit(commit, &mut self.lineages.active));
-        requests.orders.into_iter().for_each(|orders| orders.add(&mut self.orders));
-        self.drop_damaged();
-        let lineage = self.lineages.contributing();
-        for (shard, answer) in
-            requests.chains.into_iter().filter(|(shard, _)| *shard < lineage.course.layout.shards)
-        {
-            // The caller waits for this, and can only be gone if its thread is.
-            let _ = answer.send(lineage.trainer.chain(shard));
-        }
-    }
-
-    fn erase(&mut self, Orders { last, mut tokens }: Orders, now: Instant) {
-        let Foreman { tools, debts, sweeper, .. } = &mut self.foreman;
-        let wants_records = self.lineages.active.iter().any(|lineage| lineage.trainer.wants_old_records());
-        tokens.sort_unstable();
-        tokens.dedup();
-        let forget = |token| {
-            let records = wants_records.then(|| tools.store.read(token).ok().flatten()).flatten();
-            let entry = tools.store.index.write().remove(token);
-            sweeper.erased.extend(entry.map(|entry| entry.place));
-            let seen = self.lost.remove(&token) || entry.is_some();
-            Change {
-                token,
-                before: records.map_or(if seen { Before::Unknown } else { Before::Nothing }, Before::Records),
-            }
-        };
-        let changes = debts.sift(tokens).into_iter().map(forget).collect();
-        debts.open(changes, &mut self.lineages);
-        self.order = self.order.max(last);
-        self.pacing.take_order(now);
-    }
-
-    /// Treats damaged records as gone, so that the model is again a function of those that are present.
-    fn drop_damaged(&mut self) {
-        let index = &self.foreman.tools.store.index;
-        let damaged = index.read().damaged.clone();
-        for &token in &damaged {
-            let entry = index.write().remove(token);
-            entry.into_iter().for_each(|entry| index.write().discard(entry.place));
-            self.lost.insert(token);
-            for lineage in &mut self.lineages.active {
-                let shard = Placement::of(token, lineage.course.layout).shard;
-                lineage.trainer.erase(shard, &[Change { token, before: Before::Unknown }], None);
-            }
-        }
-        if !damaged.is_empty() {
-            (self.foreman.report)(Report::Damaged(damaged.into_iter().collect()));
-        }
-    }
-
-    /// Reports a contribution if one is due, or else says when one will be.
-    fn contribute_if_due(&mut self, now: Instant) -> Option<Instant> {
-        let lineage = self.lineages.contributing_mut();
-        let situation = Situation {
-            outlook: lineage.outlook(),
-            purges_wait: self.foreman.debts.awaits_contribution(),
-            has_news: lineage.has_news(),
-            is_current: lineage.trainer.is_current(),
-        };
-        let due = self.pacing.due(now, &situation)?;
-        if due > now {
-            return Some(due);
-        }
-        let contribution = Arc::new(lineage.contribute());
-        (self.foreman.report)(Report::Contribution { order: self.order, contribution });
-        self.foreman.debts.contribute();
-        self.pacing.contributed(now, &situation);
-        None
-    }
-
-    fn hand_out_jobs(&mut self, now: Instant) {
-        self.threads.retain(|thread| !thread.is_finished());
-        if let Some(job) = self.foreman.sweeper.next_job(&mut self.foreman.debts, now) {
-            self.start("tamsin-sweep", job);
-        }
-        for urgency in [Urgency::Retraction, Urgency::Erasure, Urgency::Load] {
-            while self.has_room_for(urgency) {
-                let active = &mut self.lineages.active;
-                let count = active.len();
-                let mut turns = (1..=count).map(|step| (self.turn + step) % count);
-                let Some((turn, job)) =
-                    turns.find_map(|turn| Some((turn, active[turn].next_job(urgency, now)?)))
-                else {
-                    break;
-                };
-                self.turn = turn;
-                self.start("tamsin-train", job);
-            }
-        }
-    }
-
-    fn has_room_for(&self, urgency: Urgency) -> bool {
-        let Foreman { tools, sweeper, .. } = &self.foreman;
-        let jobs = self.lineages.jobs();
-        if urgency == Urgency::Retraction {
-            // Brief, so they do not wait for other shards' jobs to end.
-            return jobs < 2 * tools.threads;
-        }
-        // Training waits for the sweeper rather than keep more than 1.2 lineages on disk.
-        let capacity: u64 = self.lineages.active.iter().map(|lineage| lineage.trainer.capacity()).sum();
-        let crowded = 5 * (tools.vault.usage().0 + jobs as u64 + 1) > 6 * capacity;
-        jobs < tools.threads && !(crowded && (sweeper.is_deleting() || tools.vault.has_trash()))
-    }
-
-    /// Each job has a thread of its own, because a thread's priority can be lowered but never raised again.
-    fn start(&mut self, name: &str, job: Job) {
-        let inbox = self.foreman.inbox.clone();
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(move || {
-            if job.bulk {
-                give_way();
-            }
-            (job.work)();
-            inbox.mention(|_| ());
-        });
-        self.threads.push(thread.expect("the system has room for a thread"));
-    }
-
-    fn publish(&self) {
-        let Foreman { inbox, debts, sweeper, .. } = &self.foreman;
-        let (lineages, contributing) = (&self.lineages, self.lineages.contributing());
-        let owes_nothing = self.orders.is_none() && !self.pacing.owes_order() && debts.is_empty();
-        let status = Status {
-            idle: owes_nothing && sweeper.is_idle() && lineages.is_idle(),
-            layout: Some(contributing.course.layout),
-            candidate: lineages.candidate(),
-            candidate_ready: lineages.is_candidate_ready(),
-            trouble: sweeper.trouble().or_else(|| lineages.active.iter().find_map(Lineage::trouble)),
-            shards: contributing.shard_statuses(),
-            ..Status::default()
-        };
-        let backlog_bytes = lineages.active.iter().map(|lineage| lineage.trainer.backlog_bytes()).sum();
-        inbox.publish(Bulletin { status, course: Some(contributing.course.clone()), backlog_bytes });
-    }
-}
-
-/// Lowers the priority of the calling thread.
-fn give_way() {
-    // It fails only if the thread is nicer already.
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BULK_NICENESS);
 }

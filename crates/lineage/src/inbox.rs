@@ -1,21 +1,26 @@
 //! How other threads reach the foreman, and how it answers. Requests merge rather than queue.
 
-use std::sync::mpsc::SyncSender;
+use std::sync::mpsc::{self, SyncSender};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tamsin_protocol::Token;
 
 use crate::lineages::Courses;
+use crate::load::Intake;
 use crate::store::Entry;
 use crate::trainer::Change;
-use crate::{Course, Link, Status};
+use crate::{Course, Error, Finished, Link, Status};
+
+/// Loads wait while superseded records that have yet to be subtracted take more memory than this.
+const BACKLOG_BYTES: usize = 32 << 20;
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Frames that are durable and wait to enter the index.
 pub(crate) struct Commit {
     pub entries: Vec<(Entry, Change)>,
     /// Dropped once they have.
-    pub _done: SyncSender<()>,
+    pub done: SyncSender<()>,
 }
 
 /// Erasure orders, taken together.
@@ -40,6 +45,7 @@ pub(crate) struct Requests {
     pub attested: Vec<Token>,
     /// The store lets one load commit at a time.
     pub commit: Option<Commit>,
+    pub finished: Vec<Finished>,
     /// One for each caller who is waiting for a shard's chain.
     pub chains: Vec<(u32, SyncSender<Vec<Link>>)>,
     pub stop: bool,
@@ -121,10 +127,22 @@ impl Inbox {
     pub fn course(&self) -> Option<Course> {
         self.slate.lock().bulletin.course.clone()
     }
+}
 
-    /// Waits until the backlog is at most `bytes`. False if `patience` ran out first.
-    pub fn await_backlog(&self, bytes: usize, patience: Duration) -> bool {
-        let is_over = |slate: &mut Slate| slate.bulletin.backlog_bytes > bytes;
-        !self.published.wait_while_for(&mut self.slate.lock(), is_over, patience).timed_out()
+impl Intake for &Inbox {
+    fn await_room(&mut self) -> Result<(), Error> {
+        let is_over = |slate: &mut Slate| slate.bulletin.backlog_bytes > BACKLOG_BYTES;
+        let waited = self.published.wait_while_for(&mut self.slate.lock(), is_over, BACKLOG_PATIENCE);
+        if waited.timed_out() { Err(Error::Busy) } else { Ok(()) }
+    }
+
+    fn commit(&mut self, entries: Vec<(Entry, Change)>) {
+        let (done, committed) = mpsc::sync_channel(0);
+        self.post(|requests| requests.commit = Some(Commit { entries, done }));
+        committed.recv().expect_err("the foreman only ever hangs up");
+    }
+
+    fn wake(&mut self) {
+        self.post(|_| ());
     }
 }

@@ -13,60 +13,95 @@ const FILE_NAME: &str = "v1";
 const DRAFT_NAME: &str = "v1-draft";
 /// The file is rewritten when it has grown by this much more than twice its length after the last rewrite.
 const SLACK_BYTES: u64 = 32 << 10;
+/// Room that is set aside beyond the end of the file, so that erasures can be noted on a full disk.
+const RESERVE_BYTES: u64 = 4 << 20;
 
 /// A file of notes, each a [`Purge`] that lacks its replacements. A note is needed while its `Arc` lives.
 pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     folder: PathBuf,
     notes: Vec<Weak<Purge>>,
+    /// How many of those, from the first, are durable.
+    written: usize,
+    /// Whether the file's name is.
+    is_named: bool,
     length_bytes: u64,
     rewrite_at_bytes: u64,
 }
 
 impl Journal {
-    /// Also returns the notes of earlier processes. They stay in the file until its next rewrite.
-    pub fn open(disk: Arc<dyn Disk>, folder: &Path) -> Result<(Self, Vec<Purge>), Error> {
+    /// Also returns the notes of earlier processes.
+    pub fn open(disk: Arc<dyn Disk>, folder: &Path) -> Result<(Self, Vec<Arc<Purge>>), Error> {
         disk.create_folder(folder)?;
-        let bytes = salvage::read_all(&*disk, &folder.join(FILE_NAME))?;
+        let file = folder.join(FILE_NAME);
+        let bytes = salvage::read_all(&*disk, &file)?;
         let (mut recovered, mut rest) = (Vec::new(), &bytes[..]);
         while let Some((note, after)) = decode(rest) {
-            recovered.push(note);
+            recovered.push(Arc::new(note));
             rest = after;
         }
-        let length_bytes = (bytes.len() - rest.len()) as u64;
         let journal = Self {
             disk,
             folder: folder.to_owned(),
-            notes: Vec::new(),
-            length_bytes,
-            rewrite_at_bytes: SLACK_BYTES,
+            notes: recovered.iter().map(Arc::downgrade).collect(),
+            // The last process may not have synced them, and those that are still needed are few.
+            written: 0,
+            is_named: false,
+            length_bytes: (bytes.len() - rest.len()) as u64,
+            rewrite_at_bytes: 0,
         };
+        journal.top_up_reserve();
         Ok((journal, recovered))
     }
 
-    /// Makes `notes` durable.
-    pub fn write(&mut self, notes: &[Arc<Purge>]) -> Result<(), Error> {
+    /// Makes `notes` durable, and any that an earlier call could not.
+    pub fn write(&mut self, notes: Vec<Arc<Purge>>) -> Result<(), Error> {
         self.notes.extend(notes.iter().map(Arc::downgrade));
-        let file = self.folder.join(FILE_NAME);
-        if self.length_bytes > 0 && self.length_bytes < self.rewrite_at_bytes {
-            let bytes = encode(notes.iter().cloned());
-            let appended =
-                self.disk.write(&file, self.length_bytes, &bytes).and_then(|()| self.disk.sync(&file));
-            self.length_bytes = if appended.is_ok() { self.length_bytes + bytes.len() as u64 } else { 0 };
-            return appended;
+        if self.notes[self.written..].iter().all(|note| note.strong_count() == 0) {
+            return Ok(());
         }
-        self.length_bytes = 0;
-        self.notes.retain(|note| note.strong_count() > 0);
-        let bytes = encode(self.notes.iter().filter_map(Weak::upgrade));
-        let draft = self.folder.join(DRAFT_NAME);
+        // A rewrite needs room, and an append has its reserve.
+        if self.length_bytes < self.rewrite_at_bytes || self.rewrite().is_err() {
+            self.append()?;
+        }
+        if !self.is_named {
+            self.disk.sync(&self.folder)?;
+        }
+        (self.written, self.is_named) = (self.notes.len(), true);
+        self.top_up_reserve();
+        Ok(())
+    }
+
+    fn append(&mut self) -> Result<(), Error> {
+        let (file, bytes) = (self.folder.join(FILE_NAME), encode(&self.notes[self.written..]));
+        self.disk.write(&file, self.length_bytes, &bytes)?;
+        self.disk.sync(&file)?;
+        self.length_bytes += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Replaces the file by one of the notes that are still needed.
+    fn rewrite(&mut self) -> Result<(), Error> {
+        let (draft, bytes) = (self.folder.join(DRAFT_NAME), encode(&self.notes));
+        let length_bytes = bytes.len() as u64;
         self.disk.remove(&draft)?;
+        // The old file's reserve goes with it, so the new one needs its own first.
+        match self.disk.reserve(&draft, length_bytes + RESERVE_BYTES) {
+            Err(error) if error.is_disk_full() => return self.disk.remove(&draft).and(Err(error)),
+            _ => {}
+        }
         self.disk.write(&draft, 0, &bytes)?;
         self.disk.sync(&draft)?;
-        self.disk.rename(&draft, &file)?;
-        self.disk.sync(&self.folder)?;
-        self.length_bytes = bytes.len() as u64;
-        self.rewrite_at_bytes = 2 * self.length_bytes + SLACK_BYTES;
+        self.disk.rename(&draft, &self.folder.join(FILE_NAME))?;
+        self.notes.retain(|note| note.strong_count() > 0);
+        (self.written, self.is_named) = (0, false);
+        (self.length_bytes, self.rewrite_at_bytes) = (length_bytes, 2 * length_bytes + SLACK_BYTES);
         Ok(())
+    }
+
+    fn top_up_reserve(&self) {
+        // This fails on a disk that is full already, and on file systems that set no room aside.
+        _ = self.disk.reserve(&self.folder.join(FILE_NAME), self.length_bytes + RESERVE_BYTES);
     }
 }
 
@@ -74,12 +109,16 @@ fn check(note: &[u8]) -> Digest {
     Digest::of("tamsin journal 1", &[note])
 }
 
-fn encode(notes: impl Iterator<Item = Arc<Purge>>) -> Vec<u8> {
+fn encode(notes: &[Weak<Purge>]) -> Vec<u8> {
     let frame = |note| {
         let note = postcard::to_stdvec(&note)?;
         postcard::to_stdvec(&(check(&note), note))
     };
-    notes.flat_map(|note| frame(note).expect("a purge is plain data")).collect()
+    notes
+        .iter()
+        .filter_map(Weak::upgrade)
+        .flat_map(|note| frame(note).expect("a purge is plain data"))
+        .collect()
 }
 
 fn decode(bytes: &[u8]) -> Option<(Purge, &[u8])> {

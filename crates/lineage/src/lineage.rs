@@ -1,19 +1,20 @@
 //! One course's checkpoints: their trainer, its failures, and the contribution made of them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
 
-use tamsin_learn::Tally;
+use tamsin_learn::{Stop, Tally};
 use tamsin_protocol::{Contribution, Digest, Manifest, Retirement, ShardHead, Token};
 
 use crate::amend::Amend;
 use crate::checkpoint::{Body, Checkpoint, Leftovers};
+use crate::job::{Job, Outcome};
 use crate::replay::Replay;
+use crate::retirement::Label;
 use crate::retry::Setback;
 use crate::schedule::Ticket;
-use crate::trainer::{Before, Change, Job, Outlook, Tools, Trainer, Urgency};
-use crate::{Course, Error, Keep, Placement, ShardState, ShardStatus};
+use crate::trainer::{Before, Change, Made, Outlook, Task, Tools, Trainer, Urgency};
+use crate::{Course, Error, Keep, Moment, Placement, ShardState, ShardStatus};
 
 /// Tells lineages apart for as long as the workshop is open.
 pub(crate) type LineageId = u64;
@@ -30,22 +31,18 @@ pub(crate) struct Lineage {
     pub id: LineageId,
     pub course: Course,
     pub trainer: Box<dyn Trainer>,
-    /// Jobs whose result has not been collected.
-    pub jobs: usize,
+    /// By shard, the jobs that have not come back.
+    running: BTreeMap<u32, Stop>,
     tools: Arc<Tools>,
     setbacks: BTreeMap<u32, Setback>,
     /// Shards that have never been trained to the end.
     unfinished: Vec<u32>,
-    /// Whether it has ever had a checkpoint with a record in it.
-    has_learned: bool,
     /// Only while the lineage contributes.
     tallied: Option<Tallied>,
     /// The heads of the last contribution.
     contributed: Vec<ShardHead>,
-    /// By shard, the patients who are new since its last job ended, and so are in none of its checkpoints.
-    untrained: BTreeMap<u32, HashSet<Token>>,
-    /// New patients who are not in the last contribution, if there is one.
-    uncontributed: HashSet<Token>,
+    /// The patients of [`Self::forget`] of whom something may be left.
+    forgetting: BTreeMap<Ticket, Vec<Token>>,
 }
 
 impl Lineage {
@@ -60,109 +57,133 @@ impl Lineage {
             (Keep::Head, Some(_)) => Box::new(Amend::new(tools.clone(), course.clone(), leftovers)),
             _ => Box::new(Replay::new(tools.clone(), course.clone(), leftovers)),
         };
-        let (setbacks, unfinished, has_learned, contributed, untrained, uncontributed) = Default::default();
+        let (running, setbacks, unfinished, tallied, contributed, forgetting) = Default::default();
         let mut lineage = Self {
             id,
             course,
             trainer,
-            jobs: 0,
+            running,
             tools,
             setbacks,
             unfinished,
-            has_learned,
-            tallied: None,
+            tallied,
             contributed,
-            untrained,
-            uncontributed,
+            forgetting,
         };
         lineage.unfinished = lineage.shards().filter(|&shard| !lineage.serves_all_of(shard)).collect();
-        lineage.has_learned = lineage.rows_serving() > 0;
         lineage
     }
 
-    /// Has the checkpoints follow a patient's new records.
-    pub fn load(&mut self, change: &Change) {
-        if matches!(change.before, Before::Nothing) {
-            let shard = Placement::of(change.token, self.course.layout).shard;
-            self.untrained.entry(shard).or_default().insert(change.token);
-            self.uncontributed.extend((!self.contributed.is_empty()).then_some(change.token));
-        }
-        self.trainer.load(change);
+    pub fn shard_of(&self, token: Token) -> u32 {
+        Placement::of(token, self.course.layout).shard
     }
 
-    /// Takes patients of one shard out of the lineage. Also says whether `ticket` must wait for retraining;
-    /// if not, the replacements are filled in.
+    /// Takes patients of one shard out of the lineage that contributes, and has it retrained without them.
+    /// Also says whether `ticket` must wait for that; if not, the replacements are filled in.
     pub fn erase(&mut self, changes: &[Change], ticket: Ticket) -> (Retirement, bool) {
-        let layout = self.course.layout;
-        let first = changes.iter().map(|change| Placement::of(change.token, layout)).min();
-        let Placement { shard, slice } = first.expect("a ticket is for one patient at least");
+        let (layout, shard) = (self.course.layout, self.shard_of(changes[0].token));
         let (retired, replacements) = Default::default();
-        let mut retirement =
-            Retirement { recipe: self.course.recipe.name(), layout, shard, retired, replacements };
-        let held = changes.iter().any(|change| !matches!(change.before, Before::Nothing));
-        if !held && self.serves_all_of(shard) {
-            let chain = self.trainer.chain(shard).into_iter().filter(|link| link.slice >= slice);
-            retirement
-                .replacements
+        let mut work = Retirement { recipe: self.course.recipe.name(), layout, shard, retired, replacements };
+        if changes.iter().all(|change| matches!(change.before, Before::Nothing)) && self.serves_all_of(shard)
+        {
+            let chain = self.trainer.chain(shard).into_iter();
+            work.replacements
                 .extend(chain.map(|link| ShardHead { slices: link.slice + 1, checkpoint: link.digest }));
-            return (retirement, false);
+            return (work, false);
         }
-        retirement.retired = self.trainer.erase(shard, changes, Some(ticket));
-        let was_contributed = held && !changes.iter().all(|it| self.uncontributed.contains(&it.token));
-        let contributed =
-            self.contributed.get(shard as usize).filter(|head| was_contributed && head.slices > slice);
-        retirement.retired.extend(contributed.filter(|head| !retirement.retired.contains(head)));
-        if self.untrained.get(&shard).is_some_and(|new| changes.iter().all(|it| new.contains(&it.token))) {
-            retirement.retired.clear();
-        }
-        if let Some(setback) = self.setbacks.get_mut(&shard) {
-            setback.retry_at = Instant::now();
-        }
-        (retirement, true)
+        self.trainer.erase(shard, changes, Some(ticket));
+        self.retry_at_once(shard);
+        (work, true)
     }
 
-    pub fn next_job(&mut self, urgency: Urgency, now: Instant) -> Option<Job> {
+    /// Takes patients out of a lineage that does not contribute. Nothing is served from it, so `ticket` waits
+    /// only until nothing here has seen them, however slowly the lineage retrains.
+    pub fn forget(&mut self, changes: &[Change], ticket: Ticket) {
+        for change in changes.iter().filter(|change| !matches!(change.before, Before::Nothing)) {
+            let shard = self.shard_of(change.token);
+            self.trainer.erase(shard, std::slice::from_ref(change), None);
+            self.retry_at_once(shard);
+            if self.trainer.is_spoilt(shard) {
+                self.running.get(&shard).into_iter().for_each(Stop::request);
+            }
+        }
+        self.forgetting.insert(ticket, changes.iter().map(|change| change.token).collect());
+    }
+
+    /// The tickets of [`Self::forget`] that need wait no longer.
+    pub fn take_forgotten(&mut self) -> Vec<Ticket> {
+        let is_gone = |&token: &Token| {
+            let shard = Placement::of(token, self.course.layout).shard;
+            !self.trainer.is_spoilt(shard) && !self.trainer.must_subtract(shard, token)
+        };
+        let forgotten = self.forgetting.extract_if(.., |_, tokens| tokens.iter().all(is_gone));
+        forgotten.map(|(ticket, _)| ticket).collect()
+    }
+
+    pub fn next_job(&mut self, urgency: Urgency, now: Moment) -> Option<Job> {
         let ready = |shard| self.setbacks.get(&shard).is_none_or(|setback| setback.retry_at <= now);
-        self.trainer.next_job(urgency, &ready).inspect(|_| self.jobs += 1)
+        let Task { shard, bulk, train, store_from_bytes } = self.trainer.next_task(urgency, now, &ready)?;
+        let (lineage, tools, course) = (self.id, self.tools.clone(), self.course.clone());
+        let stop = self.running.entry(shard).or_default().clone();
+        Some(Job::new("tamsin-train", bulk, move || {
+            let checkpoint = train(&tools, &course, &stop);
+            Job::then(move || {
+                let store = |checkpoint: Checkpoint| {
+                    let is_wanted = checkpoint.length_bytes() >= store_from_bytes && stop.check().is_ok();
+                    Made { stored: is_wanted.then(|| tools.vault.store(&checkpoint)), checkpoint }
+                };
+                Outcome::Trained { lineage, shard, made: checkpoint.map(store) }.into()
+            })
+        }))
     }
 
-    /// Takes in the jobs that have ended. Returns the erasures that they retrained, with their replacements.
-    ///
-    /// A candidate whose learner does not run at this site has nothing to forget, so it holds up no erasure.
-    pub fn collect(&mut self, is_contributing: bool) -> Vec<(Ticket, Vec<ShardHead>)> {
-        let mut cleared = Vec::new();
-        while let Some(ended) = self.trainer.collect() {
-            self.jobs -= 1;
-            self.untrained.remove(&ended.shard);
-            cleared.extend(ended.cleared);
-            self.has_learned |= self.trainer.serving(ended.shard).is_some_and(|head| head.ancestry.rows > 0);
-            if ended.result.is_err() && !self.has_learned && !is_contributing {
-                cleared
-                    .extend(self.trainer.release(ended.shard).into_iter().map(|ticket| (ticket, Vec::new())));
-            }
-            match ended.result {
-                Ok(()) => drop(self.setbacks.remove(&ended.shard)),
-                Err(error) => self.set_back(ended.shard, &error),
-            }
-            if self.serves_all_of(ended.shard) {
-                self.unfinished.retain(|&shard| shard != ended.shard);
-                // The tally would otherwise keep the old head's file until the next contribution.
-                let member =
-                    self.tallied.as_ref().and_then(|tallied| tallied.members[ended.shard as usize].as_ref());
-                if member.is_some_and(|member| matches!(member.body, Body::Disk(_))) {
-                    self.update_tally(ended.shard);
+    /// How many of its jobs have not come back.
+    pub fn jobs(&self) -> usize {
+        self.running.len()
+    }
+
+    /// Has the learner give up whatever it is training. The tally goes too, since it may keep the checkpoints of
+    /// erasures that wait only for the next contribution.
+    pub fn stop(&mut self) {
+        self.tallied = None;
+        self.running.values().for_each(Stop::request);
+    }
+
+    /// Takes in a job that has ended. Returns the erasures that it retrained, with their replacements.
+    pub fn finish(
+        &mut self,
+        shard: u32,
+        made: Result<Made, Error>,
+        now: Moment,
+    ) -> Vec<(Ticket, Vec<ShardHead>)> {
+        self.running.remove(&shard);
+        let ended = self.trainer.finish(shard, made, now);
+        match ended.result {
+            Ok(()) => drop(self.setbacks.remove(&shard)),
+            Err(Error::Learner(tamsin_learn::Error::Stopped)) => {}
+            Err(error) => {
+                self.set_back(shard, &error, now);
+                // No erasure waits for a learner that serves nobody to work again.
+                if self.forgetting.values().flatten().any(|&token| self.trainer.must_subtract(shard, token)) {
+                    self.trainer.lose(shard);
                 }
             }
         }
-        cleared
+        if self.serves_all_of(shard) {
+            self.unfinished.retain(|&other| other != shard);
+            // The tally would otherwise keep the old head's file until the next contribution.
+            let member = self.tallied.as_ref().and_then(|tallied| tallied.members[shard as usize].as_ref());
+            if member.is_some_and(|member| matches!(member.body, Body::Disk(_))) {
+                self.update_tally(shard, now);
+            }
+        }
+        ended.cleared
     }
 
     /// Combines what each shard can serve now. Afterwards the tally holds no other checkpoint.
-    pub fn contribute(&mut self) -> Contribution {
-        while !self.shards().all(|shard| self.update_tally(shard)) {}
+    pub fn contribute(&mut self, now: Moment) -> Contribution {
+        while !self.shards().all(|shard| self.update_tally(shard, now)) {}
         self.contributed = self.heads().collect();
-        let shard_of = |token| Placement::of(token, self.course.layout).shard;
-        self.uncontributed.retain(|&token| !self.trainer.may_have_seen(shard_of(token), token));
         let noise = self.tools.secret.noise(&self.contributed);
         let manifest = Manifest {
             recipe: self.course.recipe.name(),
@@ -176,10 +197,9 @@ impl Lineage {
         }
     }
 
-    /// Lets go of what only a contributing lineage needs.
-    pub fn stop_contributing(&mut self) {
-        self.tallied = None;
-        self.contributed.clear();
+    /// Of the checkpoints that the shards can serve now.
+    pub fn labels(&self) -> impl Iterator<Item = Arc<Label>> {
+        self.shards().filter_map(|shard| self.trainer.serving(shard)).map(|head| head.label.clone())
     }
 
     /// Whether a contribution would differ from the last.
@@ -202,12 +222,12 @@ impl Lineage {
     }
 
     /// Moments at which work may become possible without anything else happening.
-    pub fn alarms(&self) -> impl Iterator<Item = Instant> {
+    pub fn alarms(&self) -> impl Iterator<Item = Moment> {
         self.setbacks.values().map(|setback| setback.retry_at).chain(self.trainer.saves())
     }
 
     pub fn is_idle(&self) -> bool {
-        self.jobs == 0 && self.trainer.is_current() && self.trainer.saves().is_empty()
+        self.running.is_empty() && self.trainer.is_current() && self.trainer.saves().is_empty()
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -240,14 +260,18 @@ impl Lineage {
         self.trainer.serving(shard).is_some_and(|head| head.ancestry.slices == self.course.layout.slices)
     }
 
-    fn set_back(&mut self, shard: u32, error: &Error) {
-        let setback = Setback::after(self.setbacks.remove(&shard), error);
+    fn set_back(&mut self, shard: u32, error: &Error, now: Moment) {
+        let setback = Setback::after(self.setbacks.remove(&shard), error, now);
         self.setbacks.insert(shard, setback);
+    }
+
+    fn retry_at_once(&mut self, shard: u32) {
+        self.setbacks.entry(shard).and_modify(|setback| setback.retry_at = Moment::ZERO);
     }
 
     /// Brings one shard's place in the tally up to date. False if a checkpoint could not be used; the shard
     /// has then fallen back on an earlier one, or the tally has been dropped to be made again.
-    fn update_tally(&mut self, shard: u32) -> bool {
+    fn update_tally(&mut self, shard: u32, now: Moment) -> bool {
         let Tallied { tally, members } = self.tallied.get_or_insert_with(|| Tallied {
             tally: self.course.learner.tally(),
             members: vec![None; self.course.layout.shards as usize],
@@ -255,7 +279,7 @@ impl Lineage {
         // A shard that has seen no record has nothing to say.
         let wanted = self.trainer.serving(shard).filter(|head| head.ancestry.rows > 0);
         let member = &mut members[shard as usize];
-        if member.as_ref().map(|member| member.digest) != wanted.map(|wanted| wanted.digest) {
+        if member.as_ref().map(Checkpoint::digest) != wanted.map(Checkpoint::digest) {
             if let Some(Err(error)) =
                 member.take().map(|old| Ok::<_, Error>(tally.remove(shard, &old.state()?)?))
             {
@@ -266,11 +290,17 @@ impl Lineage {
             if let Some(Err(error)) = wanted.map(|new| Ok(tally.insert(shard, &new.state()?)?)) {
                 self.tallied.take_if(|_| matches!(error, Error::Learner(_)));
                 self.trainer.lose(shard);
-                self.set_back(shard, &error);
+                self.set_back(shard, &error, now);
                 return false;
             }
         }
         *member = wanted.cloned();
         true
+    }
+}
+
+impl Drop for Lineage {
+    fn drop(&mut self) {
+        self.stop();
     }
 }

@@ -1,7 +1,7 @@
 //! The lineages that a site keeps at once, and which of them contributes.
 //!
 //! Mostly there is one. A candidate recipe or a new layout is trained beside it, and meanwhile erasures
-//! apply to both.
+//! apply to both, but wait only for the retraining of the one that contributes.
 
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ pub(crate) struct Lineages {
     courses: Courses,
     /// The first one contributes.
     pub active: Vec<Lineage>,
-    /// No longer wanted, but their running jobs may yet write files.
+    /// No longer wanted, and told to stop. Until their jobs have, those may yet write files.
     leaving: Vec<Lineage>,
     next_id: LineageId,
 }
@@ -59,22 +59,27 @@ impl Lineages {
         let Courses { serving, candidate } = &self.courses;
         let target = self.position(serving).expect("every course has a lineage");
         if target > 0 && (self.active[target].is_whole() || !self.active[0].course.is_same_model(serving)) {
-            self.active[0].stop_contributing();
+            // Erasures may be waiting for its retraining. If it is a candidate now, it begins again as one.
             self.active.swap(0, target);
+            self.leaving.push(self.active.remove(target));
         }
         let is_wanted = |course: &Course| {
             course.is_same(serving) || candidate.as_ref().is_some_and(|it| course.is_same(it))
         };
         self.leaving.extend(self.active.extract_if(1.., |lineage| !is_wanted(&lineage.course)));
+        self.leaving.iter_mut().for_each(Lineage::stop);
+        self.add_missing(&mut Leftovers::default());
     }
 
     /// Drops the dismissed lineages whose jobs have all ended, and names them.
     pub fn drop_dismissed(&mut self) -> Vec<LineageId> {
-        let has_ended = |lineage: &mut Lineage| {
-            lineage.collect(false);
-            lineage.jobs == 0
-        };
-        self.leaving.extract_if(.., has_ended).map(|lineage| lineage.id).collect()
+        self.leaving.extract_if(.., |lineage| lineage.jobs() == 0).map(|lineage| lineage.id).collect()
+    }
+
+    /// A lineage that has a job out, dismissed or not.
+    pub fn get_mut(&mut self, id: LineageId) -> &mut Lineage {
+        let lineage = self.active.iter_mut().chain(&mut self.leaving).find(|lineage| lineage.id == id);
+        lineage.expect("a lineage is kept until its jobs have ended")
     }
 
     /// Dismissed lineages that are not dropped yet. Whom they saw is no longer tracked, so every purge waits.
@@ -104,7 +109,7 @@ impl Lineages {
     }
 
     pub fn jobs(&self) -> usize {
-        self.active.iter().chain(&self.leaving).map(|lineage| lineage.jobs).sum()
+        self.active.iter().chain(&self.leaving).map(Lineage::jobs).sum()
     }
 
     fn position(&self, course: &Course) -> Option<usize> {
@@ -112,12 +117,17 @@ impl Lineages {
     }
 
     fn add_missing(&mut self, leftovers: &mut Leftovers) {
-        let Courses { serving, candidate } = self.courses.clone();
-        for course in [serving].into_iter().chain(candidate) {
-            if self.position(&course).is_none() {
-                let lineage = self.begin(course, leftovers);
-                self.active.push(lineage);
-            }
+        let Courses { serving, candidate } = &self.courses;
+        let mut missing: Vec<Course> = candidate
+            .iter()
+            .chain([serving])
+            .filter(|course| self.position(course).is_none())
+            .cloned()
+            .collect();
+        missing.dedup_by(|one, other| one.is_same(other));
+        while let Some(course) = missing.pop() {
+            let lineage = self.begin(course, leftovers);
+            self.active.push(lineage);
         }
     }
 

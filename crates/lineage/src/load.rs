@@ -1,8 +1,6 @@
 //! Taking in records: merging them with what is held, and making them durable a portion at a time.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tamsin_protocol::holding::{Corrections, Load};
@@ -10,15 +8,25 @@ use tamsin_protocol::{Holding, Token};
 use tamsin_records::Stay;
 
 use crate::Error;
-use crate::inbox::{Commit, Inbox};
-use crate::store::{Chart, Frame};
+use crate::store::{Chart, Entry, Frame};
 use crate::trainer::{Before, Change, Tools};
 
 /// Purges and other loads get their turn at the disk after this many rows, about 1 MiB.
 const PORTION_ROWS: usize = 20_000;
-/// Loads wait while superseded records that have yet to be subtracted take more memory than this.
-const BACKLOG_BYTES: usize = 32 << 20;
-const BACKLOG_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The foreman, as a load reaches it.
+pub(crate) trait Intake {
+    /// Waits until training has caught up enough to take more.
+    fn await_room(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Puts durable frames in the index, unless an erasure has overtaken them.
+    fn commit(&mut self, entries: Vec<(Entry, Change)>);
+
+    /// The store may have work for the foreman, although nothing was committed.
+    fn wake(&mut self) {}
+}
 
 /// One patient's records in a load.
 pub struct Patient {
@@ -73,14 +81,14 @@ pub(crate) struct Loader {
 }
 
 impl Loader {
-    pub fn new() -> Self {
-        Self { turn: Mutex::default(), run: getrandom::u32().expect("the system has randomness") }
+    pub fn new(run: u32) -> Self {
+        Self { turn: Mutex::default(), run }
     }
 
     pub fn load(
         &self,
         tools: &Tools,
-        inbox: &Inbox,
+        foreman: &mut dyn Intake,
         patients: Vec<Patient>,
         losses: Losses,
     ) -> Result<Loaded, Error> {
@@ -97,16 +105,14 @@ impl Loader {
             rows += patient.rows();
             portion.push(patient);
             if rows >= PORTION_ROWS || distinct.is_empty() {
-                if !inbox.await_backlog(BACKLOG_BYTES, BACKLOG_PATIENCE) {
-                    return Err(Error::Busy);
-                }
+                foreman.await_room()?;
                 let _turn = self.turn.lock();
                 let merged = portion.iter().map(|patient| self.merge(tools, patient, losses));
                 let written = merged
                     .collect::<Result<Vec<_>, _>>()
-                    .and_then(|merged| write(tools, inbox, &merged, &mut loaded));
+                    .and_then(|merged| write(tools, foreman, &merged, &mut loaded));
                 // Even a portion that fails may have found damage, or left bytes to clear away.
-                written.inspect_err(|_| inbox.post(|_| ()))?;
+                written.inspect_err(|_| foreman.wake())?;
                 (portion, rows) = (Vec::new(), 0);
             }
         }
@@ -143,17 +149,19 @@ impl Loader {
     }
 }
 
-fn write(tools: &Tools, inbox: &Inbox, merged: &[Merged], loaded: &mut Loaded) -> Result<(), Error> {
+fn write(
+    tools: &Tools,
+    foreman: &mut dyn Intake,
+    merged: &[Merged],
+    loaded: &mut Loaded,
+) -> Result<(), Error> {
     let changed = || merged.iter().filter(|merged| merged.needs_writing);
     if changed().next().is_some() {
         let befores: BTreeMap<Token, &Before> =
             changed().map(|merged| (merged.frame.token, &merged.before)).collect();
         tools.store.append(changed().map(|merged| merged.frame.clone()).collect(), |entries| {
             let with_change = |(token, entry)| (entry, Change { token, before: befores[&token].clone() });
-            let (_done, committed) = mpsc::sync_channel(0);
-            let entries = entries.into_iter().map(with_change).collect();
-            inbox.post(|requests| requests.commit = Some(Commit { entries, _done }));
-            committed.recv().expect_err("the foreman only ever hangs up");
+            foreman.commit(entries.into_iter().map(with_change).collect());
         })?;
     }
     let index = tools.store.index.read();

@@ -1,8 +1,9 @@
 //! When to contribute. Each contribution costs the federation a merge and a version, so only erasures get
 //! one at once.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use crate::Moment;
 use crate::trainer::Outlook;
 
 /// If replay will take less than this, the rolled-back prefix is not worth a version of its own.
@@ -28,14 +29,14 @@ pub(crate) struct Situation {
 #[derive(Default)]
 pub(crate) struct Pacing {
     /// When the oldest order that has no contribution yet was taken.
-    order_since: Option<Instant>,
-    news_since: Option<Instant>,
-    last: Option<Instant>,
-    last_for_news: Option<Instant>,
+    order_since: Option<Moment>,
+    news_since: Option<Moment>,
+    last: Option<Moment>,
+    last_for_news: Option<Moment>,
 }
 
 impl Pacing {
-    pub fn take_order(&mut self, now: Instant) {
+    pub fn take_order(&mut self, now: Moment) {
         self.order_since.get_or_insert(now);
     }
 
@@ -44,9 +45,9 @@ impl Pacing {
     }
 
     /// When the next contribution is due, as things stand.
-    pub fn due(&mut self, now: Instant, situation: &Situation) -> Option<Instant> {
+    pub fn due(&mut self, now: Moment, situation: &Situation) -> Option<Moment> {
         self.news_since = situation.has_news.then(|| self.news_since.unwrap_or(now));
-        let after = |last: Option<Instant>, gap| last.map_or(now, |last| last + gap);
+        let after = |last: Option<Moment>, gap| last.map_or(now, |last| last + gap);
         match (situation.outlook, self.order_since) {
             (Outlook::Retracting, _) => None,
             (Outlook::Replaying(left), Some(since)) if left < SHORT_REPLAY => Some(since + SHORT_REPLAY),
@@ -60,7 +61,7 @@ impl Pacing {
         }
     }
 
-    pub fn contributed(&mut self, now: Instant, situation: &Situation) {
+    pub fn contributed(&mut self, now: Moment, situation: &Situation) {
         if self.order_since.is_none() && !situation.purges_wait {
             self.last_for_news = Some(now);
         }

@@ -1,41 +1,32 @@
 //! Training with a checkpoint after every slice, which works for any learner.
+//!
+//! A checkpoint for which the disk has no room stays in memory until the next one is made, and is then dropped.
+//! So a full disk costs later replays a longer way, and holds up none.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tamsin_learn::Stop;
 use tamsin_protocol::ShardHead;
 
-use crate::checkpoint::{Checkpoint, Leftovers};
+use crate::checkpoint::{Body, Checkpoint, Leftovers};
 use crate::course::Content;
+use crate::retirement::Patients;
 use crate::schedule::{Schedule, Ticket};
-use crate::trainer::{Before, Change, Ended, Job, MEMORY_BUDGET_BYTES, Outlook, Tools, Trainer, Urgency};
-use crate::{Course, Error, Link, Placement};
+use crate::trainer::{Before, Change, Ended, Made, Outlook, Task, Tools, Trainer, Urgency};
+use crate::{Course, Error, Link, Moment, Placement};
 
 #[derive(Default)]
 struct Shard {
     /// The full slots; see [`Schedule`].
     slots: Vec<Checkpoint>,
-    /// The last checkpoint that each slot had, kept after it is emptied: the patient of a later erasure
-    /// was in those too.
-    history: Vec<ShardHead>,
     /// The last checkpoint of the run, in memory.
     carried: Option<Checkpoint>,
     /// The chain that the run has built on and made.
     trail: Vec<ShardHead>,
-}
-
-/// A slice's checkpoint, as the run carries it and as its slot holds it.
-struct Output {
-    carried: Checkpoint,
-    for_slot: Checkpoint,
-}
-
-struct Step {
-    at: Placement,
-    took: Duration,
-    output: Result<Output, Error>,
+    /// The slice that is being trained, and since when.
+    training: Option<(u32, Moment)>,
 }
 
 pub(crate) struct Replay {
@@ -47,7 +38,6 @@ pub(crate) struct Replay {
     first_slices: HashMap<Ticket, u32>,
     /// A moving average of how long a slice takes.
     slice_time: Option<Duration>,
-    steps: (Sender<Step>, Receiver<Step>),
 }
 
 impl Replay {
@@ -60,22 +50,22 @@ impl Replay {
             };
             let slots: Vec<_> =
                 course.contents(&tools.store.index.read(), shard).iter().map_while(claim).collect();
-            Shard { history: slots.iter().map(Checkpoint::head).collect(), slots, ..Shard::default() }
+            Shard { slots, ..Shard::default() }
         };
         let shards: Vec<Shard> = (0..course.layout.shards).map(resume).collect();
         let schedule = Schedule::new(course.layout, |shard| shards[shard as usize].slots.len() as u32);
-        Self {
-            tools,
-            course,
-            schedule,
-            shards,
-            first_slices: HashMap::new(),
-            slice_time: None,
-            steps: mpsc::channel(),
-        }
+        Self { tools, course, schedule, shards, first_slices: HashMap::new(), slice_time: None }
+    }
+
+    /// The last slice, up to this one, that has a checkpoint to start from.
+    fn foothold(&self, at: Placement) -> Placement {
+        let before = self.shards[at.shard as usize].slots.iter().take(at.slice as usize);
+        let dropped = before.rev().take_while(|slot| matches!(slot.body, Body::Dropped)).count();
+        Placement { slice: at.slice - dropped as u32, ..at }
     }
 
     fn roll_back(&mut self, to: Placement) {
+        let to = self.foothold(to);
         self.schedule.roll_back(to);
         self.shards[to.shard as usize].slots.truncate(to.slice as usize);
         self.release_ended_run(to.shard);
@@ -87,15 +77,19 @@ impl Replay {
         }
     }
 
-    fn advance(&mut self, at: Placement, output: Output) -> Vec<(Ticket, Vec<ShardHead>)> {
+    fn advance(&mut self, at: Placement, Made { checkpoint, stored }: Made) -> Vec<(Ticket, Vec<ShardHead>)> {
         let trained = self.schedule.finish(at.shard);
         let shard = &mut self.shards[at.shard as usize];
-        let head = output.carried.head();
-        shard.trail.push(head);
-        shard.carried = trained.continues.then_some(output.carried);
+        shard.trail.push(checkpoint.head());
+        shard.carried = trained.continues.then(|| checkpoint.clone());
         if trained.keep {
-            put(&mut shard.slots, at.slice, output.for_slot);
-            put(&mut shard.history, at.slice, head);
+            let warn = |error: &Error| tracing::warn!(%error, "keeping a checkpoint in memory");
+            let stored = stored.and_then(|stored| stored.inspect_err(warn).ok());
+            put(&mut shard.slots, at.slice, stored.unwrap_or(checkpoint));
+            let previous = shard.slots[..at.slice as usize].last_mut();
+            if let Some(unsaved) = previous.filter(|slot| matches!(slot.body, Body::Memory(_))) {
+                unsaved.body = Body::Dropped;
+            }
         }
         let with_replacements = |ticket| {
             let first = self.first_slices.remove(&ticket).unwrap_or(0);
@@ -114,7 +108,7 @@ impl Trainer for Replay {
         self.schedule.change(Placement::of(change.token, self.course.layout));
     }
 
-    fn erase(&mut self, shard: u32, changes: &[Change], ticket: Option<Ticket>) -> Vec<ShardHead> {
+    fn erase(&mut self, shard: u32, changes: &[Change], ticket: Option<Ticket>) {
         let layout = self.course.layout;
         let place = |change: &Change| Placement::of(change.token, layout);
         let held = changes.iter().filter(|change| !matches!(change.before, Before::Nothing)).map(place).min();
@@ -126,56 +120,58 @@ impl Trainer for Replay {
             self.schedule.await_replay(first, ticket);
             self.release_ended_run(shard);
         }
-        let history = self.shards[shard as usize].history.iter().copied();
-        held.map_or(Vec::new(), |first| history.skip(first.slice as usize).collect())
     }
 
-    fn release(&mut self, shard: u32) -> Vec<Ticket> {
-        let tickets = self.schedule.release(shard);
-        self.first_slices.retain(|ticket, _| !tickets.contains(ticket));
-        tickets
+    fn is_spoilt(&self, shard: u32) -> bool {
+        self.schedule.is_tainted(shard)
     }
 
     fn lose(&mut self, shard: u32) {
         self.roll_back(Placement { shard, slice: self.schedule.kept(shard).saturating_sub(1) });
     }
 
-    fn next_job(&mut self, urgency: Urgency, ready: &dyn Fn(u32) -> bool) -> Option<Job> {
+    fn next_task(&mut self, urgency: Urgency, now: Moment, ready: &dyn Fn(u32) -> bool) -> Option<Task> {
         if urgency == Urgency::Retraction {
             return None;
         }
-        let at = self.schedule.begin(urgency == Urgency::Load, ready)?;
+        let mut at = self.schedule.begin(urgency == Urgency::Load, ready)?;
+        while self.shards[at.shard as usize].carried.is_none() && self.foothold(at) != at {
+            self.schedule.fail(at.shard);
+            self.roll_back(at);
+            at = self.schedule.begin(urgency == Urgency::Load, ready)?;
+        }
         let shard = &mut self.shards[at.shard as usize];
         let base = shard.carried.take().or_else(|| {
             let prefix = &shard.slots[..at.slice as usize];
             shard.trail = prefix.iter().map(Checkpoint::head).collect();
             prefix.last().cloned()
         });
-        let (tools, course, steps) = (self.tools.clone(), self.course.clone(), self.steps.0.clone());
-        let work = move || {
-            let began = Instant::now();
-            let output = train_slice(&tools, &course, at, base);
-            // Nobody listens if the workshop is stopping.
-            let _ = steps.send(Step { at, took: began.elapsed(), output });
-        };
-        Some(Job { bulk: true, work: Box::new(work) })
+        shard.training = Some((at.slice, now));
+        Some(Task {
+            shard: at.shard,
+            bulk: true,
+            train: Box::new(move |tools, course, stop| train_slice(tools, course, at, base, stop)),
+            store_from_bytes: 0,
+        })
     }
 
-    fn collect(&mut self) -> Option<Ended> {
-        let Step { at, took, output } = self.steps.1.try_recv().ok()?;
-        Some(match output {
-            Ok(output) => {
+    fn finish(&mut self, shard: u32, made: Result<Made, Error>, now: Moment) -> Ended {
+        let (slice, began) =
+            self.shards[shard as usize].training.take().expect("only what was begun finishes");
+        match made {
+            Ok(made) => {
+                let took = now - began;
                 self.slice_time = Some(self.slice_time.map_or(took, |mean| (7 * mean + took) / 8));
-                Ended { shard: at.shard, result: Ok(()), cleared: self.advance(at, output) }
+                Ended { result: Ok(()), cleared: self.advance(Placement { shard, slice }, made) }
             }
             Err(error) => {
-                self.schedule.fail(at.shard);
+                self.schedule.fail(shard);
                 if matches!(error, Error::CheckpointLost) {
-                    self.roll_back(Placement { slice: at.slice - 1, ..at });
+                    self.roll_back(Placement { shard, slice: slice - 1 });
                 }
-                Ended { shard: at.shard, result: Err(error), cleared: Vec::new() }
+                Ended { result: Err(error), cleared: Vec::new() }
             }
-        })
+        }
     }
 
     fn serving(&self, shard: u32) -> Option<&Checkpoint> {
@@ -206,12 +202,8 @@ impl Trainer for Replay {
     }
 
     fn capacity(&self) -> u64 {
-        capacity(&self.course)
+        u64::from(self.course.layout.shards) * u64::from(self.course.layout.slices)
     }
-}
-
-fn capacity(course: &Course) -> u64 {
-    u64::from(course.layout.shards) * u64::from(course.layout.slices)
 }
 
 /// Overwrites or appends.
@@ -228,23 +220,20 @@ fn train_slice(
     course: &Course,
     at: Placement,
     base: Option<Checkpoint>,
-) -> Result<Output, Error> {
-    let (ancestry, state) = match base {
-        Some(base) => (base.ancestry, base.state()?),
-        None => (course.origin(tools.site, at.shard), Arc::new(course.start(tools.site, at.shard)?)),
+    stop: &Stop,
+) -> Result<Checkpoint, Error> {
+    let (ancestry, mut seen, state) = match base {
+        Some(base) => (base.ancestry, base.label.seen.clone(), base.state()?),
+        None => (
+            course.origin(tools.site, at.shard),
+            Patients::new(),
+            Arc::new(course.start(tools.site, at.shard)?),
+        ),
     };
     let patients = tools.store.read_range(at.tokens(course.layout))?;
     let content = Content::of(patients.iter().map(|patient| &patient.summary));
     tools.count_trained(content.rows);
-    let state = course.train(tools.site, at, Arc::unwrap_or_clone(state), &patients)?;
-    let carried = Checkpoint::new(&tools.secret, ancestry.then(&content), state);
-    let for_slot = match tools.vault.store(course.layout, &carried) {
-        // A full disk need not hold up an erasure.
-        Err(error) if carried.length_bytes() * capacity(course) <= MEMORY_BUDGET_BYTES => {
-            tracing::warn!(%error, "keeping a checkpoint in memory");
-            carried.clone()
-        }
-        stored => stored?,
-    };
-    Ok(Output { carried, for_slot })
+    seen.extend(patients.iter().map(|patient| patient.token));
+    let state = course.train(tools.site, at, Arc::unwrap_or_clone(state), &patients, stop)?;
+    Ok(tools.vault.make(course, at.shard, ancestry.then(&content), seen, state))
 }

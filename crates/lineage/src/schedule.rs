@@ -181,11 +181,6 @@ impl Schedule {
         });
     }
 
-    /// Takes the erasures that wait for a shard's next run off the schedule.
-    pub fn release(&mut self, shard: u32) -> Vec<Ticket> {
-        self.update(shard, |shard| std::mem::take(&mut shard.waiting))
-    }
-
     /// Changes a shard, and then its place in the queue.
     fn update<T>(&mut self, number: u32, change: impl FnOnce(&mut Shard) -> T) -> T {
         let shard = &mut self.shards[number as usize];
@@ -219,6 +214,11 @@ impl Schedule {
     /// Whether a shard is in the middle of a run.
     pub fn is_running(&self, shard: u32) -> bool {
         self.shards[shard as usize].run.is_some()
+    }
+
+    /// Whether a shard is in the middle of a run that has read a patient who is now erased.
+    pub fn is_tainted(&self, shard: u32) -> bool {
+        self.shards[shard as usize].run.as_ref().is_some_and(|run| run.tainted)
     }
 
     /// Whether every checkpoint is there and matches the present records.

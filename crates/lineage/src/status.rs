@@ -71,7 +71,12 @@ pub struct Link {
 }
 
 impl From<&Checkpoint> for Link {
-    fn from(Checkpoint { ancestry, digest, .. }: &Checkpoint) -> Self {
-        Self { slice: ancestry.slices - 1, name: ancestry.name, digest: *digest, rows: ancestry.rows }
+    fn from(Checkpoint { ancestry, label, .. }: &Checkpoint) -> Self {
+        Self {
+            slice: ancestry.slices - 1,
+            name: ancestry.name,
+            digest: label.head.checkpoint,
+            rows: ancestry.rows,
+        }
     }
 }

@@ -5,20 +5,20 @@
 
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use crate::Error;
 use crate::debts::{Debt, Debts};
+use crate::job::{Job, Outcome};
 use crate::journal::Journal;
 use crate::retry::Setback;
 use crate::store::Place;
-use crate::trainer::{Job, Tools};
+use crate::trainer::Tools;
+use crate::{Error, Moment};
 
 /// While erasures are open, the store's upkeep gets a turn only this often.
 const UPKEEP_GAP: Duration = Duration::from_secs(1);
 
-struct Swept {
+pub(crate) struct Swept {
     journal: Journal,
     debts: Vec<Debt>,
     result: Result<(), Error>,
@@ -29,33 +29,23 @@ pub(crate) struct Sweeper {
     tools: Arc<Tools>,
     /// Away with the sweep, while one runs.
     journal: Option<Journal>,
-    running: Option<Receiver<Swept>>,
     took_trash: bool,
     /// The frames of erased patients.
     pub erased: Vec<Place>,
     setback: Option<Setback>,
     /// Upkeep needs free space and purges do not, so its failures do not hold them up.
     upkeep_setback: Option<Setback>,
-    last_upkeep: Instant,
+    last_upkeep: Moment,
 }
 
 impl Sweeper {
     pub fn new(tools: Arc<Tools>, journal: Journal) -> Self {
-        let (running, took_trash, erased, setback, upkeep_setback) = Default::default();
-        Self {
-            tools,
-            journal: Some(journal),
-            running,
-            took_trash,
-            erased,
-            setback,
-            upkeep_setback,
-            last_upkeep: Instant::now(),
-        }
+        let (took_trash, erased, setback, upkeep_setback, last_upkeep) = Default::default();
+        Self { tools, journal: Some(journal), took_trash, erased, setback, upkeep_setback, last_upkeep }
     }
 
     /// The next sweep, if one is needed and may begin.
-    pub fn next_job(&mut self, debts: &mut Debts, now: Instant) -> Option<Job> {
+    pub fn next_job(&mut self, debts: &mut Debts, now: Moment) -> Option<Job> {
         let may_retry =
             |setback: &Option<Setback>| setback.as_ref().is_none_or(|setback| setback.retry_at <= now);
         let purges = !self.erased.is_empty() || !debts.contributed.is_empty() || self.setback.is_some();
@@ -68,41 +58,49 @@ impl Sweeper {
         let mut journal = self.journal.take()?;
         // Tainted checkpoints go for good at once, though their replay may take days.
         let durable = purges || !debts.is_empty();
-        let (notes, debts, erased) =
-            (take(&mut debts.notes), take(&mut debts.contributed), take(&mut self.erased));
         let (tools, trash) = (self.tools.clone(), self.tools.vault.take_trash());
-        let (done, running) = mpsc::channel();
-        (self.running, self.took_trash) = (Some(running), !trash.is_empty());
-        let work = move || {
-            // On a full disk, erasing matters more than naming the retired checkpoints after a crash.
-            if let Some(Err(error)) = (!notes.is_empty()).then(|| journal.write(&notes)) {
+        // After the trash was taken, so that none of it goes unnoted.
+        debts.register.made(tools.vault.take_new_labels());
+        let (notes, debts, erased) =
+            (debts.register.take_notes(), take(&mut debts.contributed), take(&mut self.erased));
+        self.took_trash = !trash.is_empty();
+        Some(Job::new("tamsin-sweep", false, move || {
+            let noted = journal.write(notes).or_else(|error| {
+                // Beyond the journal's reserve, erasing matters more than naming what was retired after a crash.
                 tracing::warn!(%error, "cannot note which checkpoints were retired");
-            }
-            let mut result = tools.vault.delete(trash);
-            if purges {
-                result = tools.store.purge(erased).and(result);
-            }
-            if durable {
-                result = result.and_then(|()| tools.vault.sync());
-            }
-            let upkeep = upkeep.then(|| tools.store.tidy());
-            // Nobody listens if the workshop is stopping.
-            let _ = done.send(Swept { journal, debts, result, upkeep });
-        };
-        Some(Job { bulk: false, work: Box::new(work) })
+                if error.is_disk_full() { Ok(()) } else { Err(error) }
+            });
+            let deleted = match noted {
+                Ok(()) => tools.vault.delete(trash),
+                Err(error) => {
+                    tools.vault.put_back(trash);
+                    Err(error)
+                }
+            };
+            Job::then(move || {
+                let mut result = deleted;
+                if purges {
+                    result = tools.store.purge(erased).and(result);
+                }
+                if durable {
+                    result = result.and_then(|()| tools.vault.sync());
+                }
+                let upkeep = upkeep.then(|| tools.store.tidy());
+                Outcome::Swept(Swept { journal, debts, result, upkeep }).into()
+            })
+        }))
     }
 
     /// Takes in a sweep that has ended, and returns the debts that it has made good.
-    pub fn collect(&mut self, open: &mut Debts) -> Vec<Debt> {
-        let Some(Ok(swept)) = self.running.as_ref().map(Receiver::try_recv) else { return Vec::new() };
+    pub fn finish(&mut self, swept: Swept, open: &mut Debts, now: Moment) -> Vec<Debt> {
         let Swept { journal, mut debts, result, upkeep } = swept;
-        (self.journal, self.running) = (Some(journal), None);
+        self.journal = Some(journal);
         if let Some(result) = upkeep {
-            self.last_upkeep = Instant::now();
+            self.last_upkeep = now;
             self.upkeep_setback =
-                result.err().map(|error| Setback::after(self.upkeep_setback.take(), &error));
+                result.err().map(|error| Setback::after(self.upkeep_setback.take(), &error, now));
         }
-        self.setback = result.err().map(|error| Setback::after(self.setback.take(), &error));
+        self.setback = result.err().map(|error| Setback::after(self.setback.take(), &error, now));
         if self.setback.is_some() {
             open.contributed.append(&mut debts);
         }
@@ -111,15 +109,15 @@ impl Sweeper {
 
     /// Whether a sweep is under way that has checkpoints to delete.
     pub fn is_deleting(&self) -> bool {
-        self.running.is_some() && self.took_trash
+        self.journal.is_none() && self.took_trash
     }
 
     pub fn is_idle(&self) -> bool {
-        self.running.is_none() && self.setback.is_none()
+        self.journal.is_some() && self.setback.is_none()
     }
 
     /// Moments at which a sweep may become possible without anything else happening.
-    pub fn alarms(&self) -> impl Iterator<Item = Instant> {
+    pub fn alarms(&self) -> impl Iterator<Item = Moment> {
         self.setbacks().map(|setback| setback.retry_at).chain([self.last_upkeep + UPKEEP_GAP])
     }
 

@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tamsin_protocol::{ShardHead, SiteId, Token};
+use tamsin_learn::Stop;
+use tamsin_protocol::{Holding, ShardHead, SiteId, Token};
 
 use crate::checkpoint::{Checkpoint, Vault};
 use crate::keys::Secret;
 use crate::schedule::Ticket;
 use crate::store::{Frame, Store};
-use crate::{Error, Link};
-
-/// How much of one lineage's checkpoints may be held in memory instead of in files.
-pub(crate) const MEMORY_BUDGET_BYTES: u64 = 32 << 20;
+use crate::{Course, Error, Link, Moment};
 
 /// What all of a workshop's threads work with.
 pub(crate) struct Tools {
@@ -26,6 +24,24 @@ pub(crate) struct Tools {
 }
 
 impl Tools {
+    /// Has loads leave these patients out from now on.
+    pub fn suppress(&self, tokens: &[Token]) {
+        self.store.index.write().suppressed.extend(tokens);
+    }
+
+    pub fn holdings(&self) -> Vec<(Token, Holding)> {
+        let index = self.store.index.read();
+        index
+            .entries
+            .keys()
+            .filter_map(|&token| Some((token, index.intact(token)?.summary.holding)))
+            .collect()
+    }
+
+    pub fn holding(&self, token: Token) -> Option<Holding> {
+        self.store.index.read().intact(token).map(|entry| entry.summary.holding)
+    }
+
     pub fn count_trained(&self, rows: u64) {
         self.rows_trained.fetch_add(rows, Ordering::Relaxed);
     }
@@ -59,16 +75,28 @@ pub(crate) enum Urgency {
     Load,
 }
 
-/// Work for another thread, which leaves its result with the trainer that gave it.
-pub(crate) struct Job {
+/// Makes a checkpoint, on another thread.
+pub(crate) type Training = Box<dyn FnOnce(&Tools, &Course, &Stop) -> Result<Checkpoint, Error> + Send>;
+
+/// What a trainer wants done for one shard.
+pub(crate) struct Task {
+    pub shard: u32,
     /// Whether it is long enough that it should give way to predictions.
     pub bulk: bool,
-    pub work: Box<dyn FnOnce() + Send>,
+    pub train: Training,
+    /// The checkpoint is written to a file if it is at least this long.
+    pub store_from_bytes: u64,
 }
 
-/// How a job ended.
+/// What a task made.
+pub(crate) struct Made {
+    pub checkpoint: Checkpoint,
+    /// The same in a file, if that was tried. No erasure depends on it, since the disk may be full.
+    pub stored: Option<Result<Checkpoint, Error>>,
+}
+
+/// How a task ended.
 pub(crate) struct Ended {
-    pub shard: u32,
     pub result: Result<(), Error>,
     /// Erasures that are now retrained, with the checkpoints that replace the retired ones.
     pub cleared: Vec<(Ticket, Vec<ShardHead>)>,
@@ -85,7 +113,7 @@ pub(crate) enum Outlook {
     Replaying(Duration),
 }
 
-/// Keeps the checkpoints of one lineage in step with the store. Shards have one job at a time.
+/// Keeps the checkpoints of one lineage in step with the store. Shards have one task at a time.
 pub(crate) trait Trainer: Send {
     /// Whether [`Change::before`] should have the records.
     fn wants_old_records(&self) -> bool;
@@ -93,28 +121,26 @@ pub(crate) trait Trainer: Send {
     /// A patient was loaded or corrected.
     fn load(&mut self, change: &Change);
 
-    /// Patients of one shard have left the store, or were never in it. Returns the checkpoints that saw
-    /// them. The ticket, if any, is cleared once none is left and the shard has been retrained.
-    fn erase(&mut self, shard: u32, changes: &[Change], ticket: Option<Ticket>) -> Vec<ShardHead>;
+    /// Patients of one shard have left the store, or were never in it. The ticket, if any, is cleared once no
+    /// checkpoint that saw them is left and the shard has been retrained.
+    fn erase(&mut self, shard: u32, changes: &[Change], ticket: Option<Ticket>);
 
-    /// False only if the shard's serving checkpoint is known to have nothing of a patient whom the store holds.
-    fn may_have_seen(&self, _shard: u32, _token: Token) -> bool {
-        true
+    /// Whether the task under way has read someone who is now erased, and will be of no use.
+    fn is_spoilt(&self, shard: u32) -> bool;
+
+    /// Whether an erased patient has yet to be subtracted from a checkpoint that is being kept.
+    fn must_subtract(&self, _shard: u32, _token: Token) -> bool {
+        false
     }
 
-    /// What [`Self::serving`] gave cannot be read.
+    /// What [`Self::serving`] gave cannot be used.
     fn lose(&mut self, shard: u32);
 
-    /// After a failed job, stops waiting to retrain the shard's erasures, and names them.
-    fn release(&mut self, _shard: u32) -> Vec<Ticket> {
-        Vec::new()
-    }
+    /// The next task among the shards that are `ready`.
+    fn next_task(&mut self, urgency: Urgency, now: Moment, ready: &dyn Fn(u32) -> bool) -> Option<Task>;
 
-    /// The next job among the shards that are `ready`.
-    fn next_job(&mut self, urgency: Urgency, ready: &dyn Fn(u32) -> bool) -> Option<Job>;
-
-    /// Takes in the result of one job, if any has ended.
-    fn collect(&mut self) -> Option<Ended>;
+    /// Takes in the result of a shard's task.
+    fn finish(&mut self, shard: u32, made: Result<Made, Error>, now: Moment) -> Ended;
 
     /// A shard's best checkpoint that owes nothing to an erased patient.
     fn serving(&self, shard: u32) -> Option<&Checkpoint>;
@@ -140,7 +166,7 @@ pub(crate) trait Trainer: Send {
     fn capacity(&self) -> u64;
 
     /// When each checkpoint that is only in memory should be written.
-    fn saves(&self) -> Vec<Instant> {
+    fn saves(&self) -> Vec<Moment> {
         Vec::new()
     }
 

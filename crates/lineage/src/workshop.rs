@@ -2,23 +2,18 @@
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use tamsin_protocol::{Contribution, Holding, Purge, SiteId, Token};
 
-use crate::checkpoint::Vault;
-use crate::debts::Debts;
 use crate::disk::{Disk, SystemDisk};
 use crate::foreman::Foreman;
 use crate::inbox::{Inbox, Orders};
-use crate::journal::Journal;
-use crate::keys::Secret;
 use crate::lineages::Courses;
 use crate::load::{Loader, Losses};
-use crate::store::Store;
-use crate::sweep::Sweeper;
+use crate::runner;
 use crate::trainer::Tools;
 use crate::{Course, Error, Keep, Link, Loaded, Patient, Placement, Scrub, Status};
 
@@ -59,17 +54,18 @@ pub enum Report {
         /// The contribution, which may be the same as the last.
         contribution: Arc<Contribution>,
     },
-    /// These patients are durably gone from all files, and every lineage has been retrained without them.
+    /// These patients are durably gone from all files, and the lineage that contributes has been retrained
+    /// without them.
     Purged(Vec<Purge>),
     /// No copy of these patients' records is intact, so they are held no longer.
     Damaged(Vec<Token>),
 }
 
-/// A site's records, checkpoints and training threads. Dropping it waits for the slices under way.
+/// A site's records, checkpoints and training threads. Dropping it stops the slices under way, and waits for that.
 pub struct Workshop {
     tools: Arc<Tools>,
     inbox: Arc<Inbox>,
-    loader: Loader,
+    loader: Arc<Loader>,
     foreman: Option<JoinHandle<()>>,
     /// Other processes are kept out while these are open.
     locks: Vec<File>,
@@ -96,25 +92,12 @@ impl Workshop {
         settings: Settings,
         report: Box<dyn Fn(Report) + Send + Sync>,
     ) -> Result<Self, Error> {
-        let secret = Secret(settings.secret);
-        let store = Store::open(disk.clone(), secret.clone(), settings.record_folders())?;
-        let (vault, leftovers) = Vault::open(disk.clone(), secret.clone(), settings.checkpoint_folder())?;
-        let (journal, notes) = Journal::open(disk, &settings.dir.join("retired"))?;
-        let (site, threads, rows_trained) = (settings.site, settings.threads.max(1), AtomicU64::new(0));
-        let tools = Arc::new(Tools { site, secret, store, vault, threads, rows_trained });
-        let inbox = Arc::new(Inbox::default());
-        let foreman = Foreman {
-            tools: tools.clone(),
-            inbox: inbox.clone(),
-            report,
-            keep: settings.checkpoints.unwrap_or(Keep::Head),
-            debts: Debts::recover(notes),
-            sweeper: Sweeper::new(tools.clone(), journal),
-        };
-        let foreman =
-            thread::Builder::new().name("tamsin-foreman".to_owned()).spawn(|| foreman.run(leftovers));
+        let (foreman, inbox) = (Foreman::open(disk, &settings)?, Arc::new(Inbox::default()));
+        let (tools, loader, its_inbox) = (foreman.tools.clone(), foreman.loader.clone(), inbox.clone());
+        let thread = thread::Builder::new().name("tamsin-foreman".to_owned());
+        let foreman = thread.spawn(move || runner::run(foreman, &its_inbox, &report));
         let foreman = Some(foreman.expect("the system has room for a thread"));
-        Ok(Self { tools, inbox, loader: Loader::new(), foreman, locks: Vec::new() })
+        Ok(Self { tools, inbox, loader, foreman, locks: Vec::new() })
     }
 
     /// Contributes for `serving`, trains `candidate` beside it, and collects all other lineages.
@@ -130,7 +113,7 @@ impl Workshop {
     /// Orders increase; tokens may be none, repeated or not held. Every order is followed by a
     /// [`Report::Contribution`] of that order or a later one, and after it every token by a [`Report::Purged`].
     pub fn erase(&self, order: u64, tokens: Vec<Token>) {
-        self.tools.store.index.write().suppressed.extend(&tokens);
+        self.tools.suppress(&tokens);
         self.inbox.post(|requests| Orders { last: order, tokens }.add(&mut requests.orders));
     }
 
@@ -143,12 +126,12 @@ impl Workshop {
     /// Stores records, and returns once they are durable. After an error some may be stored; sending them
     /// all again is safe.
     pub fn load(&self, patients: Vec<Patient>) -> Result<Loaded, Error> {
-        self.loader.load(&self.tools, &self.inbox, patients, Losses::Carry)
+        self.loader.load(&self.tools, &mut &*self.inbox, patients, Losses::Carry)
     }
 
     /// As [`Self::load`], and whatever is then still missing of these patients is given up for good.
     pub fn write_off(&self, patients: Vec<Patient>) -> Result<Loaded, Error> {
-        self.loader.load(&self.tools, &self.inbox, patients, Losses::WriteOff)
+        self.loader.load(&self.tools, &mut &*self.inbox, patients, Losses::WriteOff)
     }
 
     /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged is restored
@@ -163,17 +146,12 @@ impl Workshop {
 
     /// What is durable and not known to be damaged, in order of token.
     pub fn holdings(&self) -> Vec<(Token, Holding)> {
-        let index = self.tools.store.index.read();
-        index
-            .entries
-            .keys()
-            .filter_map(|&token| Some((token, index.intact(token)?.summary.holding)))
-            .collect()
+        self.tools.holdings()
     }
 
     /// One patient's entry in [`Self::holdings`].
     pub fn holding(&self, token: Token) -> Option<Holding> {
-        self.tools.store.index.read().intact(token).map(|entry| entry.summary.holding)
+        self.tools.holding(token)
     }
 
     /// Where the lineage that contributes has each patient; nowhere if they are not held.

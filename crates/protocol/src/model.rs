@@ -170,7 +170,7 @@ pub struct Retirement {
     pub shard: u32,
     /// The checkpoints that saw the patient, now deleted.
     pub retired: Vec<ShardHead>,
-    /// Those trained in their place.
+    /// Those trained in their place. None for a lineage that did not contribute, since its retraining is not awaited.
     pub replacements: Vec<ShardHead>,
 }
 

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::{Memory, Note};
@@ -29,6 +30,8 @@ const UNSYNCED_BYTES_MAX: usize = 64 << 10;
 const SLOT_BYTES: usize = 4_096;
 /// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
 const LAZY_SLOT: u64 = 2;
+/// Room that is set aside for requests, so that a full disk refuses none: a month's worth at 2,000 a day.
+const RESERVE_BYTES: u64 = 60_000 * NOTE_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
 struct Slot {
@@ -95,7 +98,18 @@ impl Journal {
             .filter_map(|note| if let Note::Enrolled(token) = note { Some(token) } else { None });
         let memory =
             Memory { head, configuration: read_configuration(dir)?.map(Arc::new), roster: roster.collect() };
+        journal.top_up_reserve();
         Ok((journal, memory))
+    }
+
+    fn top_up_reserve(&self) {
+        let heads_bytes = (LAZY_SLOT + 1) * SLOT_BYTES as u64;
+        for (file, start, bytes) in
+            [(&self.heads, 0, heads_bytes), (&self.notes, self.notes_end, RESERVE_BYTES)]
+        {
+            // This fails on a disk that is full already, and on file systems that set no room aside.
+            _ = fallocate(file, FallocateFlags::KEEP_SIZE, start, bytes);
+        }
     }
 
     /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests after the
@@ -107,6 +121,7 @@ impl Journal {
         if self.unsynced.len() > if durable { 0 } else { UNSYNCED_BYTES_MAX } {
             self.notes.sync_data()?;
             self.notes_end += std::mem::take(&mut self.unsynced).len() as u64;
+            self.top_up_reserve();
         }
         self.written_bytes = self.unsynced.len();
         self.sequence += 1;
@@ -176,6 +191,8 @@ fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use tamsin_protocol::Token;
     use tamsin_transparency::{Hash, Head};
 
@@ -252,6 +269,18 @@ mod tests {
         assert_eq!(Journal::open(dir.path()).unwrap().1.head, Some(head(2)));
         journal.notes.set_len(NOTE_BYTES as u64).unwrap();
         assert_eq!(Journal::open(dir.path()).unwrap().1.head, Some(head(1)));
+    }
+
+    #[test]
+    fn saves_need_no_more_of_the_disk_than_was_set_aside() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut journal, _) = Journal::open(dir.path()).unwrap();
+        let blocks = |journal: &Journal| {
+            [&journal.heads, &journal.notes].map(|file| file.metadata().unwrap().blocks())
+        };
+        let set_aside = blocks(&journal);
+        journal.save(head(1), &vec![request(1); 1_000], false).unwrap();
+        assert_eq!(blocks(&journal), set_aside);
     }
 
     #[test]

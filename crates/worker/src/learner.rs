@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use tamsin_learn::features::Features;
-use tamsin_learn::{Error, Learner, Merger, Model, Seed, Tally, ensemble};
+use tamsin_learn::{Error, Learner, Merger, Model, Seed, Stop, Tally, ensemble};
 use tamsin_protocol::{Contribution, Digest, Part, Recipe};
 use tamsin_records::Row;
 
@@ -77,7 +77,7 @@ impl WorkerLearner {
         self.idle.lock().expect("nothing panics while it holds the list")
     }
 
-    fn worker(&self) -> Result<Worker, Error> {
+    fn worker(&self, stop: &Stop) -> Result<Worker, Error> {
         let running = std::iter::from_fn(|| self.idle().pop())
             .find_map(|mut worker| worker.is_running().then_some(worker));
         if let Some(worker) = running {
@@ -92,7 +92,7 @@ impl WorkerLearner {
                     "this site cannot start the learner {label}; run `tamsin learner install` here, with the recipe's weights and features"
                 ))
             })?;
-        let (worker, found) = Worker::start(&launch, Audience::Site)?;
+        let (worker, found) = Worker::start_until(&launch, Audience::Site, stop)?;
         self.wanted.clone().without_sample().require(&found).map(|()| worker)
     }
 }
@@ -106,19 +106,27 @@ impl Learner for WorkerLearner {
         Ok(Checkpoint { rows: 0, state: &seed, onnx: &[] }.encode())
     }
 
-    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
+    fn train_until(
+        &self,
+        checkpoint: Vec<u8>,
+        stays: &[&[Row]],
+        seed: Seed,
+        stop: &Stop,
+    ) -> Result<Vec<u8>, Error> {
         let before = Checkpoint::decode(&checkpoint)?;
         let slice = Slice::new(&self.features, stays);
         if slice.rows == 0 {
             return Ok(checkpoint);
         }
         // On any failure the worker is dropped, so the retry gets a fresh one.
-        let mut worker = self.worker()?;
-        let Trained { state, onnx } = worker.train(before.origin(), &slice.arrow, seed)?;
+        let mut worker = self.worker(stop)?;
+        let Trained { state, onnx } =
+            worker.until(stop, |worker| worker.train(before.origin(), &slice.arrow, seed))?;
         read_network(&onnx, &self.features)
             .map_err(|why| Error::Training(format!("the learner's model cannot be served: {why}")))?;
         // Not just at the start: each slice gets a new learner, which may read its weights afresh.
-        self.wanted.require(&self.wanted.clone().with_sample(self.sample.digest(&mut worker)?))?;
+        let sample = worker.until(stop, |worker| self.sample.digest(worker))?;
+        self.wanted.require(&self.wanted.clone().with_sample(sample))?;
         self.idle().push(worker);
         Ok(Checkpoint { rows: before.rows + slice.rows, state: &state, onnx: &onnx }.encode())
     }

@@ -2,9 +2,11 @@
 //!
 //! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the learner's state,
 //! and a payload. The worker speaks first, to say who it is. Then each request, whose payload is a slice as an
-//! Arrow stream, gets one reply, whose payload is an ONNX model. The worker exits when its input ends.
+//! Arrow stream, gets one reply, whose payload is an ONNX model. The worker exits when its input ends,
+//! even in the middle of a slice.
 
 use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
@@ -12,7 +14,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tamsin_learn::{Error, Seed};
+use tamsin_learn::{Error, Seed, Stop};
 
 use crate::{Identity, Launch};
 
@@ -76,6 +78,10 @@ pub struct Worker {
 
 impl Worker {
     pub fn start(launch: &Launch, audience: Audience) -> Result<(Self, Identity), Error> {
+        Self::start_until(launch, audience, &Stop::default())
+    }
+
+    pub fn start_until(launch: &Launch, audience: Audience, stop: &Stop) -> Result<(Self, Identity), Error> {
         let [program, arguments @ ..] = &launch.command[..] else {
             return Err(Error::Training("the worker's command is empty".into()));
         };
@@ -95,8 +101,8 @@ impl Worker {
         };
         let mut worker =
             spawn().map_err(|error| Error::Training(format!("cannot run {program:?}: {error}")))?;
-        let (greeting, _): (Greeting, _) =
-            worker.receive().map_err(|error| worker.explain(&error, "starting"))?;
+        let (greeting, _): (Greeting, _) = worker
+            .until(stop, |worker| worker.receive().map_err(|error| worker.explain(&error, "starting")))?;
         match serde_json::from_value(greeting.identity) {
             Ok(identity) if greeting.protocol == PROTOCOL => Ok((worker, identity)),
             _ => Err(Error::Training(format!(
@@ -122,6 +128,16 @@ impl Worker {
             }
             Err(error) => Err(self.explain(&error, "training")),
         }
+    }
+
+    /// Runs `talk`, and hangs up if `stop` is requested meanwhile. After an error the worker must be dropped.
+    pub fn until<T>(
+        &mut self,
+        stop: &Stop,
+        talk: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let link = self.link.get_ref().try_clone().map_err(|error| Error::Training(error.to_string()))?;
+        stop.interrupting(move || _ = link.shutdown(Shutdown::Both), || talk(self))?
     }
 
     /// Whether it is still there. A scheduler may end a worker that has been idle.

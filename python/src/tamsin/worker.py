@@ -9,8 +9,10 @@ import inspect
 import json
 import os
 import random
+import select
 import struct
 import sys
+import threading
 import traceback
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -40,6 +42,7 @@ def main() -> None:
     os.dup2(2, 1)
     os.environ.update(REPRODUCIBLE)
     sys.dont_write_bytecode = True
+    threading.Thread(target=exit_on_hangup, daemon=True).start()
 
     file = Path(sys.argv[1]).resolve()
     identity = {"name": file.stem, "fingerprint": fingerprint(file)}
@@ -47,6 +50,14 @@ def main() -> None:
     send(replies, {"protocol": PROTOCOL, "identity": identity})
     while answer(trainer, file, replies):
         pass
+
+
+def exit_on_hangup() -> None:
+    """Ends the worker, even in the middle of a slice, once the site has died or no longer wants that slice."""
+    watcher = select.poll()
+    watcher.register(sys.stdin, select.POLLHUP)
+    watcher.poll()
+    os._exit(0)
 
 
 def answer(trainer: "Trainer", file: Path, replies: BinaryIO) -> bool:

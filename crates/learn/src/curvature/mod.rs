@@ -29,9 +29,11 @@ use self::gram::{Batch, Kernel};
 use self::model::{Fit, Scorer};
 use self::settings::Settings;
 use crate::features::Features;
-use crate::{Error, Learner, Merger, Model, Reversible, Seed, Tally};
+use crate::{Error, Learner, Merger, Model, Reversible, Seed, Stop, Tally};
 
 pub(crate) const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
+/// How much is trained before the learner looks whether it has been stopped.
+const STAYS_BETWEEN_CHECKS: usize = 4096;
 
 /// What the recipe fixes, shared by everything that the learner hands out.
 struct Form {
@@ -107,8 +109,17 @@ impl Learner for Curvature {
         Ok(checkpoint::empty(self.form.side()))
     }
 
-    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], _seed: Seed) -> Result<Vec<u8>, Error> {
-        self.amend(checkpoint, &[], stays)
+    fn train_until(
+        &self,
+        checkpoint: Vec<u8>,
+        stays: &[&[Row]],
+        _seed: Seed,
+        stop: &Stop,
+    ) -> Result<Vec<u8>, Error> {
+        stays.chunks(STAYS_BETWEEN_CHECKS).try_fold(self.amend(checkpoint, &[], &[])?, |checkpoint, stays| {
+            stop.check()?;
+            self.amend(checkpoint, &[], stays)
+        })
     }
 
     fn reversible(&self) -> Option<&dyn Reversible> {

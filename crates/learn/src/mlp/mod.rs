@@ -19,7 +19,7 @@ use self::network::{BLOCK, Input, Shape};
 use self::serving::{Ensemble, INPUTS_MAX};
 use self::state::State;
 use crate::features::Features;
-use crate::{Error, Learner, Merger, Model, Seed, Tally, ensemble};
+use crate::{Error, Learner, Merger, Model, Seed, Stop, Tally, ensemble};
 
 /// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
 const CODE_VERSION: &str = "tamsin mlp 1";
@@ -104,16 +104,24 @@ impl Learner for Mlp {
         Ok(State::new(self.shape.initial_weights(&mut ChaCha8Rng::from_seed(seed))).encode())
     }
 
-    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
+    fn train_until(
+        &self,
+        checkpoint: Vec<u8>,
+        stays: &[&[Row]],
+        seed: Seed,
+        stop: &Stop,
+    ) -> Result<Vec<u8>, Error> {
         let mut state = State::decode(&checkpoint, self.shape.weight_count())?;
         let (inputs, mut examples) = self.examples(stays);
         let mut random = ChaCha8Rng::from_seed(seed);
         let mut hidden = vec![[0.0; BLOCK]; self.shape.width / BLOCK];
         let mut gradient = vec![0.0; self.shape.weight_count()];
         for _ in 0..self.settings.epochs {
+            stop.check()?;
             shuffle(&mut examples, &mut random);
             for batch in examples.chunks(self.settings.batch_rows) {
                 for (range, label) in batch {
+                    stop.check()?;
                     let example = (&inputs[range.clone()], *label);
                     self.shape.add_gradient(&state.weights, example, &mut hidden, &mut gradient);
                 }

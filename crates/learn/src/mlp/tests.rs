@@ -27,6 +27,17 @@ fn parts(mlp: &Mlp, shards: &[&[Vec<Row>]]) -> Vec<Part> {
 }
 
 #[test]
+fn a_slice_that_would_take_years_can_be_stopped() {
+    let mlp = mlp(FEATURES, &SETTINGS.replace("epochs = 8", "epochs = 4000000000")).unwrap();
+    let (stop, stay) = (Stop::default(), stay(1));
+    std::thread::scope(|scope| {
+        let training = scope.spawn(|| mlp.train_until(mlp.start([1; 32]).unwrap(), &[&stay], [2; 32], &stop));
+        stop.request();
+        assert!(matches!(training.join().unwrap(), Err(Error::Stopped)));
+    });
+}
+
+#[test]
 fn golden_digests_pin_the_arithmetic() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let stays = [stay(1), stay(2), stay(3)];

@@ -12,6 +12,9 @@ use crate::keys::Secret;
 use crate::{Error, salvage};
 
 const FORMAT: &str = "v2";
+/// Loads leave this much of a disk free: for an erasure's new checkpoints, for compaction, and for file systems
+/// that need room even to overwrite.
+const SLACK_BYTES: u64 = 16 << 20;
 
 /// Names a segment file.
 pub(super) type SegmentId = u64;
@@ -59,6 +62,14 @@ impl Folders {
             id.ok_or_else(|| Error::Foreign(folder.join(name)))
         };
         self.disk.list(folder)?.iter().filter(|name| *name != salvage::PROBE_NAME).map(parse).collect()
+    }
+
+    /// Refuses a load of this size if it would eat into the slack of any folder's disk.
+    pub fn ensure_room(&self, bytes: u64) -> Result<(), Error> {
+        self.paths.iter().try_for_each(|folder| {
+            let has_room = self.disk.free_bytes(folder)? >= bytes + SLACK_BYTES;
+            has_room.then_some(()).ok_or_else(|| Error::Full(folder.clone()))
+        })
     }
 
     /// Makes the making and removing of segments durable.

@@ -166,6 +166,7 @@ impl Store {
         let index = self.index.read();
         frames.retain(|frame| !index.suppressed.contains(&frame.token));
         drop(index);
+        self.folders.ensure_room(frames.iter().map(|frame| frame.length_bytes() as u64).sum())?;
         let places = writer
             .append(&self.folders, &frames)
             .inspect_err(|_| self.untidy.store(true, Ordering::SeqCst))?;

@@ -43,7 +43,7 @@ impl Writer {
         if frames.is_empty() {
             return Ok(Vec::new());
         }
-        let id = self.active.take().unwrap_or_else(|| getrandom::u64().expect("the system has randomness"));
+        let id = self.active.take().unwrap_or_else(|| folders.disk.unique_number());
         let segment = self.segments.entry(id).or_default();
         let start = segment.length_bytes;
         let mut bytes = Vec::new();

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::memory_disk::{BLOCK_BYTES, MemoryDisk};
 use super::rig::{Rig, Setup, both_ways, each};
 use super::toy::{Person, marked, patient, rows, token};
 use crate::disk::Disk;
+use crate::memory_disk::{BLOCK_BYTES, MemoryDisk};
 use crate::{Error, Scrub};
 
 /// Held before the story begins, and never erased.
@@ -290,8 +290,8 @@ fn either_folder_restores_the_other() {
 fn a_full_disk_refuses_loads_and_still_erases() {
     both_ways(2, 3, |setup| {
         let rig = Rig::holding(&setup, 0..600);
-        rig.disk.0.lock().full = true;
-        assert!(matches!(rig.load([600], 0), Err(Error::Disk { .. })));
+        rig.disk.set_free_bytes(Some(0));
+        assert!(matches!(rig.load([600], 0), Err(Error::Full(_))));
         assert_eq!(rig.workshop.holding(token(600)), None);
         for erased in [0..300, 300..301] {
             rig.erase(&Vec::from_iter(erased.clone()));
@@ -299,7 +299,7 @@ fn a_full_disk_refuses_loads_and_still_erases() {
         }
         rig.until("there is trouble", || rig.workshop.status().trouble.is_some());
 
-        rig.disk.0.lock().full = false;
+        rig.disk.set_free_bytes(None);
         rig.load([600], 0).unwrap();
         assert_eq!(rig.settle(), setup.twin_of(301..601));
         rig.until("the trouble is over", || rig.workshop.status().trouble.is_none());
@@ -328,13 +328,13 @@ fn nothing_is_confirmed_or_attested_while_syncs_fail() {
 fn an_erasure_overtakes_a_load_that_is_waiting_for_the_disk() {
     both_ways(2, 3, |setup| {
         let rig = Rig::holding(&setup, 0..20);
-        rig.disk.0.lock().records_stall = true;
+        rig.disk.stall_records(true);
         let loaded = std::thread::scope(|scope| {
             let load = scope.spawn(|| rig.load([20, 21], 0));
             rig.until("the records are written", || rig.people_on_disk().contains(&20));
             rig.erase(&[20]);
             rig.contribution();
-            rig.disk.0.lock().records_stall = false;
+            rig.disk.stall_records(false);
             load.join().unwrap().unwrap()
         });
         assert_eq!((loaded.suppressed, loaded.stored), (rows(20), rows(21)));
@@ -347,7 +347,7 @@ fn zeros_that_a_killed_process_never_synced_are_not_trusted() {
     let setup = Setup::amended(2, 3);
     let rig = Rig::holding(&setup, 0..20);
     let segment = &rig.disk.paths("/data/records")[0];
-    rig.disk.0.lock().records_stall = true;
+    rig.disk.stall_records(true);
     rig.erase(&[0]);
     rig.until("the zeros are written", || {
         marked(&rig.disk.read_all(segment).unwrap()).all(|person| person != 0)

@@ -95,7 +95,7 @@ fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
     let setup = Setup::amended(1, 1);
     let [old, first, erased, other] = setup.people_in(0, 0)[..4].try_into().unwrap();
     let rig = Rig::holding(&setup, [old]);
-    rig.settle();
+    let contributed = rig.settle().contribution.manifest.shards[0];
     stop_replay_at(&setup, &rig, first, || drop(rig.load([first], 0)));
     drop(rig.load([erased, other], 0));
     // One job ends after their load, and the next stops short of them.
@@ -103,7 +103,9 @@ fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
     rig.erase(&[erased]);
     rig.until("the erasure is taken in", || rig.workshop.status().patients == 3);
     setup.toy.stop_at(&[]);
-    assert_eq!(rig.purge_of(erased).retirements[0].retired, []);
+    // The job that was under way went on to make one head with them.
+    let retired = rig.purge_of(erased).retirements[0].retired.clone();
+    assert!(retired.len() == 1 && retired[0] != contributed);
 }
 
 #[test]

@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tamsin_protocol::{Contribution, Purge, SiteId, Token};
 
-use super::memory_disk::MemoryDisk;
 use super::toy::{Person, Toy, marked, patient, token};
-use crate::{Course, Error, Keep, Link, Placement, Report, Settings, Workshop};
+use crate::{Course, Error, Keep, Link, MemoryDisk, Placement, Report, Settings, Workshop};
 
 /// Everything that decides how a workshop trains.
 #[derive(Clone)]
@@ -249,7 +248,7 @@ impl Rig {
 impl Drop for Rig {
     fn drop(&mut self) {
         self.setup.toy.stop_at(&[]);
-        self.disk.0.lock().records_stall = false;
+        self.disk.stall_records(false);
         if !std::thread::panicking() {
             assert_eq!(self.log.lock().broken_promises, [""; 0]);
         }

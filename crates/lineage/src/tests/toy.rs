@@ -1,11 +1,11 @@
 //! Made-up patients, and a learner whose checkpoints show whom it has seen.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 
 use parking_lot::{Condvar, Mutex};
-use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Seed, Tally};
+use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Seed, Stop, Tally};
 use tamsin_protocol::{Contribution, Digest, Layout, Part, Recipe, Token};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
@@ -62,6 +62,13 @@ pub struct Toy {
     /// If not, checkpoints also depend on the order of stays and on every seed.
     reversible: bool,
     pub broken: AtomicBool,
+    /// A slice ends only when it is stopped.
+    pub endless: AtomicBool,
+    /// How many such slices are under way.
+    pub endless_slices: AtomicUsize,
+    /// Every checkpoint, if `keeps_made`.
+    pub made: Mutex<Vec<Vec<u8>>>,
+    pub keeps_made: AtomicBool,
     gate: Mutex<Gate>,
     gate_moved: Condvar,
 }
@@ -85,6 +92,11 @@ impl Toy {
 
     pub fn has_stopped_at(&self, person: Person) -> bool {
         self.gate.lock().waiting.contains(&person)
+    }
+
+    fn note(&self, checkpoint: Vec<u8>) -> Vec<u8> {
+        self.made.lock().extend(self.keeps_made.load(Ordering::SeqCst).then(|| checkpoint.clone()));
+        checkpoint
     }
 
     fn term(&self, stay: &[Row]) -> Term {
@@ -111,7 +123,7 @@ impl Reversible for Toy {
         }
         terms.extend(added.iter().map(|stay| self.term(stay)));
         terms.sort_unstable();
-        Ok([memory, terms.as_flattened()].concat())
+        Ok(self.note([memory, terms.as_flattened()].concat()))
     }
 }
 
@@ -124,14 +136,27 @@ impl Learner for Toy {
         Ok(seed.to_vec())
     }
 
-    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
+    fn train_until(
+        &self,
+        checkpoint: Vec<u8>,
+        stays: &[&[Row]],
+        seed: Seed,
+        stop: &Stop,
+    ) -> Result<Vec<u8>, Error> {
+        if self.endless.load(Ordering::SeqCst) {
+            let (interrupt, interrupted) = mpsc::channel::<()>();
+            self.endless_slices.fetch_add(1, Ordering::SeqCst);
+            let stopped = stop.interrupting(|| drop(interrupt), || interrupted.recv());
+            self.endless_slices.fetch_sub(1, Ordering::SeqCst);
+            _ = stopped?;
+        }
         let mut checkpoint = self.amend(checkpoint, &[], stays)?;
         if !self.reversible {
             let order: Vec<Term> = stays.iter().map(|stay| self.term(stay)).collect();
             let memory = Digest::of("memory", &[&checkpoint[..seed.len()], &seed, order.as_flattened()]);
             checkpoint[..seed.len()].copy_from_slice(&memory.0);
         }
-        Ok(checkpoint)
+        Ok(self.note(checkpoint))
     }
 
     fn reversible(&self) -> Option<&dyn Reversible> {

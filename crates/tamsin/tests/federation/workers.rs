@@ -169,7 +169,8 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
 }
 
 #[tokio::test]
-async fn an_abandoned_candidate_leaves_no_worker_running() -> Result<()> {
+async fn a_hanging_candidate_holds_up_no_erasure_and_its_workers_end_with_it_or_with_the_site() -> Result<()>
+{
     let flaky = Flaky::new()?;
     let cluster = Region::launch(Spec::new(1).with(SMALL_LAYOUT)).await?;
     let mut install = cluster.command();
@@ -188,8 +189,23 @@ async fn an_abandoned_candidate_leaves_no_worker_running() -> Result<()> {
         };
         eventually(format!("the presence of workers to be {wanted}"), PATIENCE, is_so).await
     };
+    fs::write(flaky.file("fault"), "hang")?;
+    let hangs = async || {
+        let has_said_so = || async { Ok(fs::remove_file(flaky.file("fault.hanging"))?) };
+        eventually("a worker to hang in mid-slice", PATIENCE, has_said_so).await
+    };
     model(&cluster, "propose", &["--worker", &flaky.command()]).await?;
+    hangs().await?;
+    cluster.forget(&cluster.first(5)).await?;
     has_workers(true).await?;
     model(&cluster, "abandon", &[]).await?;
+    has_workers(false).await?;
+
+    _ = fs::remove_file(flaky.file("fault.hanging"));
+    model(&cluster, "propose", &["--worker", &flaky.command()]).await?;
+    hangs().await?;
+    // The site alone, and not its process group.
+    let site = cluster.pid("site-1").unwrap().to_string();
+    assert!(std::process::Command::new("sh").args(["-c", "kill -9 $0", &site]).status()?.success());
     has_workers(false).await
 }

@@ -29,7 +29,9 @@ class Flaky(tamsin.Learner):
         match fault.exists() and fault.read_text():
             case "crash":
                 os._exit(1)
-            case "hang":
+            # Not when the command line tries the learner out.
+            case "hang" if b"\0run\0" in Path(f"/proc/{os.getppid()}/cmdline").read_bytes():
+                fault.with_suffix(".hanging").touch()
                 time.sleep(3600)
             case "nan":
                 weights[0] = np.nan

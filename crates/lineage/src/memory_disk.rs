@@ -1,4 +1,4 @@
-//! A disk in memory that keeps only what was synced, and fails on request.
+//! A disk in memory that keeps only what was synced, and fails on request. For tests and the simulator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -6,25 +6,34 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rustix::io::Errno;
-use tamsin_protocol::Digest;
 
 use crate::Error;
 use crate::disk::Disk;
 
 const SECTOR_BYTES: usize = 512;
-pub const BLOCK_BYTES: usize = 4096;
+pub(crate) const BLOCK_BYTES: usize = 4096;
 
 #[derive(Clone, Default)]
 struct File {
     cached: Vec<u8>,
     durable: Vec<u8>,
     dirty: Vec<Range<usize>>,
+    /// The length up to which room is set aside for it.
+    reserved: usize,
+}
+
+impl File {
+    fn room(&self) -> usize {
+        self.reserved.max(self.cached.len())
+    }
 }
 
 #[derive(Clone, Default)]
-pub struct State {
+pub(crate) struct State {
     files: BTreeMap<u64, File>,
     names: BTreeMap<PathBuf, u64>,
     durable_names: BTreeMap<PathBuf, u64>,
@@ -36,22 +45,42 @@ pub struct State {
     pub bad_blocks: BTreeSet<(PathBuf, usize)>,
     /// No read or write succeeds, as when a cable is loose.
     pub offline: bool,
-    /// No file can grow.
-    pub full: bool,
+    /// How much the files may take, if the disk is not endless.
+    capacity: Option<usize>,
+    /// Whether another program takes all room as soon as it is freed.
+    crowded: bool,
+    /// How many times a file or a name has changed.
+    changes: u64,
+    /// Where [`Disk::unique_number`] has got to.
+    last_number: u64,
     /// No sync succeeds.
     pub sync_fails: bool,
     /// Syncs of the record files wait.
-    pub records_stall: bool,
+    records_stall: bool,
     /// The most checkpoint files that there have been at once.
     pub most_checkpoints: usize,
 }
 
+/// A [`Disk`] in memory.
 #[derive(Default)]
-pub struct MemoryDisk(pub Mutex<State>);
+pub struct MemoryDisk(pub(crate) Mutex<State>, Condvar);
 
 impl State {
     fn file(&mut self, path: &Path) -> Option<&mut File> {
         self.files.get_mut(self.names.get(path)?)
+    }
+
+    fn free_bytes(&self) -> Option<usize> {
+        let taken = || self.names.values().map(|file| self.files[file].room()).sum();
+        if self.crowded { Some(0) } else { self.capacity.map(|capacity| capacity.saturating_sub(taken())) }
+    }
+
+    /// The file, which is made if it is missing, and whether it could be `length` long.
+    fn file_with_room(&mut self, path: &Path, length: usize) -> (&mut File, bool) {
+        let (free, new) = (self.free_bytes(), self.files.last_key_value().map_or(0, |(id, _)| id + 1));
+        let file = self.files.entry(*self.names.entry(path.to_owned()).or_insert(new)).or_default();
+        let has_room = free.is_none_or(|free| length <= file.room() + free);
+        (file, has_room)
     }
 
     fn call(&mut self, path: &Path) -> Result<(), Error> {
@@ -81,37 +110,72 @@ fn failure(path: &Path, kind: ErrorKind) -> Error {
 impl MemoryDisk {
     /// The disk as a process finds it after this one was killed.
     pub fn after_kill(&self) -> Arc<Self> {
-        let State { files, names, durable_names, bad_blocks, .. } = self.0.lock().clone();
-        Arc::new(Self(Mutex::new(State {
-            files,
-            names,
-            durable_names,
-            bad_blocks,
-            calls: self.0.lock().calls,
-            ..State::default()
-        })))
+        let state = State {
+            failing: 0..0,
+            offline: false,
+            sync_fails: false,
+            records_stall: false,
+            ..self.0.lock().clone()
+        };
+        Arc::new(Self(Mutex::new(State { most_checkpoints: 0, ..state }), Condvar::new()))
     }
 
     /// The disk after a power cut, in which each unsynced sector and name survives or not as `seed` has it.
     pub fn after_power_loss(&self, seed: u64) -> Arc<Self> {
         let disk = self.after_kill();
-        let mut tosses =
-            (0u64..).map(|toss| Digest::of("toss", &[&seed.to_le_bytes(), &toss.to_le_bytes()]).0[0] < 128);
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut toss = || random.next_u32().is_multiple_of(2);
         let mut state = disk.0.lock();
         for file in state.files.values_mut() {
             for (number, sector) in file.cached.chunks(SECTOR_BYTES).enumerate() {
-                if tosses.next().unwrap() {
+                if toss() {
                     overwrite(&mut file.durable, number * SECTOR_BYTES, sector);
                 }
             }
             (file.cached, file.dirty) = (file.durable.clone(), Vec::new());
         }
         let mut names = state.durable_names.clone();
-        names.retain(|path, _| state.names.contains_key(path) || tosses.next().unwrap());
-        names.extend(state.names.clone().into_iter().filter(|_| tosses.next().unwrap()));
+        names.retain(|path, _| state.names.contains_key(path) || toss());
+        names.extend(state.names.clone().into_iter().filter(|_| toss()));
         (state.durable_names, state.names) = (names.clone(), names);
+        state.changes += 1;
         drop(state);
         disk
+    }
+
+    /// Makes the disk so small that only this much is free, or else endless.
+    pub fn set_free_bytes(&self, free: Option<usize>) {
+        let state = &mut *self.0.lock();
+        let taken: usize = state.names.values().map(|file| state.files[file].room()).sum();
+        (state.capacity, state.crowded) = (free.map(|free| taken + free), false);
+    }
+
+    /// Until [`Self::set_free_bytes`], there is no room, and deleting files makes none.
+    pub fn crowd(&self) {
+        self.0.lock().crowded = true;
+    }
+
+    /// Lets `calls` more calls succeed, and fails the `failures` after them.
+    pub fn fail_after(&self, calls: u64, failures: u64) {
+        let mut state = self.0.lock();
+        let first = state.calls + calls;
+        state.failing = first..first.saturating_add(failures);
+    }
+
+    /// Has the disk's unique numbers follow `last`, which keeps them apart from those of its other copies.
+    pub fn number_from(&self, last: u64) {
+        self.0.lock().last_number = last;
+    }
+
+    /// Grows whenever [`Self::contents`] may have changed.
+    pub fn changes(&self) -> u64 {
+        self.0.lock().changes
+    }
+
+    #[cfg(test)]
+    pub(crate) fn stall_records(&self, stall: bool) {
+        self.0.lock().records_stall = stall;
+        self.1.notify_all();
     }
 
     /// Every content that any file has, or could have after a power cut.
@@ -125,7 +189,8 @@ impl MemoryDisk {
         self.0.lock().names.keys().filter(|path| path.starts_with(folder)).cloned().collect()
     }
 
-    pub fn used_bytes(&self) -> usize {
+    #[cfg(test)]
+    pub(crate) fn used_bytes(&self) -> usize {
         let state = self.0.lock();
         state.names.values().map(|file| state.files[file].cached.len()).sum()
     }
@@ -133,7 +198,8 @@ impl MemoryDisk {
     /// Changes a file behind the workshop's back.
     pub fn tamper(&self, path: &Path, change: impl Fn(&mut Vec<u8>)) {
         let mut state = self.0.lock();
-        let file = state.file(path).unwrap();
+        state.changes += 1;
+        let file = state.file(path).expect("only a file that is there is changed");
         change(&mut file.cached);
         file.durable = file.cached.clone();
     }
@@ -151,8 +217,9 @@ impl Disk for MemoryDisk {
 
     fn list(&self, folder: &Path) -> Result<Vec<String>, Error> {
         self.0.lock().call(folder)?;
-        let paths = self.paths(folder.to_str().unwrap());
-        Ok(paths.iter().map(|path| path.file_name().unwrap().to_str().unwrap().to_owned()).collect())
+        let state = self.0.lock();
+        let names = state.names.keys().filter_map(|path| path.strip_prefix(folder).ok());
+        Ok(names.map(|name| name.to_string_lossy().into_owned()).collect())
     }
 
     fn length(&self, path: &Path) -> Result<u64, Error> {
@@ -175,39 +242,40 @@ impl Disk for MemoryDisk {
         state.heal(path, offset..offset + bytes.len());
         state.reach(path, offset..offset + bytes.len())?;
         let mut result = state.call(path);
-        let (new, full) = (state.calls, state.full);
-        let id = *state.names.entry(path.to_owned()).or_insert(new);
-        let file = state.files.entry(id).or_default();
+        state.changes += 1;
+        let (file, has_room) = state.file_with_room(path, offset + bytes.len());
         let mut written = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
-        if full && offset + bytes.len() > file.cached.len() {
+        if !has_room {
             (result, written) = (Err(failure(path, ErrorKind::StorageFull)), &[]);
         }
         overwrite(&mut file.cached, offset, written);
         file.dirty.push(offset..offset + written.len());
-        let checkpoints =
-            state.names.keys().filter(|path| path.parent().unwrap().ends_with("checkpoints")).count();
-        state.most_checkpoints = state.most_checkpoints.max(checkpoints);
+        if cfg!(test) {
+            let checkpoints = state.names.keys().filter(|path| path.starts_with("/data/checkpoints")).count();
+            state.most_checkpoints = state.most_checkpoints.max(checkpoints);
+        }
         result
     }
 
     fn truncate(&self, path: &Path, length: u64) -> Result<(), Error> {
         let mut state = self.0.lock();
         state.call(path)?;
-        state.file(path).unwrap().cached.truncate(length as usize);
+        state.changes += 1;
+        state.file(path).ok_or_else(|| failure(path, ErrorKind::NotFound))?.cached.truncate(length as usize);
         Ok(())
     }
 
     fn sync(&self, path: &Path) -> Result<(), Error> {
-        while path.starts_with("/data/records") && self.0.lock().records_stall {
-            std::thread::sleep(std::time::Duration::from_millis(1));
-        }
-        let state = &mut *self.0.lock();
+        let mut state = self.0.lock();
+        self.1.wait_while(&mut state, |state| state.records_stall && path.starts_with("/data/records"));
+        let state = &mut *state;
+        state.changes += 1;
         let result = state.call(path).and(if state.sync_fails {
             Err(failure(path, ErrorKind::Other))
         } else {
             Ok(())
         });
-        if let Some(File { cached, durable, dirty }) = state.file(path) {
+        if let Some(File { cached, durable, dirty, .. }) = state.file(path) {
             let dirty = std::mem::take(dirty);
             result?;
             durable.resize(cached.len(), 0);
@@ -239,7 +307,7 @@ impl Disk for MemoryDisk {
     fn rename(&self, from: &Path, to: &Path) -> Result<(), Error> {
         let mut state = self.0.lock();
         state.call(to)?;
-        let file = state.names.remove(from).unwrap();
+        let file = state.names.remove(from).ok_or_else(|| failure(from, ErrorKind::NotFound))?;
         state.names.insert(to.to_owned(), file);
         Ok(())
     }
@@ -249,5 +317,26 @@ impl Disk for MemoryDisk {
         state.call(path)?;
         state.names.remove(path);
         Ok(())
+    }
+
+    fn reserve(&self, path: &Path, length: u64) -> Result<(), Error> {
+        let mut state = self.0.lock();
+        state.call(path)?;
+        let (file, has_room) = state.file_with_room(path, length as usize);
+        has_room.then_some(()).ok_or_else(|| failure(path, ErrorKind::StorageFull))?;
+        file.reserved = file.reserved.max(length as usize);
+        Ok(())
+    }
+
+    fn free_bytes(&self, folder: &Path) -> Result<u64, Error> {
+        let mut state = self.0.lock();
+        state.call(folder)?;
+        Ok(state.free_bytes().map_or(u64::MAX, |free| free as u64))
+    }
+
+    fn unique_number(&self) -> u64 {
+        let mut state = self.0.lock();
+        state.last_number += 1;
+        state.last_number
     }
 }
