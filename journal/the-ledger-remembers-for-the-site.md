@@ -59,3 +59,14 @@ That wait showed up where nobody had looked. With one hospital down, hub 1 was r
 paused straight after. Hub 1 had the first turn to take over, was cold, and waited out a lease: 58 of 290
 predictions were refused and an erasure took 6.1 s (32-core Xeon VM, busy with other work). Cold hubs now
 take their turns after all the others. If every surviving hub has just started, the wait remains.
+
+## When a restored site has caught up
+
+At first it was when the erased patients had left the index, which lives in memory. On a busy machine the site then
+answered predictions while their frames were still being overwritten. Waiting for their purges to be reported would be
+right, but those wait for the replay, which can take days, and the site would serve nobody meanwhile.
+
+So the sweep now makes a report of its own, once in each process: the first order's records are overwritten, every
+checkpoint file that saw them is deleted, and both are synced. Every start waits for it, even if the index has nobody
+to erase, since a backup may hold a torn frame or a stray checkpoint of anyone. A learner that subtracts needs the old
+checkpoint until it has, so that brief step is waited for.

@@ -134,7 +134,7 @@ impl Site {
                 Report::Contribution { order, .. } if order == self.order => {
                     _ = contributed.get_or_insert(began.elapsed())
                 }
-                Report::Contribution { .. } | Report::Damaged(_) => {}
+                Report::Contribution { .. } | Report::CaughtUp | Report::Damaged(_) => {}
                 Report::Purged(purges) => {
                     purged += purges.iter().map(|purge| purge.tokens.len()).sum::<usize>()
                 }

@@ -10,12 +10,12 @@
 //! the learner's state | label | check 32 | the label's length 4
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tamsin_protocol::{Digest, Layout, ShardHead};
+use tamsin_protocol::{Digest, Layout, ShardHead, Token};
 
 use crate::course::Ancestry;
 use crate::disk::Disk;
@@ -106,7 +106,30 @@ pub(crate) struct Leftovers {
     pub layouts: Vec<Layout>,
 }
 
+/// Files of an earlier process that saw patients who are erased, for as long as something else has a use for them.
+pub(crate) struct Tainted(Vec<Arc<Stored>>);
+
+impl Tainted {
+    /// Whether all of them are in the trash, or deleted. Being the last to let go of each makes sure of that.
+    pub fn are_discarded(&mut self) -> bool {
+        self.0.retain(|stored| Arc::strong_count(stored) > 1);
+        self.0.is_empty()
+    }
+}
+
 impl Leftovers {
+    pub fn tainted_by(&self, erased: &[Token]) -> Tainted {
+        let erased: BTreeSet<&Token> = erased.iter().collect();
+        let is_tainted = |label: &Arc<Label>| label.seen.iter().any(|token| erased.contains(token));
+        Tainted(
+            self.by_name
+                .values()
+                .filter(|stored| stored.file.label.iter().any(is_tainted))
+                .cloned()
+                .collect(),
+        )
+    }
+
     pub fn claim(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
         let stored = self.by_name.remove(&ancestry.name)?;
         Some(Checkpoint { ancestry, label: stored.file.label.clone()?, body: Body::Disk(stored) })

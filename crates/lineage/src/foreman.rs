@@ -190,7 +190,8 @@ impl Foreman {
 
     /// Takes up the checkpoints on disk, once there are courses and a first order.
     fn resume(&mut self) -> Option<Lineages> {
-        let courses = self.courses.take_if(|_| self.orders.is_some())?;
+        let (orders, courses) = (self.orders.as_ref()?, self.courses.take()?);
+        self.sweeper.catching_up = Some(self.leftovers.tainted_by(&orders.tokens));
         Some(Lineages::new(self.tools.clone(), self.keep, courses, take(&mut self.leftovers)))
     }
 
@@ -205,9 +206,7 @@ impl Foreman {
                     }
                 }
                 Outcome::Swept(swept) => {
-                    let debts = self.sweeper.finish(swept, &mut self.debts, now);
-                    let purges: Vec<_> = debts.into_iter().flat_map(|debt| self.debts.settle(debt)).collect();
-                    self.next.reports.extend((!purges.is_empty()).then_some(Report::Purged(purges)));
+                    self.next.reports.extend(self.sweeper.finish(swept, &mut self.debts, now));
                 }
             }
         }

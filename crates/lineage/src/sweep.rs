@@ -7,13 +7,14 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::checkpoint::Tainted;
 use crate::debts::{Debt, Debts};
 use crate::job::{Job, Outcome};
 use crate::journal::Journal;
 use crate::retry::Setback;
 use crate::store::Place;
 use crate::trainer::Tools;
-use crate::{Error, Moment};
+use crate::{Error, Moment, Report};
 
 /// While erasures are open, the store's upkeep gets a turn only this often.
 const UPKEEP_GAP: Duration = Duration::from_secs(1);
@@ -21,6 +22,7 @@ const UPKEEP_GAP: Duration = Duration::from_secs(1);
 pub(crate) struct Swept {
     journal: Journal,
     debts: Vec<Debt>,
+    catches_up: bool,
     result: Result<(), Error>,
     upkeep: Option<Result<(), Error>>,
 }
@@ -32,6 +34,8 @@ pub(crate) struct Sweeper {
     took_trash: bool,
     /// The frames of erased patients.
     pub erased: Vec<Place>,
+    /// From the first order until the disk that the process began with is rid of that order's patients.
+    pub catching_up: Option<Tainted>,
     setback: Option<Setback>,
     /// Upkeep needs free space and purges do not, so its failures do not hold them up.
     upkeep_setback: Option<Setback>,
@@ -40,15 +44,26 @@ pub(crate) struct Sweeper {
 
 impl Sweeper {
     pub fn new(tools: Arc<Tools>, journal: Journal) -> Self {
-        let (took_trash, erased, setback, upkeep_setback, last_upkeep) = Default::default();
-        Self { tools, journal: Some(journal), took_trash, erased, setback, upkeep_setback, last_upkeep }
+        let (took_trash, erased, catching_up, setback, upkeep_setback, last_upkeep) = Default::default();
+        Self {
+            tools,
+            journal: Some(journal),
+            took_trash,
+            erased,
+            catching_up,
+            setback,
+            upkeep_setback,
+            last_upkeep,
+        }
     }
 
     /// The next sweep, if one is needed and may begin.
     pub fn next_job(&mut self, debts: &mut Debts, now: Moment) -> Option<Job> {
         let may_retry =
             |setback: &Option<Setback>| setback.as_ref().is_none_or(|setback| setback.retry_at <= now);
-        let purges = !self.erased.is_empty() || !debts.contributed.is_empty() || self.setback.is_some();
+        let catches_up = self.catching_up.as_mut().is_some_and(Tainted::are_discarded);
+        let purges =
+            catches_up || !self.erased.is_empty() || !debts.contributed.is_empty() || self.setback.is_some();
         let upkeep = (self.tools.store.is_untidy() || self.upkeep_setback.is_some())
             && may_retry(&self.upkeep_setback)
             && (debts.is_empty() || self.last_upkeep + UPKEEP_GAP <= now);
@@ -86,14 +101,14 @@ impl Sweeper {
                     result = result.and_then(|()| tools.vault.sync());
                 }
                 let upkeep = upkeep.then(|| tools.store.tidy());
-                Outcome::Swept(Swept { journal, debts, result, upkeep }).into()
+                Outcome::Swept(Swept { journal, debts, catches_up, result, upkeep }).into()
             })
         }))
     }
 
-    /// Takes in a sweep that has ended, and returns the debts that it has made good.
-    pub fn finish(&mut self, swept: Swept, open: &mut Debts, now: Moment) -> Vec<Debt> {
-        let Swept { journal, mut debts, result, upkeep } = swept;
+    /// Takes in a sweep that has ended, and returns what it has achieved.
+    pub fn finish(&mut self, swept: Swept, open: &mut Debts, now: Moment) -> Vec<Report> {
+        let Swept { journal, mut debts, catches_up, result, upkeep } = swept;
         self.journal = Some(journal);
         if let Some(result) = upkeep {
             self.last_upkeep = now;
@@ -103,8 +118,11 @@ impl Sweeper {
         self.setback = result.err().map(|error| Setback::after(self.setback.take(), &error, now));
         if self.setback.is_some() {
             open.contributed.append(&mut debts);
+            return Vec::new();
         }
-        debts
+        let caught_up = self.catching_up.take_if(|_| catches_up).map(|_| Report::CaughtUp);
+        let purges: Vec<_> = debts.into_iter().flat_map(|debt| open.settle(debt)).collect();
+        caught_up.into_iter().chain((!purges.is_empty()).then_some(Report::Purged(purges))).collect()
     }
 
     /// Whether a sweep is under way that has checkpoints to delete.

@@ -54,6 +54,9 @@ pub enum Report {
         /// The contribution, which may be the same as the last.
         contribution: Arc<Contribution>,
     },
+    /// Comes once. The patients of the first order are durably gone from all files, so a backup that the process
+    /// began with has been purged. Replaying without them may take much longer.
+    CaughtUp,
     /// These patients are durably gone from all files, and the lineage that contributes has been retrained
     /// without them.
     Purged(Vec<Purge>),

@@ -160,6 +160,9 @@ impl SiteProcess {
                 self.site.released(position);
             }
         }
+        if self.workshop.has_purged(disk) {
+            self.site.caught_up();
+        }
         self.site.advance(now, disk);
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);

@@ -120,6 +120,10 @@ impl Workshop {
         [self.contribute(recipe, reads)].into_iter().chain(purged).collect()
     }
 
+    pub fn has_purged(&self, disk: &Disk) -> bool {
+        self.order > 0 && (disk.held & self.suppressed).is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.dirty && self.run.is_none()
     }

@@ -153,6 +153,7 @@ impl Driver {
             Input::Report(Report::Contribution { order, contribution }) => {
                 self.rules.contributed(order, contribution)
             }
+            Input::Report(Report::CaughtUp) => self.rules.caught_up(),
             Input::Report(Report::Purged(purges)) => self.rules.purged(purges),
             Input::Report(Report::Damaged(tokens)) => self.rules.damaged(tokens),
             Input::Released(position) => self.rules.released(position),

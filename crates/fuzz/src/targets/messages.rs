@@ -163,6 +163,7 @@ impl Hospital {
                     let shards = vec![ShardHead { slices: 1, checkpoint: Digest([order as u8; 32]) }];
                     let manifest =
                         Manifest { recipe: course(0).recipe.name(), shards, rows_serving: 1, rows_held: 1 };
+                    self.rules.caught_up();
                     self.rules.contributed(order, Arc::new(Contribution { manifest, parts: Vec::new() }));
                     self.rules.purged(vec![Purge { tokens, retirements: Vec::new() }]);
                 }

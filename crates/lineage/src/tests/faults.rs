@@ -343,6 +343,33 @@ fn an_erasure_overtakes_a_load_that_is_waiting_for_the_disk() {
 }
 
 #[test]
+fn a_backup_is_purged_without_waiting_for_the_replay() {
+    let setup = Setup::replayed(1, 2);
+    let backup = Rig::holding(&setup, 0..20).disk.after_kill();
+    let [erased, slow, ..] = setup.people_in(0, 0)[..] else { panic!("a slice has many people") };
+    setup.toy.stop_at(&[slow]);
+    let rig = Rig::on(&setup, backup, &[erased]);
+    rig.until("it has caught up", || rig.log.lock().caught_up && setup.toy.has_stopped_at(slow));
+    assert!(!rig.is_purged(erased));
+}
+
+#[test]
+fn a_backup_has_not_caught_up_while_a_checkpoint_waits_for_its_subtraction() {
+    let setup = Setup::amended(1, 1);
+    let backup = Rig::holding(&setup, 0..20).disk.after_kill();
+    setup.toy.stop_at(&[3]);
+    let rig = Rig::on(&setup, backup, &[3]);
+    let has_records = || {
+        let files = rig.disk.paths("/data/records");
+        files.iter().any(|file| marked(&rig.disk.read_all(file).unwrap()).any(|person| person == 3))
+    };
+    rig.until("only the checkpoint is left", || setup.toy.has_stopped_at(3) && !has_records());
+    assert!(!rig.log.lock().caught_up);
+    setup.toy.stop_at(&[]);
+    rig.settle();
+}
+
+#[test]
 fn zeros_that_a_killed_process_never_synced_are_not_trusted() {
     let setup = Setup::amended(2, 3);
     let rig = Rig::holding(&setup, 0..20);

@@ -105,6 +105,7 @@ pub struct Log {
     pub contributions: Vec<(u64, Arc<Contribution>)>,
     pub purges: BTreeMap<Person, Purge>,
     pub damaged: Vec<Token>,
+    pub caught_up: bool,
     broken_promises: Vec<String>,
 }
 
@@ -118,6 +119,16 @@ impl Log {
                 self.broken_promises
                     .extend(tainted.map(|person| format!("contribution {order} has seen {person}")));
                 self.contributions.push((order, contribution));
+            }
+            Report::CaughtUp => {
+                let on_disk = disk.contents();
+                let kept = on_disk
+                    .iter()
+                    .flat_map(|file| marked(file))
+                    .find(|person| self.ordered.get(person) == Some(&1));
+                self.broken_promises
+                    .extend(kept.map(|person| format!("caught up with {person} on the disk")));
+                self.caught_up = true;
             }
             Report::Damaged(tokens) => self.damaged.extend(tokens),
             Report::Purged(purges) => {
@@ -223,6 +234,7 @@ impl Rig {
         assert!(log.ordered.keys().all(|person| log.purges.contains_key(person)));
         let (order, contribution) = log.contributions.last().unwrap().clone();
         assert_eq!(order, log.last_order);
+        assert!(log.caught_up);
         drop(log);
         assert_eq!(contribution.manifest.rows_serving, self.workshop.status().records);
         let chains =

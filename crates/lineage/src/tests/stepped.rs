@@ -180,7 +180,7 @@ impl Stepped {
             match report {
                 Report::Contribution { contribution, .. } => self.contribution = Some(contribution),
                 Report::Purged(purges) => purges.iter().for_each(|purge| self.judge(purge)),
-                Report::Damaged(_) => {}
+                Report::CaughtUp | Report::Damaged(_) => {}
             }
         }
     }

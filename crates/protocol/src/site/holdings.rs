@@ -28,8 +28,6 @@ pub(super) struct Holdings {
 pub(super) struct Arrears {
     /// Duties, and erased patients that came back with an old disk.
     pub(super) to_erase: Vec<Token>,
-    /// Those of them that are on the disk.
-    pub(super) on_disk: Vec<Token>,
     /// Patients long gone, of whom the disk need keep no note.
     pub(super) attested: Vec<Token>,
     /// Loads that reached the disk but not the ledger.
@@ -62,7 +60,6 @@ impl Holdings {
             }
             this.erased.insert(token);
             this.owed.extend((listing == Listing::Owed).then_some(token));
-            arrears.on_disk.extend(held.map(|_| token));
             let list = if listing == Listing::Owed || held.is_some() {
                 &mut arrears.to_erase
             } else {

@@ -71,6 +71,7 @@ pub enum Output {
     /// Trains these courses.
     Follow(Courses),
     /// Erases patients. Each order is answered by [`Site::contributed`], and each token by [`Site::purged`].
+    /// The first is also answered by [`Site::caught_up`].
     Erase { order: u64, tokens: Vec<Token> },
     /// The purges of these patients need not be remembered any more.
     Attested(Vec<Token>),
@@ -224,6 +225,12 @@ impl Site {
         if let Link::Open(session) = &mut self.link {
             session.contributed(&self.core, order, contribution);
         }
+    }
+
+    /// No file has records of the first order's patients any more, nor a checkpoint that saw them. Until then the
+    /// disk may be an old copy, so the site neither serves nor contributes.
+    pub fn caught_up(&mut self) {
+        self.core.caught_up = true;
     }
 
     /// Patients are gone from the disk. Without a session this is dropped, as the next one asks again.

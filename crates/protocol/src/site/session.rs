@@ -29,8 +29,6 @@ pub(super) struct Session {
     lease_ms: Millis,
     /// Each order to the trainer, with the last duty that it covers. Older ones cannot be offered.
     orders: VecDeque<(u64, Position)>,
-    /// Erased patients whom the disk had at the welcome, and may have still.
-    lingering: Vec<Token>,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     unsent_purges: Vec<Purge>,
     /// The order and name of the latest contribution.
@@ -55,7 +53,6 @@ impl Session {
         let Welcome { removed, lease_ms, configuration, last_duty, roster, .. } = welcome;
         let (holdings, mut arrears) =
             Holdings::reconcile(core.settings.lessee.site, core.settings.secret, &roster, on_disk);
-        arrears.on_disk.extend(&strays);
         arrears.to_erase.extend(strays);
         let courses = configuration.configuration.courses.clone();
         let mut session = Self {
@@ -67,7 +64,6 @@ impl Session {
             errands_sent: 0,
             lease_ms: lease_ms.min(core.settings.lease_ms),
             orders: VecDeque::new(),
-            lingering: arrears.on_disk,
             unsent_offer: None,
             unsent_purges: Vec::new(),
             latest: None,
@@ -138,8 +134,6 @@ impl Session {
 
     /// Returns whether the site may ask for a lease.
     pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> bool {
-        while self.lingering.pop_if(|token| disk.holding(*token).is_none()).is_some() {}
-        core.caught_up |= self.lingering.is_empty();
         self.send_enrolment(core);
         self.send_errands(core);
         core.records_missing = self.holdings.lacks_records(disk);
