@@ -49,6 +49,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 ## Testing
 
 - [What the simulator found](the-simulator.md): seven bugs, all after a rollback of the ledger.
+- [The real engine in the simulator](the-real-engine-in-the-simulator.md): judging bytes instead of a stand-in.
 - [A second reading](a-second-reading.md): bugs in what the simulator leaves out.
 - [Judging from outside](judging-from-outside.md): telling what a version owes to whom from what clients see.
 - [The suite on two cores](two-cores.md): four failures after twenty green runs.

@@ -56,10 +56,7 @@ impl Inspection {
         shards: &[u32],
     ) -> Result<Self, Error> {
         let secret = Secret(settings.secret);
-        let vault = settings.checkpoint_folder();
-        let digest =
-            |name: &String| Ok(secret.checkpoint_digest(state_in(&disk.read_all(&vault.join(name))?)));
-        let checkpoints = disk.list(&vault)?.iter().map(digest).collect::<Result<_, Error>>()?;
+        let checkpoints = Self::checkpoints_on(&*disk, settings)?;
 
         let (mut tokens, mut stray_bytes, mut frames) = (BTreeSet::new(), 0, BTreeMap::<Token, Frame>::new());
         let folders = Folders::new(disk, secret.clone(), settings.record_folders());
@@ -79,6 +76,14 @@ impl Inspection {
             }
         }
         Ok(Self { tokens, stray_bytes, checkpoints, frames, site: settings.site, secret, course })
+    }
+
+    /// [`Self::checkpoints`] alone.
+    pub fn checkpoints_on(disk: &dyn Disk, settings: &Settings) -> Result<BTreeSet<Digest>, Error> {
+        let vault = settings.checkpoint_folder();
+        let digest =
+            |name: &String| Ok(settings.checkpoint_digest(state_in(&disk.read_all(&vault.join(name))?)));
+        disk.list(&vault)?.iter().map(digest).collect()
     }
 
     /// What a scan would find at a site that held these stays and had no checkpoints. For experiments.

@@ -167,7 +167,7 @@ impl MemoryDisk {
         self.0.lock().last_number = last;
     }
 
-    /// Grows whenever [`Self::contents`] may have changed.
+    /// Grows whenever what [`Self::visit_contents`] finds may have changed.
     pub fn changes(&self) -> u64 {
         self.0.lock().changes
     }
@@ -178,10 +178,21 @@ impl MemoryDisk {
         self.1.notify_all();
     }
 
-    /// Every content that any file has, or could have after a power cut.
-    pub fn contents(&self) -> Vec<Vec<u8>> {
-        let state = self.0.lock();
-        state.files.values().flat_map(|file| [file.cached.clone(), file.durable.clone()]).collect()
+    /// Visits every content that any file has, or could have after a power cut.
+    pub fn visit_contents(&self, mut visit: impl FnMut(&[u8])) {
+        for File { cached, durable, .. } in self.0.lock().files.values() {
+            visit(cached);
+            if durable != cached {
+                visit(durable);
+            }
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn contents(&self) -> Vec<Vec<u8>> {
+        let mut contents = Vec::new();
+        self.visit_contents(|bytes| contents.push(bytes.to_vec()));
+        contents
     }
 
     /// The files under `folder`.

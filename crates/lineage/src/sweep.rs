@@ -131,7 +131,7 @@ impl Sweeper {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.journal.is_some() && self.setback.is_none()
+        self.journal.is_some() && self.setbacks().next().is_none()
     }
 
     /// Moments at which a sweep may become possible without anything else happening.

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use tamsin_protocol::{Contribution, Holding, Purge, SiteId, Token};
+use tamsin_protocol::{Contribution, Digest, Holding, Purge, SiteId, Token};
 
 use crate::disk::{Disk, SystemDisk};
 use crate::foreman::Foreman;
 use crate::inbox::{Inbox, Orders};
+use crate::keys::Secret;
 use crate::lineages::Courses;
 use crate::load::{Loader, Losses};
 use crate::runner;
@@ -35,6 +36,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The digest by which this site names a checkpoint with these bytes.
+    pub fn checkpoint_digest(&self, state: &[u8]) -> Digest {
+        Secret(self.secret).checkpoint_digest(state)
+    }
+
     pub(crate) fn checkpoint_folder(&self) -> PathBuf {
         self.dir.join("checkpoints")
     }

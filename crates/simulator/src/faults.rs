@@ -29,6 +29,16 @@ pub enum Fault {
     LoseLedger,
     /// A site dies, and comes back with an empty disk or an old copy.
     SwapDisk,
+    /// A site loses power in the midst of its work, and with it some of what it had not synced.
+    LosePower,
+    /// A few of a site's file calls fail.
+    FailDisk,
+    /// A site's disk is full, and stays so until the site has purged all that it owes.
+    FillDisk,
+    /// A bit flips in a site's records or checkpoints.
+    Rot,
+    /// A site changes its layout.
+    Reshard,
     /// The hubs die, and come back with a shorter ledger.
     RollBackLedger,
     /// The hubs' wall clocks jump, either way.
@@ -39,7 +49,7 @@ pub enum Fault {
 
 impl Fault {
     /// Those that may be mixed freely.
-    pub(crate) const UNRULY: [Self; 12] = [
+    pub(crate) const UNRULY: [Self; 17] = [
         Self::CrashHub,
         Self::CrashSite,
         Self::CrashAll,
@@ -50,6 +60,11 @@ impl Fault {
         Self::BreakLinks,
         Self::LoseLedger,
         Self::SwapDisk,
+        Self::LosePower,
+        Self::FailDisk,
+        Self::FillDisk,
+        Self::Rot,
+        Self::Reshard,
         Self::RollBackLedger,
         Self::JumpWallClock,
     ];
@@ -95,6 +110,15 @@ impl World<'_> {
             Fault::LoseLedger if some() => self.ledger.cut_off(hub, until),
             Fault::LoseLedger => (0..hubs).for_each(|hub| self.ledger.cut_off(hub, until)),
             Fault::SwapDisk => self.swap_disk(site, until),
+            Fault::LosePower if self.is_spared(Node::Site(site)) => {}
+            Fault::LosePower => {
+                self.lose_power(site);
+                self.crash(Node::Site(site), until);
+            }
+            Fault::FailDisk => self.fail_disk(site),
+            Fault::FillDisk => self.fill_disk(site, until),
+            Fault::Rot => self.rot(site, until),
+            Fault::Reshard => self.reshard(site),
             Fault::RollBackLedger => self.roll_back_ledger(until),
             Fault::JumpWallClock => self.env.wall_offset_ms = self.env.dice.within(0..=1 << 40),
             Fault::LoseMinority => {

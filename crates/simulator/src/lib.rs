@@ -1,17 +1,22 @@
 //! Runs the production protocol under seeded faults, on simulated time.
 //!
-//! The hubs and sites are the very state machines that the daemons run. All around them is a model:
-//! the ledger, the network, clocks, disks and training. A model here is simply the set of patients that
-//! it saw, so the [oracle](oracle) always knows what each site could answer from, and checks every
+//! The hubs and sites are the very state machines that the daemons run, and each site stores, trains and erases
+//! with the production workshop. All around them is simulated: the ledger, the network, clocks, disks and the
+//! learner. Records and checkpoints show whose they are, and a model is simply the set of patients that it saw,
+//! so the [oracle](oracle) always knows what each site has and could answer from, and checks every
 //! promise after every step. When the faults end, everything must complete.
 //!
 //! A seed decides the scenario and every event in it, so it replays a failure exactly.
 
 mod dice;
+mod disk;
+mod disk_faults;
 mod env;
 mod faults;
 mod hub;
+mod inspector;
 mod journal;
+mod learner;
 mod ledger;
 mod network;
 mod operator;

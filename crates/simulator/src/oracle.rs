@@ -5,8 +5,8 @@
 
 use tamsin_protocol::{Configuration, Decree, Entry, ErasureStatus, Event, SiteId, Stage, State, Token};
 
+use crate::disk::Disk;
 use crate::scenario::site_key;
-use crate::workshop::Disk;
 use crate::{Patients, Scenario, Tally};
 
 /// A broken promise.
@@ -37,6 +37,14 @@ pub enum Violation {
     ConfigurationLost,
     #[error("the ledger took more than what was owed from {0}, which was removed")]
     Trespass(SiteId),
+    #[error("{0} reported {1:?} purged, and a file still has a trace of them")]
+    PurgedEarly(SiteId, Patients),
+    #[error("{0} retired a checkpoint that never saw {1:?}")]
+    RetiresTooMany(SiteId, Patients),
+    #[error("{0} did not retire a checkpoint that saw {1:?}")]
+    RetiresTooFew(SiteId, Patients),
+    #[error("{0} is at rest with another contribution than training from nothing gives")]
+    Inexact(SiteId),
     #[error("the faults are long over, but {0}")]
     Stuck(String),
     #[error("the code panicked")]
@@ -245,7 +253,7 @@ impl Oracle {
 
     /// A site asks for a lease or offers a contribution.
     pub fn takes_part(&mut self, site: usize, disk: &Disk) {
-        let lingering = disk.held & self.promised.complete & self.in_ledger().complete;
+        let lingering = disk.traces() & self.promised.complete & self.in_ledger().complete;
         self.forbid(lingering - self.forgotten[site], |patients| {
             Violation::UnpurgedBackup(site_id(site), patients)
         });

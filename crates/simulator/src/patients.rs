@@ -1,28 +1,37 @@
-//! Sets of patients, which stand in for records, checkpoints and models alike.
+//! Sets of patients, which is all that the oracle needs to know of records, checkpoints and models.
 
 use std::fmt;
 use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Sub, SubAssign};
 
 use tamsin_protocol::{Part, Token};
 
-/// Some of the 64 patients that a simulation can have. Patient `n`'s token is the byte `n`, repeated.
+/// Some of the 64 patients that a simulation can have. Patient `n`'s token is one byte, repeated: `n` with its
+/// bits reversed, so that even the first few are spread over all shards and slices.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Patients(pub(crate) u64);
 
 impl Patients {
     pub(crate) const ALL: Self = Self(u64::MAX);
 
+    pub(crate) fn token(number: u8) -> Token {
+        Token([number.reverse_bits(); 16])
+    }
+
+    pub(crate) fn number(token: Token) -> u8 {
+        token.0[0].reverse_bits()
+    }
+
     pub(crate) fn is_empty(self) -> bool {
         self.0 == 0
     }
 
     pub(crate) fn has(self, token: Token) -> bool {
-        self.0 >> token.0[0] & 1 == 1
+        self.0 >> Self::number(token) & 1 == 1
     }
 
     pub(crate) fn tokens(self) -> impl Iterator<Item = Token> {
         let rests = std::iter::successors(Some(self.0), |rest| Some(rest & rest.wrapping_sub(1)));
-        rests.take_while(|&rest| rest != 0).map(|rest| Token([rest.trailing_zeros() as u8; 16]))
+        rests.take_while(|&rest| rest != 0).map(|rest| Self::token(rest.trailing_zeros() as u8))
     }
 
     /// A model that saw these patients.
@@ -39,7 +48,7 @@ impl Patients {
 
 impl FromIterator<Token> for Patients {
     fn from_iter<I: IntoIterator<Item = Token>>(tokens: I) -> Self {
-        Self(tokens.into_iter().fold(0, |set, token| set | 1 << token.0[0]))
+        Self(tokens.into_iter().fold(0, |set, token| set | 1 << Self::number(token)))
     }
 }
 

@@ -142,7 +142,8 @@ impl Scenario {
 
 pub(crate) fn course(seed: u64) -> Course {
     let recipe = Recipe { learner: "sets".into(), seed, features: String::new(), settings: String::new() };
-    Course { recipe, layout: Layout { shards: 1, slices: 1 } }
+    let (shards, slices) = [(2, 3), (1, 4), (3, 1)][seed as usize % 3];
+    Course { recipe, layout: Layout { shards, slices } }
 }
 
 pub(crate) fn site_key(site: usize) -> VerifyingKey {

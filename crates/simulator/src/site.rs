@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use tamsin_lineage::Report;
 use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::site::{Errand, Note, Outcome, Output, Settings, Site};
 use tamsin_protocol::{
@@ -9,10 +10,11 @@ use tamsin_protocol::{
 };
 
 use crate::Patients;
+use crate::disk::Disk;
 use crate::env::{Env, Event, Node, Process};
 use crate::oracle::Told;
 use crate::scenario::blank_signer;
-use crate::workshop::{Disk, Report, Workshop};
+use crate::workshop::Workshop;
 
 const TICK_MS: Millis = 100;
 
@@ -28,8 +30,11 @@ pub(crate) enum Input {
     /// The oldest save is durable.
     Saved,
     Load(Vec<(Token, Option<Holding>)>),
-    RollBack,
-    Trained,
+    /// The next stage of one of the workshop's jobs happens.
+    Work(u64),
+    Scrub,
+    /// The site notices that its layout has changed.
+    Reshard,
     /// The workshop's oldest report arrives.
     Reported,
     /// The last prediction from an old version has ended.
@@ -91,7 +96,7 @@ impl SiteProcess {
             index,
             process,
             site: Site::new(settings, disk.journal.memory.clone()),
-            workshop: Workshop::default(),
+            workshop: Workshop::open(env, process, index, disk),
             links: vec![None; env.scenario.hubs],
             greeted_by: None,
             installed: Vec::new(),
@@ -125,7 +130,7 @@ impl SiteProcess {
         let now = env.clock(self.process.node);
         match input {
             Input::Tick => self.tick(env),
-            Input::Message(link, message) => self.receive(env, disk, link, message),
+            Input::Message(link, message) => self.receive(env, link, message),
             Input::Closed(link) => self.drop_link(env, link),
             Input::Submit(errand) => self.submit(env, errand),
             Input::Recover(excused) => self.site.recover(excused),
@@ -135,24 +140,11 @@ impl SiteProcess {
             }
             Input::Recalled(_) => {}
             Input::Saved => self.save(env, disk, 1),
-            Input::Load(enrolled) => {
-                let holdings = self.workshop.load(disk, enrolled);
-                env.note(format_args!("{:?} now holds {:?}", self.process.node, disk.held));
-                self.submit(env, Errand::Confirm(holdings));
-            }
-            Input::RollBack => {
-                let report = self.workshop.roll_back(disk, Patients(env.dice.bits()));
-                self.report(env, report);
-            }
-            Input::Trained => {
-                let reports = self.workshop.finish(disk);
-                env.note(format_args!("{:?} has trained on {:?}", self.process.node, disk.trained));
-                self.report(env, reports);
-            }
-            Input::Reported => match self.reports.pop_front().expect("one event for each report") {
-                Report::Contribution(order, contribution) => self.site.contributed(order, contribution),
-                Report::Purged(purges) => self.site.purged(purges),
-            },
+            Input::Load(enrolled) => self.load(env, disk, enrolled),
+            Input::Work(job) => self.workshop.work(env, disk, job),
+            Input::Scrub => self.workshop.scrub(),
+            Input::Reshard => self.workshop.follow(env, disk, None),
+            Input::Reported => self.hear(1),
             Input::Released(position) => {
                 let old =
                     self.installed.iter().position(|version| version.position == position && !version.newest);
@@ -160,16 +152,11 @@ impl SiteProcess {
                 self.site.released(position);
             }
         }
-        if self.workshop.has_purged(disk) {
-            self.site.caught_up();
-        }
-        self.site.advance(now, disk);
+        self.site.advance(now, &self.workshop);
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);
         }
-        if self.workshop.begin(disk) {
-            self.soon(env, env.scenario.training_ms, Input::Trained);
-        }
+        self.step_workshop(env, disk);
         self.has_served |= self.serving(env).is_some();
     }
 
@@ -180,14 +167,14 @@ impl SiteProcess {
         }
     }
 
-    fn receive(&mut self, env: &mut Env, disk: &mut Disk, link: LinkId, message: ToSite) {
+    fn receive(&mut self, env: &mut Env, link: LinkId, message: ToSite) {
         if !env.network.carries(link) || !self.links.contains(&Some(link)) {
             return;
         }
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
-            self.site.receive(env.clock(node), message, disk);
+            self.site.receive(env.clock(node), message, &self.workshop);
         } else if message == ToSite::Greeting {
             self.greeted_by.into_iter().for_each(|old| self.drop_link(env, old));
             self.greeted_by = Some(link);
@@ -271,14 +258,9 @@ impl SiteProcess {
                 self.saves.push_back(Save { head, notes, then });
                 self.soon(env, chore_ms, Input::Saved);
             }
-            Output::Follow(courses) => self.workshop.follow(courses.serving.recipe.name()),
-            Output::Erase { order, tokens } => {
-                self.workshop.erase(order, tokens.into_iter().collect());
-                if env.scenario.always_serving || !env.dice.one_in(3) {
-                    self.soon(env, chore_ms, Input::RollBack);
-                }
-            }
-            Output::Attested(_) => {}
+            Output::Follow(courses) => self.workshop.follow(env, disk, Some(courses)),
+            Output::Erase { order, tokens } => self.workshop.erase(disk, order, tokens),
+            Output::Attested(tokens) => self.workshop.attested(&tokens),
             Output::Install { version, until, .. } => {
                 self.retire(env);
                 let (position, model) = (version.position, Patients::in_model(&version.parts));
@@ -305,10 +287,37 @@ impl SiteProcess {
         }
     }
 
-    fn report(&mut self, env: &mut Env, reports: impl IntoIterator<Item = Report>) {
-        for report in reports {
+    fn load(&mut self, env: &mut Env, disk: &mut Disk, enrolled: Vec<(Token, Option<Holding>)>) {
+        let holdings = self.workshop.load(env, enrolled);
+        self.step_workshop(env, disk);
+        env.note(format_args!("{:?} now holds {:?}", self.process.node, disk.held));
+        if let Some(holdings) = holdings {
+            // The daemon's reports and errands share one queue.
+            self.hear(self.reports.len());
+            self.submit(env, Errand::Confirm(holdings));
+        }
+    }
+
+    fn step_workshop(&mut self, env: &mut Env, disk: &mut Disk) {
+        for report in self.workshop.step(env, disk) {
+            env.note(format_args!(
+                "{:?} has {:?} in checkpoints: {report:?}",
+                self.process.node, disk.trained
+            ));
             self.reports.push_back(report);
             self.soon(env, env.scenario.chore_ms, Input::Reported);
+        }
+    }
+
+    /// Hands the workshop's oldest `count` reports to the rules.
+    fn hear(&mut self, count: usize) {
+        for report in self.reports.drain(..count.min(self.reports.len())) {
+            match report {
+                Report::Contribution { order, contribution } => self.site.contributed(order, contribution),
+                Report::Purged(purges) => self.site.purged(purges),
+                Report::CaughtUp => self.site.caught_up(),
+                Report::Damaged(tokens) => self.site.damaged(tokens),
+            }
         }
     }
 

@@ -1,139 +1,193 @@
-//! A site's disk and its training. The workshop does what its contract allows and no more: it may
-//! finish and report a run that a newer order has already made stale.
+//! Runs a production [`Foreman`] as its threads do, with the seed deciding when each stage of each job happens.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tamsin_protocol::holding::{Load, RowHash};
-use tamsin_protocol::{Contribution, Digest, Holding, Manifest, Purge, ShardHead, Token, site};
+use tamsin_lineage::{Course, Finished, Foreman, Job, Keep, Moment, Patient, Report, Scrub, Settings};
+use tamsin_protocol::{Courses, Holding, Millis, Token, site};
 
-use crate::Patients;
-use crate::journal::Journal;
+use crate::disk::Disk;
+use crate::env::{Env, Event, Process};
+use crate::inspector::Inspector;
+use crate::learner::{Tiny, stay};
+use crate::oracle::site_id;
+use crate::site::Input;
 
-/// What survives a crash, and what a backup copies.
-#[derive(Clone, Default)]
-pub(crate) struct Disk {
-    records: BTreeMap<Token, Holding>,
-    /// Whose records those are.
-    pub held: Patients,
-    /// Whom its checkpoints saw.
-    pub trained: Patients,
-    pub journal: Journal,
+/// About how many slices a full retrain has.
+const SLICES: Millis = 6;
+
+enum Work {
+    Running(Job),
+    /// The foreman has yet to hear.
+    Ended(Finished),
 }
 
-impl Disk {
-    /// Everyone of whom any file has a trace.
-    pub fn traces(&self) -> Patients {
-        self.held | self.trained
-    }
-}
-
-impl site::Disk for Disk {
-    fn holdings(&self) -> Vec<(Token, Holding)> {
-        self.records.iter().map(|(&token, &holding)| (token, holding)).collect()
-    }
-
-    fn holding(&self, token: Token) -> Option<Holding> {
-        self.records.get(&token).copied()
-    }
-}
-
-pub(crate) enum Report {
-    Contribution(u64, Arc<Contribution>),
-    Purged(Vec<Purge>),
-}
-
-/// A retrain, with what it knew when it began.
-struct Run {
-    recipe: Digest,
-    order: u64,
-    reads: Patients,
-    purges: Patients,
-}
-
-#[derive(Default)]
 pub(crate) struct Workshop {
-    recipe: Option<Digest>,
-    order: u64,
-    suppressed: Patients,
-    unpurged: Patients,
-    /// Whether anything has changed since the last run began.
-    dirty: bool,
-    run: Option<Run>,
-    /// The newest order reported, and the patients of all orders up to it.
-    reported: (u64, Patients),
+    process: Process,
+    foreman: Foreman,
+    inspector: Inspector,
+    courses: Option<Courses>,
+    /// The course that contributes, once all is trained.
+    serving: Option<Course>,
+    jobs: BTreeMap<u64, Work>,
+    /// When the foreman is to step next.
+    alarm: Option<Moment>,
+    /// The disk has rot that the workshop may not have noticed yet.
+    pub scrubs_due: u32,
 }
 
 impl Workshop {
-    pub fn follow(&mut self, recipe: Digest) {
-        self.dirty |= self.recipe.replace(recipe) != Some(recipe);
+    pub fn open(env: &mut Env, process: Process, index: usize, disk: &Disk) -> Self {
+        // A site's settings are the same in every run, and differ from site to site and seed to seed.
+        let choice = env.scenario.seed.wrapping_add(index as u64);
+        let settings = Settings {
+            dir: "/data".into(),
+            mirror: choice.is_multiple_of(5).then(|| "/mirror".into()),
+            site: site_id(index),
+            secret: [index as u8; 32],
+            threads: 1 + (choice / 2 % 2) as usize,
+            checkpoints: choice.is_multiple_of(3).then_some(Keep::EverySlice),
+        };
+        let files = &disk.files.0;
+        files.fail_after(0, 0);
+        files.number_from(process.run << 12);
+        Self {
+            process,
+            foreman: Foreman::open(files.clone(), &settings).expect("a site starts on any disk that works"),
+            inspector: Inspector::new(settings),
+            courses: None,
+            serving: None,
+            jobs: BTreeMap::new(),
+            alarm: None,
+            scrubs_due: 0,
+        }
     }
 
-    pub fn erase(&mut self, order: u64, patients: Patients) {
-        (self.order, self.dirty) = (order, true);
-        self.suppressed |= patients;
-        self.unpurged |= patients;
+    /// Follows new courses, or else the same ones with the layout that the disk has now.
+    pub fn follow(&mut self, env: &Env, disk: &Disk, courses: Option<Courses>) {
+        self.courses = courses.or(self.courses.take());
+        let Some(Courses { serving, candidate }) = self.courses.clone() else { return };
+        let prepare = |tamsin_protocol::Course { recipe, layout }| {
+            let subtracts = (env.scenario.seed ^ recipe.seed).is_multiple_of(2);
+            let learner = Arc::new(Tiny { subtracts, made: self.inspector.made.clone() });
+            Course { recipe, learner, layout: disk.layout.unwrap_or(layout) }
+        };
+        let (serving, candidate) = (prepare(serving), candidate.map(prepare));
+        self.serving = Some(serving.clone());
+        self.wake().follow(serving, candidate);
     }
 
-    /// Stores each patient's one record, and returns what the disk now holds of them.
+    pub fn erase(&mut self, disk: &Disk, order: u64, tokens: Vec<Token>) {
+        self.inspector.ordered(&tokens, disk);
+        self.wake().erase(order, tokens);
+    }
+
+    pub fn attested(&mut self, tokens: &[Token]) {
+        self.inspector.attested(tokens);
+        self.wake().attested(tokens);
+    }
+
+    /// Stores or corrects each patient's stay. Returns what the disk now holds of them, unless the load failed.
     pub fn load(
         &mut self,
-        disk: &mut Disk,
+        env: &mut Env,
         enrolled: Vec<(Token, Option<Holding>)>,
-    ) -> Vec<(Token, Holding)> {
-        let mut holdings = Vec::new();
-        for (token, confirmed) in enrolled.into_iter().filter(|(token, _)| !self.suppressed.has(*token)) {
-            let after = &[RowHash { stay: 1, hour: 1, hash: 1 }];
-            let load = Load { run: 0, confirmed, last: None, before: &[], after, write_off: false };
-            holdings.push((token, *disk.records.entry(token).or_insert(load.holding().0)));
+    ) -> Option<Vec<(Token, Holding)>> {
+        let patient = |(token, confirmed)| Patient {
+            token,
+            stays: vec![stay(token, env.dice.pick(&[0, 0, 0, 0, 1, 2]))],
+            confirmed,
+        };
+        let loaded = self.wake().load(enrolled.into_iter().map(patient).collect());
+        loaded.ok().map(|loaded| loaded.holdings)
+    }
+
+    /// Reads all records.
+    pub fn scrub(&mut self) {
+        self.scrubs_due -= 1;
+        // A round reads one segment, and there are no more segments than patients.
+        let (mut scrub, mut rounds) = (Scrub::default(), 0);
+        while rounds < self.foreman.holdings().len() {
+            rounds = if self.wake().scrub(&mut scrub).is_ok() { rounds + 1 } else { 0 };
         }
-        disk.held |= holdings.iter().map(|&(token, _)| token).collect();
-        self.dirty = true;
-        holdings
     }
 
-    /// Contributes at once from checkpoints that saw nobody erased: `kept` says how far back they are.
-    pub fn roll_back(&mut self, disk: &Disk, kept: Patients) -> Option<Report> {
-        self.reported = (self.order, self.suppressed);
-        let recipe = self.recipe.filter(|_| !self.is_idle())?;
-        Some(self.contribute(recipe, disk.trained & kept))
+    /// Takes a job one stage further.
+    pub fn work(&mut self, env: &mut Env, disk: &Disk, id: u64) {
+        match self.jobs.remove(&id).expect("one event for each stage") {
+            Work::Running(job) => {
+                let longest_ms =
+                    if job.bulk { env.scenario.training_ms / SLICES } else { env.scenario.chore_ms };
+                match job.advance() {
+                    ControlFlow::Continue(rest) => self.schedule(env, longest_ms, Work::Running(rest)),
+                    ControlFlow::Break(finished) => self.schedule_briefly(env, Work::Ended(finished)),
+                }
+                self.inspector.learn(disk);
+            }
+            Work::Ended(finished) => self.wake().finish(finished),
+        }
     }
 
-    /// Begins a run if one is due.
-    pub fn begin(&mut self, disk: &Disk) -> bool {
-        let due = self.dirty && self.order > 0 && self.run.is_none();
-        let Some(recipe) = self.recipe.filter(|_| due) else { return false };
-        let purges = std::mem::take(&mut self.unpurged);
-        self.run = Some(Run { recipe, order: self.order, reads: disk.held - self.suppressed, purges });
-        self.dirty = false;
-        true
+    /// Lets the jobs do what they can before the process dies.
+    pub fn run_jobs_unheard(&mut self, disk: &Disk) {
+        for work in std::mem::take(&mut self.jobs).into_values() {
+            if let Work::Running(job) = work {
+                job.run();
+            }
+        }
+        self.inspector.learn(disk);
     }
 
-    pub fn finish(&mut self, disk: &mut Disk) -> Vec<Report> {
-        let Run { recipe, order, reads, purges } = self.run.take().expect("only a run that began finishes");
-        disk.records.retain(|&token, _| !purges.has(token));
-        disk.held -= purges;
-        disk.trained = reads;
-        self.reported.0 = self.reported.0.max(order);
-        let purge = Purge { tokens: purges.tokens().collect(), retirements: Vec::new() };
-        let purged = (!purges.is_empty()).then(|| Report::Purged(vec![purge]));
-        [self.contribute(recipe, reads)].into_iter().chain(purged).collect()
-    }
-
-    pub fn has_purged(&self, disk: &Disk) -> bool {
-        self.order > 0 && (disk.held & self.suppressed).is_empty()
+    /// Steps the foreman if there is a reason to, and judges what it reports.
+    pub fn step(&mut self, env: &mut Env, disk: &mut Disk) -> Vec<Report> {
+        if disk.full_until.take_if(|until| *until <= env.now && self.inspector.owed.is_empty()).is_some() {
+            disk.files.0.set_free_bytes(None);
+        }
+        disk.scan();
+        let now = Moment::from_millis(env.clock(self.process.node));
+        if self.alarm.is_none_or(|alarm| now < alarm) {
+            return Vec::new();
+        }
+        let step = self.foreman.step(now);
+        self.alarm = step.alarm;
+        step.jobs.into_iter().for_each(|job| self.schedule_briefly(env, Work::Running(job)));
+        let mut verdict = step.reports.iter().try_for_each(|report| self.inspector.reported(report, disk));
+        if let Some(course) = self.serving.as_ref().filter(|_| self.is_idle()) {
+            verdict = verdict.and_then(|()| self.inspector.at_rest(course, disk));
+        }
+        env.oracle.violation = env.oracle.violation.take().or(verdict.err());
+        step.reports
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.dirty && self.run.is_none()
+        self.scrubs_due == 0 && self.alarm != Some(Moment::ZERO) && self.foreman.is_idle()
     }
 
-    fn contribute(&self, recipe: Digest, model: Patients) -> Report {
-        let (order, erased) = self.reported;
-        let model = model - erased;
-        let rows = u64::from(model.0.count_ones());
-        let shards = vec![ShardHead { slices: 1, checkpoint: Digest::default() }];
-        let manifest = Manifest { recipe, shards, rows_serving: rows, rows_held: rows };
-        Report::Contribution(order, Arc::new(Contribution { manifest, parts: model.to_model() }))
+    /// The foreman, for something that must be followed by a step.
+    fn wake(&mut self) -> &mut Foreman {
+        self.alarm = Some(Moment::ZERO);
+        &mut self.foreman
+    }
+
+    /// For as long as a thread may wait for the processor.
+    fn schedule_briefly(&mut self, env: &mut Env, work: Work) {
+        self.schedule(env, env.scenario.chore_ms / SLICES + 1, work);
+    }
+
+    fn schedule(&mut self, env: &mut Env, longest_ms: Millis, work: Work) {
+        let id = env.serial();
+        self.jobs.insert(id, work);
+        env.soon(longest_ms, Event::Site(self.process, Input::Work(id)));
+    }
+}
+
+impl site::Disk for Workshop {
+    fn holdings(&self) -> Vec<(Token, Holding)> {
+        self.foreman.holdings()
+    }
+
+    fn holding(&self, token: Token) -> Option<Holding> {
+        self.foreman.holding(token)
     }
 }

@@ -3,13 +3,13 @@
 use tamsin_protocol::site::Errand;
 use tamsin_protocol::{Decree, Millis, Query};
 
+use crate::disk::Disk;
 use crate::env::{Env, Event, Node};
 use crate::hub::HubProcess;
 use crate::ledger::Ledger;
 use crate::oracle::site_id;
 use crate::scenario::course;
 use crate::site::{self, SiteProcess};
-use crate::workshop::Disk;
 use crate::{Patients, Scenario, Tally, Violation};
 
 /// How long after the last fault has ended everything must be complete: several of the slowest retrains.

@@ -1,0 +1,64 @@
+//! A site's disk: real files in memory, and what the oracle reads from their bytes.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tamsin_lineage::MemoryDisk;
+use tamsin_protocol::{Digest, Layout, Millis};
+
+use crate::Patients;
+use crate::journal::Journal;
+use crate::learner::{records_in, seen_in};
+
+/// A clone is another disk with the same content.
+#[derive(Default)]
+pub(crate) struct Files(pub Arc<MemoryDisk>);
+
+impl Clone for Files {
+    fn clone(&self) -> Self {
+        Self(self.0.after_kill())
+    }
+}
+
+/// What survives a crash, and what a backup copies.
+#[derive(Clone, Default)]
+pub(crate) struct Disk {
+    /// The workshop's records, checkpoints and journal.
+    pub files: Files,
+    /// Whose records any file has, or could have again after a power cut.
+    pub held: Patients,
+    /// The same for checkpoints, and whom they saw.
+    pub trained: Patients,
+    /// The files' count of changes when those two were read.
+    scanned_at: u64,
+    pub journal: Journal,
+    /// The site's own choice, which overrules that of any course.
+    pub layout: Option<Layout>,
+    /// When room is made on it again, provided that the site owes no purge by then.
+    pub full_until: Option<Millis>,
+    /// Whether a fault may have torn or damaged a checkpoint's file.
+    pub has_suffered: bool,
+    /// The oracle's knowledge of whom each checkpoint saw, which all copies of the disk share.
+    pub saw: Rc<RefCell<BTreeMap<Digest, Patients>>>,
+}
+
+impl Disk {
+    /// Everyone of whom any file has a trace.
+    pub fn traces(&self) -> Patients {
+        self.held | self.trained
+    }
+
+    /// Reads every byte, if any has changed.
+    pub fn scan(&mut self) {
+        let changes = self.files.0.changes();
+        if std::mem::replace(&mut self.scanned_at, changes) != changes {
+            (self.held, self.trained) = Default::default();
+            self.files.0.visit_contents(|bytes| {
+                self.held |= records_in(bytes);
+                self.trained |= seen_in(bytes);
+            });
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The oracle's checks on one run of a workshop. They go by the bytes of files and checkpoints, never by what the
+//! workshop believes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tamsin_lineage::{Course, Inspection, Report, Settings};
+use tamsin_protocol::{Contribution, Digest, Purge, Token};
+
+use crate::disk::Disk;
+use crate::learner::{Made, seen_in};
+use crate::{Patients, Violation};
+
+pub(crate) struct Inspector {
+    settings: Settings,
+    pub made: Made,
+    /// The checkpoints that this run has made.
+    own: BTreeSet<Digest>,
+    contribution: Option<Arc<Contribution>>,
+    /// Whether that has been set against training from nothing.
+    is_audited: bool,
+    /// The checkpoints that each open erasure has to retire.
+    due: BTreeMap<Token, BTreeSet<Digest>>,
+    /// Ordered, and not yet reported purged.
+    pub owed: Patients,
+}
+
+impl Inspector {
+    pub fn new(settings: Settings) -> Self {
+        let (made, own, contribution, is_audited, due, owed) = Default::default();
+        Self { settings, made, own, contribution, is_audited, due, owed }
+    }
+
+    /// Learns whom the checkpoints saw that have been trained since the last call.
+    pub fn learn(&mut self, disk: &Disk) {
+        for state in self.take_made() {
+            let digest = self.settings.checkpoint_digest(&state);
+            disk.saw.borrow_mut().insert(digest, seen_in(&state));
+            self.own.insert(digest);
+        }
+    }
+
+    /// An erasure must retire what saw the patient, of what is on the disk now and of the last contribution.
+    pub fn ordered(&mut self, tokens: &[Token], disk: &Disk) {
+        self.owed |= tokens.iter().copied().collect();
+        let new = Vec::from_iter(tokens.iter().copied().filter(|token| !self.due.contains_key(token)));
+        if new.is_empty() {
+            return;
+        }
+        let mut had =
+            Inspection::checkpoints_on(&*disk.files.0.after_kill(), &self.settings).unwrap_or_default();
+        // An earlier run's file whose label is damaged tells nobody whom it saw.
+        had.retain(|digest| !disk.has_suffered || self.own.contains(digest));
+        had.extend(self.contribution.iter().flat_map(|it| &it.manifest.shards).map(|head| head.checkpoint));
+        let saw = disk.saw.borrow();
+        for token in new {
+            let saw_them = |digest: &Digest| saw.get(digest).is_some_and(|seen| seen.has(token));
+            self.due.insert(token, had.iter().copied().filter(saw_them).collect());
+        }
+    }
+
+    pub fn attested(&mut self, tokens: &[Token]) {
+        tokens.iter().for_each(|token| _ = self.due.remove(token));
+    }
+
+    pub fn reported(&mut self, report: &Report, disk: &Disk) -> Result<(), Violation> {
+        match report {
+            Report::Contribution { contribution, .. } => {
+                self.is_audited &= self.contribution.as_ref() == Some(contribution);
+                self.contribution = Some(contribution.clone());
+                Ok(())
+            }
+            Report::Purged(purges) => purges.iter().try_for_each(|purge| self.judge(purge, disk)),
+            Report::CaughtUp | Report::Damaged(_) => Ok(()),
+        }
+    }
+
+    /// A workshop at rest must have contributed what training from nothing gives.
+    pub fn at_rest(&mut self, course: &Course, disk: &Disk) -> Result<(), Violation> {
+        if std::mem::replace(&mut self.is_audited, true) {
+            return Ok(());
+        }
+        let shards = Vec::from_iter(0..course.layout.shards);
+        // On a copy, so that the audit uses up none of the failures that are meant for the workshop.
+        let retrained =
+            Inspection::read_on(disk.files.0.after_kill(), &self.settings, course.clone(), &shards)
+                .and_then(|inspection| inspection.contribution(|_| ()));
+        self.take_made();
+        let is_exact = retrained.ok().as_ref() == self.contribution.as_deref();
+        is_exact.then_some(()).ok_or(Violation::Inexact(self.settings.site))
+    }
+
+    fn judge(&mut self, purge: &Purge, disk: &Disk) -> Result<(), Violation> {
+        let (site, patients) = (self.settings.site, Patients::from_iter(purge.tokens.iter().copied()));
+        self.owed -= patients;
+        if !(disk.traces() & patients).is_empty() {
+            return Err(Violation::PurgedEarly(site, disk.traces() & patients));
+        }
+        let heads = purge.retirements.iter().flat_map(|retirement| &retirement.retired);
+        let retired: BTreeSet<Digest> = heads.map(|head| head.checkpoint).collect();
+        let saw = disk.saw.borrow();
+        let unseen = |digest: &Digest| patients - saw.get(digest).copied().unwrap_or_default();
+        if let Some(unseen) = retired.iter().map(unseen).find(|unseen| !unseen.is_empty()) {
+            return Err(Violation::RetiresTooMany(site, unseen));
+        }
+        let is_short = |token: &Token| self.due.get(token).is_some_and(|due| !due.is_subset(&retired));
+        let short: Patients = patients.tokens().filter(is_short).collect();
+        short.is_empty().then_some(()).ok_or(Violation::RetiresTooFew(site, short))
+    }
+
+    fn take_made(&self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.made.lock().expect("a simulation has one thread"))
+    }
+}
