@@ -51,3 +51,10 @@ Rot was found only by a read, and most records are never read again. The site no
 page cache, through the same path as any read, so the mirror, the retraining and the report need nothing new. It takes
 no lock that a purge needs. A missing folder is an error and not damage, since damaged frames are wiped and the disk may
 only be unmounted.
+
+## Checks
+
+Each old fault is a planted bug: `loss-judged-by-shape` and `loads-unnoted-while-missing`. The property test finds
+both. So did one 30-second run of `tamsin chaos` each, with four sites, one hub and only the faults that lose records; the
+same run without a bug broke no promise (32-core VM, busy with other work). What the scrub costs an erasure has not
+been measured.
