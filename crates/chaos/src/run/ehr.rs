@@ -84,6 +84,9 @@ impl Ehr {
             if status.serving && self.is_in_doubt {
                 (self.is_in_doubt, self.tried_old_export) = (false, false);
                 self.probe().await;
+                for chart in lock(&self.clients.memory).charts.entry(self.site).or_default() {
+                    chart.exported = chart.stay.rows.len();
+                }
             }
             return true;
         }
