@@ -1,6 +1,7 @@
 //! The load: clinicians who ask for predictions, and privacy offices that erase and watch.
 
 use std::collections::{BTreeSet, HashMap};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,9 +9,9 @@ use std::time::Duration;
 use tamsin_client::shapes::State;
 use tamsin_protocol::Token;
 use tamsin_testbed::Dice;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::ehr::{Chart, Ehr};
 use super::patients::QUESTIONS;
@@ -55,7 +56,9 @@ pub(super) struct Clients {
     pub recorder: Recorder,
     pub memory: Mutex<Memory>,
     /// Start nothing new, and finish what was begun.
-    pub stopping: AtomicBool,
+    stopping: AtomicBool,
+    /// Give up what was begun, too.
+    given_up: watch::Sender<bool>,
     settings: Settings,
     /// Numbers arrivals and strangers.
     numbered: AtomicU32,
@@ -64,10 +67,10 @@ pub(super) struct Clients {
 impl Clients {
     pub(super) fn new(recorder: Recorder, settings: Settings, victims: Vec<Patient>) -> Arc<Self> {
         let memory = Mutex::new(Memory { victims, ..Memory::default() });
-        Arc::new(Self { recorder, memory, settings, stopping: false.into(), numbered: 0.into() })
+        Arc::new(Self { recorder, memory, settings, stopping: false.into(), given_up: watch::Sender::new(false), numbered: 0.into() })
     }
 
-    /// The tasks end once [`Self::stopping`] is set and all that they began is acknowledged.
+    /// The tasks go on until they are [stopped](Self::stop).
     pub(super) fn start(self: &Arc<Self>) -> JoinSet<()> {
         let Settings { predictions_a_second, erasures_a_second, .. } = self.settings;
         let sites = self.recorder.site_count() as f64;
@@ -81,9 +84,29 @@ impl Clients {
         tasks.spawn(self.clone().stream(5, 30.0, Self::revisit));
         tasks.spawn(self.clone().stream(8, 15.0, Self::oversee));
         for site in 1..=self.recorder.site_count() + NEWCOMERS_MAX {
-            tasks.spawn(Ehr::new(self.clone(), site).run());
+            tasks.spawn(self.until_given_up(Ehr::new(self.clone(), site).run()));
         }
         tasks
+    }
+
+    /// Gives them `patience` to have all that they began acknowledged. On return, the record has every request.
+    pub(super) async fn stop(&self, tasks: JoinSet<()>, patience: Duration) {
+        self.stopping.store(true, Ordering::Relaxed);
+        let mut ended = pin!(tasks.join_all());
+        if timeout(patience, &mut ended).await.is_err() {
+            self.given_up.send_replace(true);
+            ended.await;
+        }
+    }
+
+    fn until_given_up<F: Future<Output = ()>>(&self, work: F) -> impl Future<Output = ()> + use<F> {
+        let mut given_up = self.given_up.subscribe();
+        async move {
+            tokio::select! {
+                () = work => {}
+                _ = given_up.wait_for(|&given_up| given_up) => {}
+            }
+        }
     }
 
     pub(super) fn dice(&self, purpose: u64, number: u64) -> Dice {
@@ -125,7 +148,7 @@ impl Clients {
             let mut dice = self.dice(purpose, number);
             let site = self.any_site(&mut dice);
             if let Ok(permit) = room[site - 1].clone().try_acquire_owned() {
-                let action = act(self.clone(), site, dice);
+                let action = self.until_given_up(act(self.clone(), site, dice));
                 running.spawn(async move {
                     action.await;
                     drop(permit);
@@ -169,9 +192,13 @@ impl Clients {
         tokio::join!(self.erase(site, &patients, &mut dice), self.erase(other, overlap, &mut other_dice));
     }
 
-    /// Tries one site after another until one acknowledges.
-    pub(super) async fn erase(&self, mut site: Site, patients: &[Patient], dice: &mut Dice) -> Vec<Token> {
+    pub(super) async fn erase(&self, site: Site, patients: &[Patient], dice: &mut Dice) {
         let wait = [State::Accepted, State::Accepted, State::Fenced, State::Complete][dice.below(4)];
+        self.erase_waiting_for(wait, site, patients, dice).await;
+    }
+
+    /// Tries one site after another until one acknowledges.
+    pub(super) async fn erase_waiting_for(&self, wait: State, mut site: Site, patients: &[Patient], dice: &mut Dice) -> Vec<Token> {
         while !patients.is_empty() {
             if let Some(receipts) = self.recorder.erase(site, patients, wait).await {
                 let mut memory = lock(&self.memory);

@@ -8,7 +8,6 @@ mod patients;
 mod recorder;
 
 use std::path::Path;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -112,6 +111,7 @@ pub async fn run(
             if let Err(error) = cluster.watching(operator.torment(faults)).await {
                 // Whatever the judge found after this would only be its consequences.
                 clients.recorder.write(&Event::Stuck(format!("{error:#}")));
+                clients.stop(tasks, Duration::ZERO).await;
                 return clients.recorder.flush();
             }
             seed = operator.serving_seed.unwrap_or(seed);
@@ -120,8 +120,7 @@ pub async fn run(
     }
 
     say("Waiting for the federation to recover.");
-    clients.stopping.store(true, Ordering::Relaxed);
-    _ = tokio::time::timeout(settings.patience, tasks.join_all()).await;
+    clients.stop(tasks, settings.patience).await;
     // Whether it did is for the judge to say.
     if let Err(error) = inquest::recover(&clients, settings.patience).await {
         say(&format!("{error:#}"));

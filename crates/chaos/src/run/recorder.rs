@@ -39,6 +39,24 @@ pub(super) struct Recorder {
     file: Mutex<std::io::Result<BufWriter<File>>>,
 }
 
+/// Written down when it is dropped, so that the record has a request even if we stop waiting for its reply.
+struct Call<'a, T, E: FnOnce(Reply<T>) -> Exchange> {
+    recorder: &'a Recorder,
+    site: Site,
+    sent: Micros,
+    exchange: Option<E>,
+    reply: Reply<T>,
+}
+
+impl<T, E: FnOnce(Reply<T>) -> Exchange> Drop for Call<'_, T, E> {
+    fn drop(&mut self) {
+        let (span, reply) = (Span(self.sent, self.recorder.now()), std::mem::replace(&mut self.reply, Reply::Silence));
+        if let Some(exchange) = self.exchange.take() {
+            self.recorder.write(&Event::Call(self.site, span, exchange(reply)));
+        }
+    }
+}
+
 impl Recorder {
     pub(super) fn create(path: &Path, federation: &Path, patients: Patients) -> Result<Self> {
         let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
@@ -107,16 +125,14 @@ impl Recorder {
         request: impl FnOnce(&'a Client) -> F,
         exchange: impl FnOnce(Reply<T>) -> Exchange,
     ) -> Result<T, Error> {
-        let sent = self.now();
+        let mut call = Call { recorder: self, site, sent: self.now(), exchange: Some(exchange), reply: Reply::Silence };
         let outcome = request(self.site(site)).await;
-        let span = Span(sent, self.now());
-        let reply = match &outcome {
+        call.reply = match &outcome {
             Ok(value) => Reply::Ok(value.clone()),
             Err(Error::Refused { problem, .. }) => Reply::Refused(problem.status, problem.kind.clone()),
             Err(Error::Unreachable { .. }) => Reply::Silence,
             Err(error) => Reply::Garbled(error.to_string()),
         };
-        self.write(&Event::Call(site, span, exchange(reply)));
         outcome
     }
 

@@ -117,7 +117,7 @@ impl<'a> Operator<'a> {
             }
         };
         let patience = self.settings.patience;
-        let ids = timeout(patience, self.clients.erase(HOME, &[patient], &mut self.dice))
+        let ids = timeout(patience, self.clients.erase_waiting_for(State::Accepted, HOME, &[patient], &mut self.dice))
             .await
             .with_context(|| format!("no site took an erasure for {patience:?}"))?;
         eventually(format!("the erasure of {patient:?} to be {state}"), patience, || async {
