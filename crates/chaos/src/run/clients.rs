@@ -67,7 +67,14 @@ pub(super) struct Clients {
 impl Clients {
     pub(super) fn new(recorder: Recorder, settings: Settings, victims: Vec<Patient>) -> Arc<Self> {
         let memory = Mutex::new(Memory { victims, ..Memory::default() });
-        Arc::new(Self { recorder, memory, settings, stopping: false.into(), given_up: watch::Sender::new(false), numbered: 0.into() })
+        Arc::new(Self {
+            recorder,
+            memory,
+            settings,
+            stopping: false.into(),
+            given_up: watch::Sender::new(false),
+            numbered: 0.into(),
+        })
     }
 
     /// The tasks go on until they are [stopped](Self::stop).
@@ -198,7 +205,13 @@ impl Clients {
     }
 
     /// Tries one site after another until one acknowledges.
-    pub(super) async fn erase_waiting_for(&self, wait: State, mut site: Site, patients: &[Patient], dice: &mut Dice) -> Vec<Token> {
+    pub(super) async fn erase_waiting_for(
+        &self,
+        wait: State,
+        mut site: Site,
+        patients: &[Patient],
+        dice: &mut Dice,
+    ) -> Vec<Token> {
         while !patients.is_empty() {
             if let Some(receipts) = self.recorder.erase(site, patients, wait).await {
                 let mut memory = lock(&self.memory);

@@ -50,7 +50,8 @@ struct Call<'a, T, E: FnOnce(Reply<T>) -> Exchange> {
 
 impl<T, E: FnOnce(Reply<T>) -> Exchange> Drop for Call<'_, T, E> {
     fn drop(&mut self) {
-        let (span, reply) = (Span(self.sent, self.recorder.now()), std::mem::replace(&mut self.reply, Reply::Silence));
+        let (span, reply) =
+            (Span(self.sent, self.recorder.now()), std::mem::replace(&mut self.reply, Reply::Silence));
         if let Some(exchange) = self.exchange.take() {
             self.recorder.write(&Event::Call(self.site, span, exchange(reply)));
         }
@@ -125,7 +126,8 @@ impl Recorder {
         request: impl FnOnce(&'a Client) -> F,
         exchange: impl FnOnce(Reply<T>) -> Exchange,
     ) -> Result<T, Error> {
-        let mut call = Call { recorder: self, site, sent: self.now(), exchange: Some(exchange), reply: Reply::Silence };
+        let mut call =
+            Call { recorder: self, site, sent: self.now(), exchange: Some(exchange), reply: Reply::Silence };
         let outcome = request(self.site(site)).await;
         call.reply = match &outcome {
             Ok(value) => Reply::Ok(value.clone()),

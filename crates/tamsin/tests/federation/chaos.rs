@@ -7,8 +7,10 @@ use serde_json::Value;
 const OUTAGES: &str = "kill-site,pause-site,restore-site,wipe-site,damage-checkpoints,kill-leader,pause-leader,\
     kill-leader-and-site,kill-all,wipe-hub,restore-hub,pause-quorum";
 const DAMAGE: &str = "rot-records,wipe-site,wipe-then-restore-site,damage-keys,damage-settings,damage-hub,\
-    rot-ledger,roll-back-hub";
+    rot-ledger,roll-back-hub,fill-disk";
 const CHANGES: &str = "join,remove,remove-down-site,switch,abandon";
+const RECOVERIES: &str = "wipe-ledger,restore-ledger,recover-without-site,crash-during-recovery";
+const CHANGES_THEN_RECOVERIES: &str = "join-then-recover,propose-then-recover,switch-then-recover";
 
 /// Returns the verdict.
 fn keeps_every_promise(faults: &str, flags: &str) -> Value {
@@ -58,4 +60,15 @@ fn damaged_files_and_disks_break_no_promise() {
 #[test]
 fn changes_of_model_and_membership_break_no_promise() {
     assert_tested(&keeps_every_promise(CHANGES, "--hubs 1 --learner mlp --seed 4"), "in-force");
+}
+
+#[test]
+fn recoveries_break_no_promise() {
+    assert_tested(&keeps_every_promise(RECOVERIES, "--hubs 3 --learner curvature --seed 5"), "never-early");
+}
+
+#[test]
+fn the_model_and_the_membership_survive_a_recovery() {
+    let verdict = keeps_every_promise(CHANGES_THEN_RECOVERIES, "--hubs 1 --learner curvature --seed 6");
+    assert_tested(&verdict, "in-force");
 }

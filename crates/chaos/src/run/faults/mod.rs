@@ -62,6 +62,8 @@ pub enum Fault {
     RestoreLedger,
     /// Either of those, recovered without a site that stays down for a while
     RecoverWithoutSite,
+    /// Either of those, and nodes are killed in the midst of the recovery
+    CrashDuringRecovery,
     /// A new hospital joins
     Join,
     /// A hospital is removed, and keeps running
@@ -108,6 +110,10 @@ impl Operator<'_> {
                 self.lose_ledger(loss, None).await
             }
             Fault::RecoverWithoutSite => self.recover_without_site().await,
+            Fault::CrashDuringRecovery => {
+                let loss = self.any_loss().await?;
+                self.lose_ledger(loss, None).await
+            }
             Fault::Join => self.change(Change::Join).await,
             Fault::Remove => self.remove(false, false).await,
             Fault::RemoveDownSite => self.remove(true, false).await,

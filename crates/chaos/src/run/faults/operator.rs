@@ -117,9 +117,12 @@ impl<'a> Operator<'a> {
             }
         };
         let patience = self.settings.patience;
-        let ids = timeout(patience, self.clients.erase_waiting_for(State::Accepted, HOME, &[patient], &mut self.dice))
-            .await
-            .with_context(|| format!("no site took an erasure for {patience:?}"))?;
+        let ids = timeout(
+            patience,
+            self.clients.erase_waiting_for(State::Accepted, HOME, &[patient], &mut self.dice),
+        )
+        .await
+        .with_context(|| format!("no site took an erasure for {patience:?}"))?;
         eventually(format!("the erasure of {patient:?} to be {state}"), patience, || async {
             let states = self.recorder.lookup(HOME, &ids).await.context("site-1 does not say")?;
             ensure!(states[0] >= Some(state), "it is {:?}", self.recorder.site(HOME).erasure(ids[0]).await);

@@ -8,9 +8,9 @@ use futures_util::future::join_all;
 use tamsin_client::shapes::State;
 use tamsin_testbed::eventually;
 
-use super::Operator;
 use super::changes::Change;
 use super::operator::{HOME, name};
+use super::{Fault, Operator};
 use crate::record::*;
 use crate::run::{inquest, lock};
 
@@ -36,6 +36,10 @@ impl Operator<'_> {
         Ok(Loss::Since(span, backups))
     }
 
+    pub(super) async fn any_loss(&mut self) -> Result<Loss> {
+        if self.dice.chance(0.5) { self.back_up_ledger().await } else { Ok(Loss::Everything) }
+    }
+
     /// The ledger loses everything, or goes back to before the changes, or to after them.
     pub(super) async fn change_then_lose_ledger(&mut self, changes: &[Change]) -> Result<()> {
         let kind = self.dice.below(3);
@@ -50,7 +54,7 @@ impl Operator<'_> {
     }
 
     pub(super) async fn recover_without_site(&mut self) -> Result<()> {
-        let loss = if self.dice.chance(0.5) { self.back_up_ledger().await? } else { Loss::Everything };
+        let loss = self.any_loss().await?;
         let members = self.clients.members();
         let absent = (members.len() > 1).then(|| self.any_of(&members[1..]));
         self.lose_ledger(loss, absent).await
@@ -112,6 +116,9 @@ impl Operator<'_> {
         })
         .await?;
         self.linger(0.05, 1.0).await;
+        if self.fault == Fault::CrashDuringRecovery {
+            self.recover_in_part_and_crash().await?;
+        }
         self.run_recover(rollback.without.map(|(absent, _)| absent)).await?;
         rollback.recovered = self.recorder.now();
         self.erase(HOME, State::Fenced).await?;
@@ -127,6 +134,20 @@ impl Operator<'_> {
             self.erase(*absent, State::Complete).await?;
         }
         Ok(())
+    }
+
+    async fn recover_in_part_and_crash(&mut self) -> Result<()> {
+        for site in self.clients.members() {
+            if self.dice.chance(0.7) {
+                // It fails unless this site happens to be the last.
+                _ = self.cluster.operate(&format!("recover {} --wait 0s", name(site))).await;
+            }
+        }
+        let mut nodes = [self.cluster.nodes(), self.cluster.newcomers()].concat();
+        nodes.retain(|_| self.dice.chance(0.6));
+        nodes.iter().for_each(|node| self.cluster.kill(node));
+        self.linger(0.05, 1.0).await;
+        nodes.iter().try_for_each(|node| self.cluster.start(node))
     }
 
     /// For the whole folder at once, or at each member. A removed hospital does nothing, and may or may not be named.
