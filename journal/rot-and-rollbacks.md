@@ -57,6 +57,15 @@ We had assumed that etcd would refuse damaged files. It does not always.
 
 Each has a test in `crates/ledger/tests/ledger/` that fails with its fix undone.
 
+## A learner that stayed mute
+
+Under `tamsin chaos --faults pause-leader,restore-hub`, three of three runs then lost the quorum once, which the first release did not
+in the one run that we gave it. A restored hub was still a learner three seconds after its return. Its member had caught up, but logged
+that it failed to announce itself, and served no client until that request timed out 6.4 s later; and a hub asked for promotion only
+once its member answered. We take it that the announcement was inside the snapshot that the learner received, and that the new writes
+only made snapshots come sooner. Promotion is now asked for at once, and three further runs refused none of
+16,000 predictions each around their pauses (5 hospitals, 100 s, side by side on a busy 32-core VM).
+
 ## A wrong guess
 
 The first scrub never finished if the *oldest* segment was gone: the next one's start matched the hash that was looked for, which

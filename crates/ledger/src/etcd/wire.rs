@@ -114,6 +114,7 @@ messages! {
         is_learner: bool = (bool, tag = 2),
     }
     MemberAddReply {
+        member: Member = (message, required, tag = 2),
         members: Vec<Member> = (message, repeated, tag = 3),
     }
     MemberRemove {

@@ -19,6 +19,7 @@ mod process;
 mod stamp;
 mod wal;
 
+use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -151,6 +152,7 @@ impl Supervisor {
         let ending = tokio::select! {
             exit = process.exited() => Ok(exit),
             reason = self.watch() => Err(reason),
+            never = self.promote(bootstrap.learner) => match never {},
             reason = self.keep_beating() => Err(reason),
             reason = self.keep_comparing() => Err(reason),
             never = self.spread_word() => match never {},
@@ -184,7 +186,7 @@ impl Supervisor {
             never = self.spread_word() => match never {},
             verdict = self.consult() => verdict,
         };
-        Ok(verdict.map(|()| Bootstrap { members: self.name(self.own), new_token: None }))
+        Ok(verdict.map(|()| Bootstrap { members: self.name(self.own), new_token: None, learner: None }))
     }
 
     /// Waits in the lobby until a member without data may start.
@@ -205,11 +207,15 @@ impl Supervisor {
             let seen = self.lobby.look(&self.settings.members).await;
             if self.own == 0 && seen.iter().all(|&hub| hub == Presence::Waiting) {
                 tracing::info!("all the hubs are waiting: starting a new etcd cluster");
-                return Bootstrap { members: self.name(0), new_token: Some(nonce().to_string()) };
+                return Bootstrap {
+                    members: self.name(0),
+                    new_token: Some(nonce().to_string()),
+                    learner: None,
+                };
             }
             if let Some(quorum) = self.quorum(&seen).await {
                 match self.join(quorum, &seen).await {
-                    Ok(members) => return Bootstrap { members, new_token: None },
+                    Ok(bootstrap) => return bootstrap,
                     Err(error) => tracing::debug!(%error, "cannot join yet"),
                 }
             }
@@ -217,8 +223,8 @@ impl Supervisor {
         }
     }
 
-    /// Replaces this hub's old member, if the cluster has one, with a learner. Returns the new members.
-    async fn join(&self, Quorum { via, members }: Quorum, seen: &[Presence]) -> Result<String, Error> {
+    /// Replaces this hub's old member, if the cluster has one, with a learner.
+    async fn join(&self, Quorum { via, members }: Quorum, seen: &[Presence]) -> Result<Bootstrap, Error> {
         let peer_urls = vec![self.address().peer_url()];
         if let Some(old) = members.iter().find(|member| member.peer_urls == peer_urls) {
             // With one voter out, a quorum of the rest is still a majority of the hubs; with two it is not.
@@ -234,7 +240,21 @@ impl Supervisor {
         let listed = |index: &usize| {
             added.members.iter().any(|member| member.peer_urls == [self.settings.members[*index].peer_url()])
         };
-        Ok((0..seen.len()).filter(listed).map(|index| self.name(index)).collect::<Vec<_>>().join(","))
+        let members =
+            (0..seen.len()).filter(listed).map(|index| self.name(index)).collect::<Vec<_>>().join(",");
+        Ok(Bootstrap { members, new_token: None, learner: Some(added.member.id) })
+    }
+
+    /// Asks for a learner's promotion, which etcd refuses until it has caught up.
+    ///
+    /// This does not wait for the learner to answer clients. One that catches up from a snapshot can miss its
+    /// own announcement and stay mute for six seconds, in which the loss of another hub would stop all writes.
+    async fn promote(&self, learner: Option<u64>) -> Infallible {
+        while let Some(id) = learner.filter(|_| !locked(&self.beats).is_stamped()) {
+            sleep(LOOK_EVERY).await;
+            self.ask_any_peer(MemberPromote { id }).await;
+        }
+        std::future::pending().await
     }
 
     /// Looks after the running member. Returns only with a reason to give it up.
@@ -266,14 +286,9 @@ impl Supervisor {
             };
             stuck = Duration::ZERO;
             let id = status.header.member_id;
-            if status.is_learner {
-                // etcd refuses until the learner has caught up.
-                self.ask_any_peer(MemberPromote { id }).await;
-                continue;
-            }
             // With etcd's leader on the hub that writes, an append crosses the network once, not twice.
             let writing = self.signals.writing.swap(false, Ordering::Relaxed);
-            if writing && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {
+            if writing && voting && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {
                 self.ask_any_peer(MoveLeader { target_id: id }).await;
                 claimed_at = Instant::now();
             }

@@ -27,6 +27,8 @@ pub(super) struct Bootstrap {
     pub members: String,
     /// A name never used before, if the cluster is new.
     pub new_token: Option<String>,
+    /// The member's id, if it joins as a learner.
+    pub learner: Option<u64>,
 }
 
 /// How the process ended.
