@@ -29,6 +29,8 @@ the sketch that we had before any code. F is the cost of one full retrain.
 
 - [One leader, three writes](one-leader-three-writes.md): how erasures, versions and leases are ordered.
 - [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
+- [A recovery that forgets nobody](a-recovery-that-forgets-nobody.md): an unknown roster holds everyone.
+- [Quotas, and nothing too large](quotas-and-sizes.md): what one hospital may write.
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.

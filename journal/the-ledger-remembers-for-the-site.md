@@ -1,5 +1,7 @@
 # A site trusts its disk for nothing but records
 
+*Its recovery was replaced by [a recovery that forgets nobody](a-recovery-that-forgets-nobody.md).*
+
 ## The problem
 
 A site's disk may come back empty, or as last month's backup, and nobody tells it so. It must still keep

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
 use tamsin_protocol::{Charter, Course, Entry, Part, Position, Query, Recipe, Reply, State, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::answers::Question;
@@ -55,6 +57,9 @@ pub(crate) struct Driver {
     reports: Reports,
     desk: Desk,
     keeper: Keeper,
+    data_dir: PathBuf,
+    /// Stamps that folder, from when a restart need no longer take it for a copy.
+    stamping: JoinSet<()>,
     reading: bool,
     caught_up: bool,
     leading: bool,
@@ -65,6 +70,7 @@ impl Driver {
         config: &HubConfig,
         learners: &Arc<Learners>,
         inputs: &mpsc::Sender<Input>,
+        rewound: bool,
     ) -> Result<Self, Error> {
         let charter = Charter {
             origin: config.trust.origin.clone(),
@@ -78,6 +84,7 @@ impl Driver {
             hubs: config.trust.hubs.len() as u8,
             run: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
             charter,
+            restored: rewound || !tamsin_ledger::is_stamped_current(&config.data_dir),
             quota_bytes: config.quota_bytes,
             signer: Box::new(config.signing_key.clone()),
         };
@@ -96,6 +103,8 @@ impl Driver {
             inputs: inputs.clone(),
             peers: HashMap::new(),
             reports: Reports::default(),
+            data_dir: config.data_dir.clone(),
+            stamping: JoinSet::new(),
             reading: true,
             caught_up: false,
             leading: false,
@@ -195,6 +204,9 @@ impl Driver {
         }
         if self.caught_up {
             self.keeper.advance(self.rules.state());
+        }
+        if self.rules.has_witnessed() && self.stamping.is_empty() {
+            self.stamping.spawn(scribe::keep_stamping(self.data_dir.clone()));
         }
         if self.leading != self.rules.is_leading() {
             self.leading = !self.leading;

@@ -90,7 +90,7 @@ impl Hub {
             .await
             .map_err(|error| Error::Listen(config.listen, error))?;
         let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
-        let mut driver = Driver::open(config, &learners, &inputs).await?;
+        let mut driver = Driver::open(config, &learners, &inputs, false).await?;
         let trust = Arc::new(config.trust.clone());
         tokio::spawn(links::accept_all(listener, trust, Arc::clone(&learners), inputs.clone()));
 
@@ -103,7 +103,7 @@ impl Hub {
                     }
                     error => return error,
                 }
-                driver = match Driver::open(&config, &learners, &inputs).await {
+                driver = match Driver::open(&config, &learners, &inputs, true).await {
                     Ok(driver) => driver,
                     Err(error) => return error,
                 };

@@ -17,6 +17,7 @@ use crate::snapshots::Snapshot;
 /// How often a follower reads.
 const POLL: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
+const STAMP_EVERY: Duration = Duration::from_secs(5);
 /// A ledger that keeps failing is logged once in this many tries.
 const TRIES_PER_WARNING: u32 = 100;
 
@@ -60,6 +61,17 @@ pub(crate) async fn write(ledger: Arc<dyn Ledger>, write: Write) -> Result<Input
         Outcome::Written => Input::Written,
         Outcome::Overtaken => Input::Overtaken,
     })
+}
+
+/// Keeps `data_dir` distinguishable from every backup of it but those of the last moments.
+pub(crate) async fn keep_stamping(data_dir: PathBuf) {
+    loop {
+        let dir = data_dir.clone();
+        if let Ok(Err(error)) = spawn_blocking(move || tamsin_ledger::stamp_as_current(&dir)).await {
+            tracing::debug!(%error, "cannot stamp this hub's folder");
+        }
+        sleep(STAMP_EVERY).await;
+    }
 }
 
 async fn persist<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> F) -> Result<T, Error> {

@@ -12,6 +12,7 @@ mod etcd;
 mod member;
 mod scrub;
 mod settings;
+mod stamp;
 
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -24,6 +25,7 @@ pub use error::Error;
 use etcd::Etcd;
 pub use scrub::Integrity;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
+pub use stamp::{is_stamped_current, stamp_as_current};
 
 /// The longest entry that a ledger accepts. A longer one gets [`Error::TooLarge`], and nothing is written.
 pub const ENTRY_BYTES_MAX: usize = 32 << 20;

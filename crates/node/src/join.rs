@@ -108,6 +108,8 @@ pub async fn join(
     let decision = timeout(PATIENCE, futures_util::future::select_all(attempts)).await;
     let admitted = match decision.map_err(|_| Error::Unreachable(invitation.hubs.join(", ")))?.0 {
         Ok(admitted) => admitted,
+        // A recovered ledger may have this key as a site, and have lost only the invitation.
+        Err(Denial::Unknown) => return Err(Error::Denied(Denial::Unknown)),
         Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
     };
 

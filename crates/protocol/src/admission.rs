@@ -68,7 +68,8 @@ pub struct Application {
 
 impl Application {
     /// What admitting `key` would write, if the rules allow it. An applicant that is a member already, because
-    /// the reply to its first attempt was lost, gets the admission that it has.
+    /// the reply to its first attempt was lost, is told its number again. If the ledger has lost its invitation
+    /// too, a new one will do.
     pub(crate) fn judge(&self, state: &State, key: VerifyingKey, wall_ms: u64) -> Result<Admission, Denial> {
         let &(inviter, invitation) = state.invitation(&self.ticket).ok_or(Denial::Unknown)?;
         let admission = Admission {
@@ -80,13 +81,17 @@ impl Application {
         };
         let sponsor = state.member(inviter).ok_or(Denial::Unknown)?;
         admission.vouched_key(&sponsor.key, state.origin()).ok_or(Denial::Unknown)?;
-        let uses_ticket = |used: Admission| used.ticket == self.ticket;
-        match state
-            .members()
-            .find(|(_, member)| member.key == key || member.admission.is_some_and(uses_ticket))
-        {
-            Some((_, member)) if member.admission == Some(admission) && !member.removed => Ok(admission),
-            Some(_) => Err(Denial::Used),
+        let mut admissions = state.members().filter_map(|(_, member)| member.admission);
+        let user = admissions.find(|used| used.ticket == self.ticket).map(|used| used.key);
+        match state.site_of(key.as_bytes()) {
+            _ if user.is_some_and(|user| user != admission.key) => Err(Denial::Used),
+            Some(site)
+                if !state.belongs(site)
+                    || state.member(site).is_some_and(|member| member.admission.is_none()) =>
+            {
+                Err(Denial::Used)
+            }
+            Some(_) => Ok(admission),
             None if wall_ms >= invitation.expires_ms => Err(Denial::Expired),
             None if sponsor.removed => Err(Denial::InviterRemoved),
             None if state.is_full() => Err(Denial::Full),

@@ -150,7 +150,7 @@ pub enum Event {
     Halt { epoch: u32 },
     /// The log takes back what it has lost of a configuration.
     Reinstate(Box<Configuration>),
-    /// The disk of `site` is from a lost history, so its roster is not known.
+    /// `site` may have enrolled patients in a history that is lost, so its roster is not known.
     Doubt { site: SiteId },
     /// All that `site` remembers is in this log.
     Vouch { site: SiteId },

@@ -63,6 +63,8 @@ pub(crate) struct Env<'t> {
     pub tally: Tally,
     /// What the hubs' wall clocks add to true time. It jumps about.
     pub wall_offset_ms: u64,
+    /// By hub: whether it can tell that its disk is a copy.
+    pub restored: Vec<bool>,
     machines: Vec<Machine>,
     /// By time, and then in order of scheduling.
     agenda: BTreeMap<(Millis, u64), Box<Event>>,
@@ -79,6 +81,7 @@ impl<'t> Env<'t> {
             oracle: Oracle::new(&scenario),
             tally: Tally::default(),
             wall_offset_ms: 0,
+            restored: vec![true; scenario.hubs],
             machines: vec![Machine::default(); scenario.hubs + scenario.sites],
             agenda: BTreeMap::new(),
             serial: 0,

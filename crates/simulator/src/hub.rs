@@ -51,6 +51,7 @@ impl HubProcess {
             run: process.run,
             charter,
             signer: blank_signer(),
+            restored: env.restored[usize::from(index) - 1],
             quota_bytes: QUOTA_BYTES_DEFAULT,
         };
         env.soon(TICK_MS, Event::Hub(process, Input::Tick));
@@ -101,6 +102,9 @@ impl HubProcess {
             let attempt = env.serial();
             self.writing = Some((attempt, now));
             env.soon(latency_ms, Event::Ledger(self.process, Request::Write { attempt, write }));
+        }
+        if let (Node::Hub(hub), true) = (node, self.hub.has_witnessed()) {
+            env.restored[hub] = false;
         }
         for output in self.hub.take_outputs() {
             self.carry_out(env, output);

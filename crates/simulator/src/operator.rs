@@ -30,7 +30,7 @@ impl World<'_> {
                 self.intrude(site);
             }
         }
-        if busy && self.admitted < self.sites.len() {
+        if self.admitted < self.sites.len() && (busy || self.has_unaware_member()) {
             self.invite();
         }
         self.env.at(self.now() + ROUNDS_MS, Event::Operator);
@@ -39,12 +39,13 @@ impl World<'_> {
     /// Consents where a site asks for it, and now and then gives up on some of those that a halt waits for.
     fn consent(&mut self, site: usize, busy: bool) {
         let Some(process) = &self.sites[site] else { return };
+        let restless = busy || self.has_unaware_member();
         let (oracle, dice) = (&mut self.env.oracle, &mut self.env.dice);
         let alarmed = matches!(process.site.trouble(), Some(Trouble::Diverged | Trouble::Forked));
         if alarmed && !oracle.rolled_back {
             oracle.violation = Some(Violation::FalseAlarm);
         }
-        let impatient = busy && oracle.ledger.is_halted() && dice.one_in(6);
+        let impatient = restless && oracle.ledger.is_halted() && dice.one_in(6);
         if (impatient || (alarmed && dice.one_in(2))) && !process.site.is_recovering() {
             let others = (0..self.sites.len()).filter(|&other| impatient && other != site);
             let without: Vec<usize> =
@@ -52,6 +53,11 @@ impl World<'_> {
             without.iter().for_each(|&other| oracle.given_up[other] = true);
             self.tell(site, site::Input::Recover(without.into_iter().map(site_id).collect()));
         }
+    }
+
+    /// Whether a newcomer was admitted, and has not heard so.
+    fn has_unaware_member(&self) -> bool {
+        self.env.oracle.ledger.member(site_id(self.admitted)).is_some()
     }
 
     /// Each round, a member invites the next newcomer, and the newcomer applies with an invitation of an earlier one.

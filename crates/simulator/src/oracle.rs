@@ -105,6 +105,8 @@ pub(crate) struct Oracle {
     pub restored: Vec<Patients>,
     /// By site: patients whose enrolment the ledger has lost with no copy at hand, and has yet to be told of again.
     pub forgotten: Vec<Patients>,
+    /// By site: those of them whose erasure has ever completed meanwhile.
+    pub missed: Vec<Patients>,
     /// By site: whether it was removed, in any history.
     pub removed: Vec<bool>,
     /// By site: whether an operator has ever said to recover without it.
@@ -112,8 +114,10 @@ pub(crate) struct Oracle {
     /// What the witness of the last rollback knew, until the ledger resumes.
     pub owed_configuration: Option<Configuration>,
     pub rolled_back: bool,
-    /// A site that knows of a rollback which the ledger has yet to halt for. Faults spare it.
+    /// A site that knows of a rollback which the ledger has yet to learn all of. Faults spare it.
     pub witness: Option<usize>,
+    /// Whether the ledger has halted since the last rollback.
+    pub heard: bool,
     pub violation: Option<Violation>,
     /// The run of the hub that last took the lead.
     leader: Option<u64>,
@@ -130,6 +134,8 @@ impl Oracle {
             enrolled: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
             forgotten: vec![Patients::default(); scenario.sites],
+            missed: vec![Patients::default(); scenario.sites],
+            heard: false,
             removed: vec![false; scenario.sites],
             given_up: vec![false; scenario.sites],
             owed_configuration: None,
@@ -160,7 +166,10 @@ impl Oracle {
         if self.ledger.is_halted() && !self.rolled_back {
             self.violation = Some(Violation::FalseAlarm);
         }
-        self.witness.take_if(|_| entry.events.iter().any(|event| matches!(event, Event::Halt { .. })));
+        self.heard |= entry.events.iter().any(|event| matches!(event, Event::Halt { .. }));
+        if self.heard && self.has_configuration() {
+            self.witness = None;
+        }
         if !entry.events.iter().all(|event| {
             matches!(event, Event::Found(_) | Event::Lead { .. } | Event::Doubt { .. } | Event::Reinstate(_))
         }) {
@@ -187,17 +196,20 @@ impl Oracle {
             }
             Event::Govern { decree: Decree::Remove(site), .. } => self.removed[index(site)] = true,
             Event::Excuse { .. } => tally.excuses += 1,
-            Event::Resume => {
-                let Some(owed) = self.owed_configuration.take() else { return };
-                let kept = self.ledger.configuration();
-                let is_removed = |key| kept.removals.iter().any(|removal| removal.key == key);
-                let whole = kept.admissions.len() >= owed.admissions.len()
-                    && owed.removals.iter().all(|removal| is_removed(removal.key))
-                    && kept.revision >= owed.revision;
-                self.violation = self.violation.take().or((!whole).then_some(Violation::ConfigurationLost));
-            }
+            Event::Resume if !self.has_configuration() => self.violation = Some(Violation::ConfigurationLost),
+            Event::Resume => self.owed_configuration = None,
             _ => {}
         }
+    }
+
+    fn has_configuration(&self) -> bool {
+        let kept = self.ledger.configuration();
+        let is_removed = |key| kept.removals.iter().any(|removal| removal.key == key);
+        self.owed_configuration.as_ref().is_none_or(|owed| {
+            kept.admissions.len() >= owed.admissions.len()
+                && owed.removals.iter().all(|removal| is_removed(removal.key))
+                && kept.revision >= owed.revision
+        })
     }
 
     /// Whether the ledger says that a site was removed, or is about to be told so.
@@ -214,6 +226,7 @@ impl Oracle {
     /// A certificate names the sites that attested.
     fn check_holders(&mut self, token: Token) {
         for site in 0..self.confirmed.len() {
+            self.missed[site] |= self.forgotten[site] & [token].into_iter().collect();
             if !self.ledger.erasures().attestations(token).any(|(attester, _)| attester == site_id(site)) {
                 let omitted = (self.confirmed[site] - self.forgotten[site]) & [token].into_iter().collect();
                 self.forbid(omitted, |patients| Violation::HolderOmitted(site_id(site), patients));
@@ -223,7 +236,7 @@ impl Oracle {
 
     /// A hub builds on the ledger, or grants a lease from it.
     pub fn hub_acts(&mut self) {
-        if let Some(witness) = self.witness {
+        if let Some(witness) = self.witness.filter(|_| !self.heard) {
             self.violation = Some(Violation::UnheardWitness(site_id(witness)));
         }
     }

@@ -24,7 +24,8 @@ impl World<'_> {
 
     /// Nobody can notice a rollback while all who know better are out of reach. So if a site that has
     /// saved a later head is healthy, it is kept so until the ledger halts, and every promise must hold
-    /// throughout. If none is, the ledger's own promises must, and the rest once it is recovered.
+    /// throughout. If none is, the ledger's own promises must, and the rest once it is recovered. Even
+    /// then nothing may complete early, unless the disks went back in place, so that no hub can tell.
     pub(crate) fn roll_back_ledger(&mut self, until: Millis) {
         let length = self.ledger.entries().len();
         let length = length - self.env.dice.span(length as u64) as usize;
@@ -37,13 +38,21 @@ impl World<'_> {
         (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
         self.env.note(format_args!("the ledger has {length} entries; witness {:?}", witness.map(Node::Site)));
 
+        let in_place = self.env.dice.one_in(3);
+        self.env.restored.fill(!in_place);
         let oracle = &mut self.env.oracle;
+        oracle.heard = false;
         oracle.owed_configuration =
             witness.and_then(|site| self.disks[site].journal.configuration().cloned());
         (oracle.ledger, oracle.rolled_back) = (state, true);
+        // What completed early, and was opened again in the entries now lost, is complete once more.
+        let complete = oracle.in_ledger().complete;
+        (0..self.sites.len()).for_each(|site| oracle.forgotten[site] |= oracle.missed[site] & complete);
         if witness.is_none() {
             oracle.promised = oracle.in_ledger();
-            for site in (0..self.sites.len()).filter(|&site| oracle.ledger.knows_roster(site_id(site))) {
+            for site in
+                (0..self.sites.len()).filter(|&site| in_place && oracle.ledger.knows_roster(site_id(site)))
+            {
                 oracle.forgotten[site] |= oracle.enrolled[site];
             }
         }
@@ -102,7 +111,8 @@ impl World<'_> {
                 .iter()
                 .chain([disk])
                 .fold(oracle.confirmed[site], |all, disk| all | disk.traces());
-            oracle.forgotten[site] = (oracle.forgotten[site] | (written - saved)) - listed;
+            let relearned = listed - oracle.promised.complete;
+            oracle.forgotten[site] = (oracle.forgotten[site] - relearned) | (written - saved - listed);
         }
         oracle.acknowledged &= remembered;
         oracle.promised.keep(at_hand);

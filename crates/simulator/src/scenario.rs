@@ -107,6 +107,7 @@ impl Scenario {
     fn recovering_short_handed(self) -> Self {
         Self {
             sites: self.sites.max(3),
+            founders: self.founders + self.sites.max(3) - self.sites,
             lease_ms: 1_000,
             duration_ms: 25_000,
             request_gap_ms: 400,

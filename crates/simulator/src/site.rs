@@ -251,6 +251,7 @@ impl SiteProcess {
             Output::Hangup => self.greeted_by.into_iter().for_each(|link| self.drop_link(env, link)),
             Output::Finish(id, outcome) => self.finish(env, disk, id, outcome),
             Output::Remember(configuration) => disk.journal.memory.configuration = Some(configuration),
+            Output::RememberLosses(losses) => disk.journal.memory.losses = losses,
             Output::Recall => {
                 self.greeted_by.iter().for_each(|&link| self.soon(env, chore_ms, Input::Recalled(link)))
             }

@@ -184,12 +184,8 @@ impl Driver {
                 Output::Recall => {
                     self.leader.iter().for_each(|&(link, _)| _ = self.chores.send(Chore::Recall(link)))
                 }
-                // This waits for the disk on the driver's thread, but only when an operator has changed something.
-                Output::Remember(configuration) => {
-                    if let Err(error) = journal::write_configuration(&self.data_dir, &configuration) {
-                        tracing::error!(%error, "cannot save the configuration; restart the site to try again");
-                    }
-                }
+                Output::Remember(configuration) => self.remember(journal::CONFIGURATION, &configuration),
+                Output::RememberLosses(losses) => self.remember(journal::LOSSES, &losses),
                 Output::Follow(courses) => {
                     self.courses = Some(courses);
                     self.follow();
@@ -205,6 +201,13 @@ impl Driver {
                 Output::Extend { floor, until } => self.installer.extend(floor, until),
                 Output::Withdraw => self.installer.withdraw(),
             }
+        }
+    }
+
+    /// This waits for the disk on the driver's thread, but only when an operator or a fault has changed something.
+    fn remember(&self, name: &str, value: &impl serde::Serialize) {
+        if let Err(error) = journal::write_whole(&self.data_dir, name, value) {
+            tracing::error!(%error, "cannot save the journal's {name}; restart the site to try again");
         }
     }
 

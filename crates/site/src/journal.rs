@@ -9,19 +9,19 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::{Memory, Note};
-use tamsin_protocol::{Request, SignedConfiguration, SignedHead, encoded_bytes};
+use tamsin_protocol::{Request, SignedHead, encoded_bytes};
 
 use crate::StartError;
 
 /// The first byte of every record.
 const FORMAT: u8 = 2;
-const CONFIGURATION: &str = "configuration";
+pub(crate) const CONFIGURATION: &str = "configuration";
+pub(crate) const LOSSES: &str = "losses";
 const CHECKSUM_BYTES: usize = 8;
 const NOTE_BYTES: usize = 36;
 /// Notes that nobody waits for are synced once there are this many bytes of them.
@@ -96,8 +96,12 @@ impl Journal {
         let roster = journal
             .notes()?
             .filter_map(|note| if let Note::Enrolled(token) = note { Some(token) } else { None });
-        let memory =
-            Memory { head, configuration: read_configuration(dir)?.map(Arc::new), roster: roster.collect() };
+        let memory = Memory {
+            head,
+            configuration: read_whole(dir, CONFIGURATION)?,
+            losses: read_whole(dir, LOSSES)?.unwrap_or_default(),
+            roster: roster.collect(),
+        };
         journal.top_up_reserve();
         Ok((journal, memory))
     }
@@ -151,19 +155,19 @@ impl Journal {
     }
 }
 
-/// The last one that was written, if it is intact.
-fn read_configuration(dir: &Path) -> io::Result<Option<SignedConfiguration>> {
-    match fs::read(dir.join(CONFIGURATION)) {
+/// What was last written under this name, if it is intact.
+fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<T>> {
+    match fs::read(dir.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         record => decode(&record?),
     }
 }
 
-/// Durably replaces it.
-pub(crate) fn write_configuration(data_dir: &Path, configuration: &SignedConfiguration) -> io::Result<()> {
-    let path = data_dir.join("journal").join(CONFIGURATION);
+/// Durably replaces [`CONFIGURATION`] or [`LOSSES`].
+pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let path = data_dir.join("journal").join(name);
     let mut draft = File::create(path.with_extension("new"))?;
-    draft.write_all(&encode(configuration, encoded_bytes(&(FORMAT, configuration)) + CHECKSUM_BYTES))?;
+    draft.write_all(&encode(value, encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES))?;
     draft.sync_all()?;
     fs::rename(path.with_extension("new"), &path)?;
     File::open(path.with_file_name(""))?.sync_all()

@@ -67,6 +67,7 @@ impl Hubs {
             run: 0,
             charter,
             signer: Box::new(key(0)),
+            restored: false,
             quota_bytes: hub::QUOTA_BYTES_DEFAULT,
         };
         let mut leader = Hub::new(settings, follower.clone(), 0);

@@ -1,6 +1,6 @@
 //! Telling, from what the other hubs remember, that this hub's disk was rolled back.
 //!
-//! A snapshot of a whole disk brings the [stamp](super::stamp) back as it was, so nothing on this hub
+//! A snapshot of a whole disk brings the [stamp](crate::stamp) back as it was, so nothing on this hub
 //! can tell. But a voting member counts beats, one a second: it saves each in its stamp and only then
 //! publishes it, and every hub saves the highest beat that it has heard of every other. A hub that hears
 //! of a later beat of its own than its disk has must have forgotten something.
@@ -15,11 +15,11 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::lobby::Presence;
-use super::stamp::{self, Stamp};
 use super::{ASK_LIMIT, LOOK_EVERY, MAJORITY_LOST, Supervisor};
 use crate::archive::locked;
 use crate::etcd::store::{encode, sound, under};
 use crate::etcd::wire::{Op, Status, Txn};
+use crate::stamp::{self, Stamp};
 use crate::{Error, blocking, majority};
 
 const BEAT_EVERY: Duration = Duration::from_secs(1);

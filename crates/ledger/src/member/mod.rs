@@ -16,7 +16,6 @@ mod beats;
 mod compare;
 mod lobby;
 mod process;
-mod stamp;
 mod wal;
 
 use std::convert::Infallible;
@@ -37,6 +36,7 @@ use crate::etcd::wire::{
     self, MemberAdd, MemberList, MemberPromote, MemberRemove, MoveLeader, Op, Status, Txn,
 };
 use crate::settings::Pem;
+use crate::stamp;
 use crate::{Address, Error, Member, blocking, majority, nonce};
 use beats::Beats;
 use lobby::{Lobby, Presence};

@@ -54,6 +54,8 @@ pub struct Settings {
     pub charter: Charter,
     /// The hub's identity key.
     pub signer: Signer,
+    /// Whether the hub's disk is empty or a copy, so that its ledger may well lack entries.
+    pub restored: bool,
     /// How much one site may add to the ledger in a day.
     pub quota_bytes: u64,
 }
@@ -125,6 +127,11 @@ impl Hub {
     /// Whether this hub believes that it leads.
     pub fn is_leading(&self) -> bool {
         matches!(self.role, Role::Leading(_))
+    }
+
+    /// Whether this process has seen the ledger alive, or has heard or doubted every site.
+    pub fn has_witnessed(&self) -> bool {
+        self.witnessed
     }
 
     /// Whether the driver should read the ledger and call [`Hub::observe`].
@@ -224,7 +231,7 @@ impl Hub {
     /// Lets time pass, and returns the next write if one is due. Call it after every batch of input.
     pub fn draft(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
         if let Role::Leading(term) = &mut self.role {
-            term.tick(&self.state, &mut self.outputs, now);
+            term.tick(&self.state, &mut self.outputs, now, self.settings.restored);
         }
         if self.in_flight.is_some() {
             return None;
@@ -281,7 +288,7 @@ impl Hub {
                 now,
             };
             term.announce(&written, &mut self.outputs);
-            self.witnessed |= !term.is_canvassing();
+            self.witnessed |= !term.is_canvassing() && term.evidence.is_empty();
         } else {
             let links = self.links.keys().copied().collect();
             let term = Term::new(&self.state, now, !self.witnessed, links, self.settings.quota_bytes);

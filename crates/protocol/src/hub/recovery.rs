@@ -41,6 +41,10 @@ impl Evidence {
         self.doubted.extend(site.filter(|&site| head.is_some() && state.belongs(site)));
     }
 
+    pub(super) fn doubt(&mut self, site: SiteId) {
+        self.doubted.insert(site);
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.lost_epoch.is_none() && self.configurations.is_empty() && self.doubted.is_empty()
     }

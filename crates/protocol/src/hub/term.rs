@@ -238,15 +238,18 @@ impl Term {
         }
     }
 
-    pub(super) fn tick(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+    pub(super) fn tick(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis, restored: bool) {
         let deaf_ms = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
         if deaf_ms >= GRACE_MS / 2 {
             self.seats.excuse(deaf_ms);
             self.heard_at += deaf_ms;
         }
         if let Some(left_ms) = self.canvass_ms {
-            let mut members = state.members().filter(|(_, member)| !member.removed);
-            if left_ms == 0 || members.all(|(site, _)| self.sessions.contains_key(&site)) {
+            let members = state.members().map(|(site, _)| site).filter(|&site| state.belongs(site));
+            let unheard: Vec<SiteId> = members.filter(|site| !self.sessions.contains_key(site)).collect();
+            if left_ms == 0 || unheard.is_empty() {
+                // They may be the only ones who know what the copy lacks.
+                unheard.into_iter().filter(|_| restored).for_each(|site| self.evidence.doubt(site));
                 self.canvass_ms = None;
                 self.seats.call_for_offers(now);
             }

@@ -8,7 +8,7 @@ use tamsin_transparency::{Hash, verify_consistency};
 
 use super::session::Verdict;
 use super::{Core, Output, Trouble};
-use crate::{Request, SignedConfiguration, SignedHead, Token, Welcome};
+use crate::{Request, Seal, SignedConfiguration, SignedHead, Token, Welcome};
 
 /// All that exposes a ledger which has lost entries, and, with the saved requests, all that recovers it.
 #[derive(Clone, Default)]
@@ -20,6 +20,8 @@ pub struct Memory {
     /// Everyone whom it has ever enrolled. Records alone would not tell of patients who are erased, or who are
     /// only in a backup.
     pub roster: BTreeSet<Token>,
+    /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would know.
+    pub losses: Vec<(Token, Seal)>,
 }
 
 /// Something to keep for good.

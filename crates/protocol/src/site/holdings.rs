@@ -157,6 +157,12 @@ impl Holdings {
         self.doubted.iter().copied().filter(|&token| self.lacks(token, held(token))).collect()
     }
 
+    /// The same patients, each with what was confirmed.
+    pub(super) fn losses(&self, disk: &dyn Disk) -> Vec<(Token, Seal)> {
+        let missing = self.missing(|token| disk.holding(token));
+        missing.into_iter().map(|token| (token, self.confirmed[&token].seal(&self.secret))).collect()
+    }
+
     fn lacks(&self, token: Token, held: Option<Holding>) -> bool {
         self.confirmed.get(&token).is_some_and(|confirmed| held.unwrap_or_default().lacks(confirmed))
     }

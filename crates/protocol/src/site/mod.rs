@@ -23,7 +23,7 @@ use serving::Serving;
 use session::{Session, Verdict};
 
 use crate::{
-    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Request,
+    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Request, Seal,
     SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, Token, Version, Welcome,
 };
 
@@ -66,6 +66,8 @@ pub enum Output {
     Save { head: SignedHead, notes: Vec<Note>, then: Option<(CallId, Outcome)> },
     /// Saves this in place of the last configuration, before any later output is carried out.
     Remember(Arc<SignedConfiguration>),
+    /// Likewise for [`Memory::losses`].
+    RememberLosses(Vec<(Token, Seal)>),
     /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link changes first.
     Recall,
     /// Trains these courses.
@@ -245,6 +247,7 @@ impl Site {
         self.core.records_missing = true;
         if let Link::Open(session) = &mut self.link {
             session.holdings.doubt(tokens);
+            session.losses_saved = false;
         }
     }
 

@@ -22,6 +22,8 @@ pub(super) struct Session {
     history: History,
     courses: Courses,
     removed: bool,
+    /// Whether [`Memory::losses`](super::Memory::losses) has every loss that this session knows of.
+    pub(super) losses_saved: bool,
     pub(super) holdings: Holdings,
     pub(super) enrolment: Option<Enrolment>,
     /// The newest errand that this session has sent.
@@ -59,6 +61,7 @@ impl Session {
             history,
             courses: courses.clone(),
             removed,
+            losses_saved: false,
             holdings,
             enrolment: None,
             errands_sent: 0,
@@ -76,7 +79,12 @@ impl Session {
         session.order(core, last_duty, arrears.to_erase);
         match removed {
             true => session.leave(core),
-            false => session.confirm(core, &arrears.unconfirmed),
+            false => {
+                let losses =
+                    core.memory.losses.iter().map(|(token, seal)| (*token, seal.open(&core.settings.secret)));
+                let news: Vec<_> = losses.chain(arrears.unconfirmed).collect();
+                session.confirm(core, &news);
+            }
         }
         core.records_missing = session.holdings.lacks_records(disk);
         session
@@ -137,6 +145,13 @@ impl Session {
         self.send_enrolment(core);
         self.send_errands(core);
         core.records_missing = self.holdings.lacks_records(disk);
+        if !std::mem::replace(&mut self.losses_saved, true) {
+            let losses = self.holdings.losses(disk);
+            if losses != core.memory.losses {
+                core.memory.losses.clone_from(&losses);
+                core.outputs.push(Output::RememberLosses(losses));
+            }
+        }
         if core.caught_up {
             self.send_offer(core);
             self.send_attestations(core);

@@ -316,7 +316,7 @@ impl State {
 
     /// What the holder of this admission is told, if it is in the ledger.
     pub(crate) fn admitted(&self, admission: Admission) -> Option<Admitted> {
-        let (site, _) = self.members().find(|(_, member)| member.admission == Some(admission))?;
+        let site = self.site_of(&admission.key)?;
         Some(Admitted { site, masked_token_key: self.invitation(&admission.ticket)?.1.masked_token_key })
     }
 

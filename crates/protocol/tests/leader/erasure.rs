@@ -119,7 +119,7 @@ fn a_head_that_the_ledger_lacks_stops_all_leases() {
 #[test]
 fn a_hub_that_has_watched_the_leader_takes_over_before_one_that_has_just_started() {
     let claims_at = |index, pulses| {
-        let mut hub = hub(index, 3, 2);
+        let mut hub = hub(index, 3, 2, false);
         (0..pulses).for_each(|pulse| hub.observe(0, &[], pulse));
         (0..LEASE_MS).find(|&now| hub.draft(now, now).is_some()).unwrap()
     };

@@ -13,7 +13,7 @@ fn recovered_without_the_holder() -> (Script, Hello) {
     let mut lost = Script::founded(2);
     let backup = lost.entries.clone();
     lost.enrol(HOLDER, PATIENT);
-    let mut script = Script::started(2, &backup);
+    let mut script = Script::started(2, &backup, false);
     script.show(lost.memory(BYSTANDER));
     script.pass(LEASE_MS + 500, &[]);
     vouch(&mut script, BYSTANDER, &[HOLDER]);
@@ -46,7 +46,7 @@ fn a_site_that_a_recovery_left_out_holds_everyone_until_it_has_restored_its_rost
 
 #[test]
 fn a_founder_that_has_never_been_heard_may_hold_anyone() {
-    let mut script = Script::started(2, &[]);
+    let mut script = Script::started(2, &[], false);
     script.hello(BYSTANDER, 0, None);
     script.pass(LEASE_MS + 500, &[]);
     vouch(&mut script, BYSTANDER, &[HOLDER]);
@@ -72,7 +72,7 @@ fn a_complete_erasure_opens_again_when_a_holder_turns_up() {
 
 #[test]
 fn a_halt_outlasts_every_lease_even_if_all_vouch_at_once() {
-    let (lost, mut script) = (Script::new(), Script::started(2, &[]));
+    let (lost, mut script) = (Script::new(), Script::started(2, &[], false));
     [HOLDER, BYSTANDER].into_iter().for_each(|site| script.show(lost.memory(site)));
     [HOLDER, BYSTANDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
     script.pass(LEASE_MS - 50, &[]);
@@ -89,7 +89,7 @@ fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
     for decree in [Decree::Remove(SiteId(HOLDER)), Decree::Propose(course), Decree::Switch] {
         assert_eq!(lost.call(BYSTANDER, Call::Govern(decree)), Some(Reply::Done));
     }
-    let mut script = Script::started(2, &[]);
+    let mut script = Script::started(2, &[], false);
     let victim = vec![Request { token: Token([9; 16]), accepted_ms: 1 }];
     script.show(before_its_removal.clone());
     assert_eq!(script.call(HOLDER, Call::RestoreRequests(victim.clone())), None);
@@ -125,4 +125,16 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
         _ => false,
     });
     assert_eq!(Vec::from_iter(heirs.map(|&(site, _)| site)), [HOLDER, 3]);
+}
+
+#[test]
+fn a_hub_that_knows_its_disk_for_a_copy_waits_for_the_sites_that_it_has_not_heard() {
+    let backup = Script::founded(2).entries;
+    for (restored, stage) in [(true, Stage::Fenced), (false, Stage::Complete)] {
+        let mut script = Script::started(2, &backup, restored);
+        script.hello(BYSTANDER, 0, None);
+        script.pass(LEASE_MS + 500, &[]);
+        script.erase();
+        assert_eq!(script.stage(), stage);
+    }
 }

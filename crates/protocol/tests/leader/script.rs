@@ -20,7 +20,7 @@ pub fn recipe() -> Recipe {
     Recipe { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() }
 }
 
-pub fn hub(index: u8, hubs: u8, sites: u16) -> Hub {
+pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
     let charter = Charter {
         origin: "test".into(),
         sites: (1..=sites).map(|site| key(site).verifying_key()).collect(),
@@ -29,7 +29,15 @@ pub fn hub(index: u8, hubs: u8, sites: u16) -> Hub {
     };
     let state = State::new(&charter);
     Hub::new(
-        Settings { index, hubs, run: 0, charter, signer: Box::new(key(99)), quota_bytes: QUOTA_BYTES },
+        Settings {
+            index,
+            hubs,
+            run: 0,
+            charter,
+            signer: Box::new(key(99)),
+            restored,
+            quota_bytes: QUOTA_BYTES,
+        },
         state,
         0,
     )
@@ -60,8 +68,9 @@ impl Script {
     }
 
     /// A hub that starts cold on these entries.
-    pub fn started(sites: u16, entries: &[Entry]) -> Self {
-        let mut script = Self { hub: hub(1, 1, sites), now: 0, said: Vec::new(), entries: entries.to_vec() };
+    pub fn started(sites: u16, entries: &[Entry], restored: bool) -> Self {
+        let mut script =
+            Self { hub: hub(1, 1, sites, restored), now: 0, said: Vec::new(), entries: entries.to_vec() };
         script.hub.observe(0, entries, 0);
         script.write_all();
         script
@@ -69,7 +78,7 @@ impl Script {
 
     /// Every site has been heard, and holds nobody.
     pub fn founded(sites: u16) -> Self {
-        let mut script = Self::started(sites, &[]);
+        let mut script = Self::started(sites, &[], true);
         (1..=sites).for_each(|site| script.hello(site, 0, None));
         (1..=sites).for_each(|site| _ = script.call(site, Call::Vouch { excused: Vec::new() }));
         script

@@ -9,7 +9,8 @@ use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{Node, SiteConfig};
 use tamsin_protocol::{
-    Call, Contribution, Digest, Hello, Lessee, Manifest, Part, ShardHead, SiteId, ToHub, ToSite,
+    Attestation, Attested, Call, Contribution, Digest, Hello, Lessee, Manifest, Part, ShardHead, Signer,
+    SiteId, ToHub, ToSite, Token, Work,
 };
 use tamsin_records::{Format, Labels};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually, load};
@@ -17,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::TAMSIN;
-use crate::support::stays;
+use crate::support::{stays, tamsin};
 
 /// A link to the hub, on which a test says what it likes.
 struct Rogue {
@@ -90,6 +91,25 @@ async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()>
     rogue.outbox.send(ToHub::Call(1, Call::Govern(decree))).await?;
     assert!(rogue.hear(|message| matches!(message, ToSite::Reply(..)).then_some(())).await.is_err());
     load(cluster.site(1), &stays(21)).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removed_hospital_that_attests_what_it_does_not_owe_is_cut_off_and_writes_nothing() -> Result<()> {
+    let cluster = one_honest_site("curvature").await?;
+    tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
+    let config = config(&cluster, 2)?;
+    let mut rogue = Rogue::dial(&cluster, &config.signing_key, 2).await?;
+    let head = rogue
+        .hear(|message| if let ToSite::Welcome(welcome) = message { Some(welcome.head.head) } else { None });
+    let (head, junk) = (head.await?, Token([9; 16]));
+    let signer: Signer = Box::new(config.signing_key.clone());
+    let purges = vec![Attested { tokens: vec![junk], work: Work::Listed(Vec::new()) }];
+    rogue
+        .outbox
+        .send(ToHub::Attest(Attestation::sign(purges, head, config.id, &config.trust.origin, &signer)))
+        .await?;
+    assert!(rogue.hear(|message| matches!(message, ToSite::Attested(_)).then_some(())).await.is_err());
     Ok(())
 }
 

@@ -16,6 +16,7 @@ mod interface;
 mod intruders;
 mod keys;
 mod membership;
+mod recovery;
 mod resharding;
 mod secrecy;
 mod slow_clients;

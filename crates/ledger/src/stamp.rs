@@ -1,11 +1,11 @@
-//! Telling a member's own folder from a copy of it.
+//! Telling a folder from a copy of it.
 //!
 //! Raft is safe only if a member remembers every vote and entry that it acknowledged. A restored copy
 //! has forgotten some, and nothing *in* it can say so. But a copy is made of new files: the stamp is a
 //! file that records its own inode number and birth time, which copying cannot carry over. It survives
 //! crashes and power loss, so a whole cluster still restarts by itself.
 //!
-//! It also holds the hubs' [beats](super::beats), which expose the copies that do keep their inodes.
+//! A member's stamp also holds the hubs' beats, which expose the copies that do keep their inodes.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,15 +30,26 @@ struct Identity {
 
 /// What a member knew when it was stamped.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Stamp {
+pub(crate) struct Stamp {
     /// The latest beat of each hub.
     pub beats: Vec<u64>,
     /// An entry that its write-ahead log had by then.
     pub raft_index: u64,
 }
 
+/// Whether `dir` is the very folder that [`stamp_as_current`] last marked, and so no restored copy.
+pub fn is_stamped_current(dir: &Path) -> bool {
+    read(dir).is_some()
+}
+
+/// Marks `dir` as the one in use. A copy is known for one even if it is written over the original, provided that
+/// this has been called since it was taken.
+pub fn stamp_as_current(dir: &Path) -> Result<(), Error> {
+    renew(dir, Stamp { beats: Vec::new(), raft_index: 0 })
+}
+
 /// What was last [stamped](renew), if `dir` is that very folder.
-pub(super) fn read(dir: &Path) -> Option<Stamp> {
+pub(crate) fn read(dir: &Path) -> Option<Stamp> {
     let path = dir.join(NAME);
     let (stamped, stamp): (Identity, _) = checked::decode(&fs::read(&path).ok()?)?;
     (stamped == identity(&File::open(&path).ok()?).ok()?).then_some(stamp)
@@ -46,7 +57,7 @@ pub(super) fn read(dir: &Path) -> Option<Stamp> {
 
 /// Replaces the stamp with a new file, so that even a restore that overwrites only the files that
 /// differ has to replace it.
-pub(super) fn renew(dir: &Path, stamp: Stamp) -> Result<(), Error> {
+pub(crate) fn renew(dir: &Path, stamp: Stamp) -> Result<(), Error> {
     let draft = dir.join("stamp.draft");
     let write = || {
         let mut file = File::create(&draft)?;
@@ -59,7 +70,7 @@ pub(super) fn renew(dir: &Path, stamp: Stamp) -> Result<(), Error> {
 }
 
 /// Makes sure that this folder's member is never started again.
-pub(super) fn revoke(dir: &Path) -> Result<(), Error> {
+pub(crate) fn revoke(dir: &Path) -> Result<(), Error> {
     match fs::remove_file(dir.join(NAME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.at(dir).and_then(|()| sync(dir)),

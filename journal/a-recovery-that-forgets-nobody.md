@@ -1,0 +1,54 @@
+# A recovery that forgets nobody
+
+## The problem
+
+In 0.1 a recovery put back requests and the patients on each disk, and took that for everything. Runs on real processes showed four wrong answers:
+
+- `recover --without site-3` left that site's roster empty, so erasures completed, with valid certificates, while it held the patient.
+- A patient who had been erased was on no disk, so the new certificate said that nobody had held them.
+- The founding model came back in place of the one that operators had switched to.
+- A removed hospital could halt everyone whenever it ran, and during a halt could erase anyone.
+
+All four have one cause. What the ledger no longer had was read as "there was none", and a site's word was taken for what only a hub's signature can show.
+
+## Options
+
+Weighed on paper; only the last was built.
+
+| option | why not |
+|---|---|
+| Every site keeps the whole ledger, and hubs copy it back | Nothing is rewritten. But sites hold the key to tokens, so it must be sealed from them; it sends every entry 40 times; and a site saves lazily, so the tail still needs a recovery of this kind. |
+| No recovery: found a new federation | The smallest, and it drops acknowledged requests. |
+| No `--without` | One burnt-down hospital stops every bedside prediction for good. |
+| After any cold start, complete nothing until every site is heard | Closes the last window, but a bystander that is down during a restart of a lone hub would hold up all erasures. Kept for the case where the hub knows that its folder is a copy. |
+| **Each thing comes back from whoever can be believed about it** | Chosen. |
+
+## What was chosen
+
+- **A roster is known or it is not.** It is unknown at the founding, after a halt, and when a site shows a head from a lost history. While any is unknown nothing
+  completes. The founding takes the same path as a recovery, so every test runs it.
+- **Sites keep their roster,** erased patients included, and the checksums of records that they lack. Holders therefore survive.
+- **A holder can be added late.** That one rule replaced the handling of "strays" in ordinary sessions: a site that finds any begins a recovery session, which is a
+  small machine of its own. A complete erasure that gains a holder opens again; before, the site purged in silence and the certificate stayed wrong.
+- **Hubs sign the configuration,** and a hello carries it. Nobody is welcomed until all have shown theirs or a lease has passed, so a removed hospital gains nothing by speaking first.
+- **Heads carry an epoch.** Evidence of a loss halts the federation once, so it can be taken from anyone, and a site that returns late disturbs nobody.
+- **A halt lasts a lease,** because a site that is left out may still be serving the lost history.
+- **A removed hospital's requests pass to every member** at its removal, since a recovery will not take them on its word.
+- **Certificates prove whether a recovery lies inside them,** from the epochs in two headers.
+
+The price: a hospital that is left out stops every erasure from completing until it, or its keys, come back.
+
+## What the simulator says
+
+It now admits and removes hospitals, changes the model, recovers short-handed, and has removed hospitals intrude. The old oracle excused every patient whom a rolled-back
+ledger did not list, and every disk for ever once a rollback had no witness. That is gone. What is left is the rule that requests always had: a promise is released when
+every copy of what it rests on is lost at once. That cannot be removed. If all disks are emptied, the federation cannot be told from a new one, and a backup that is
+then put on a machine that is switched off is invisible to any protocol that does not wait for every site on every erasure.
+
+Of the first 150,000 seeds, five failed. Four were the oracle's: three met a `complete` from the remaining window again after a second rollback, and one let go of its witness before
+that site had been heard. One was real: a newcomer whose admission survived, but whose invitation and the reply to it did not, could never learn its number, and so held everyone for ever.
+
+## Wrong guesses
+
+- I first meant to ignore whatever a removed hospital shows. That loses a witness, and needs a second rule for a removal that is itself lost. Epochs made its evidence harmless instead.
+- I took `records_missing` to be no part of this. It lived only in the ledger, so a site that had been wiped last week forgot that too.
