@@ -41,6 +41,8 @@ pub(crate) struct Lineage {
     tallied: Option<Tallied>,
     /// The heads of the last contribution.
     contributed: Vec<ShardHead>,
+    /// How many records it said that the site holds.
+    rows_held: u64,
     /// The patients of [`Self::forget`] of whom something may be left.
     forgetting: BTreeMap<Ticket, Vec<Token>>,
 }
@@ -57,7 +59,7 @@ impl Lineage {
             (Keep::Head, Some(_)) => Box::new(Amend::new(tools.clone(), course.clone(), leftovers)),
             _ => Box::new(Replay::new(tools.clone(), course.clone(), leftovers)),
         };
-        let (running, setbacks, unfinished, tallied, contributed, forgetting) = Default::default();
+        let (running, setbacks, unfinished, tallied, contributed, rows_held, forgetting) = Default::default();
         let mut lineage = Self {
             id,
             course,
@@ -68,6 +70,7 @@ impl Lineage {
             unfinished,
             tallied,
             contributed,
+            rows_held,
             forgetting,
         };
         lineage.unfinished = lineage.shards().filter(|&shard| !lineage.serves_all_of(shard)).collect();
@@ -184,12 +187,13 @@ impl Lineage {
     pub fn contribute(&mut self, now: Moment) -> Contribution {
         while !self.shards().all(|shard| self.update_tally(shard, now)) {}
         self.contributed = self.heads().collect();
+        self.rows_held = self.tools.store.index.read().rows;
         let noise = self.tools.secret.noise(&self.contributed);
         let manifest = Manifest {
             recipe: self.course.recipe.name(),
             shards: self.contributed.clone(),
             rows_serving: self.rows_serving(),
-            rows_held: self.tools.store.index.read().rows,
+            rows_held: self.rows_held,
         };
         Contribution {
             manifest,
@@ -204,7 +208,10 @@ impl Lineage {
 
     /// Whether a contribution would differ from the last.
     pub fn has_news(&self) -> bool {
-        !self.heads().eq(self.contributed.iter().copied())
+        // Records that are found damaged before they are trained change the count and no head.
+        let is_miscounted =
+            || self.trainer.is_current() && self.rows_held != self.tools.store.index.read().rows;
+        !self.heads().eq(self.contributed.iter().copied()) || is_miscounted()
     }
 
     /// Whether each shard has been trained to the end, if only once.

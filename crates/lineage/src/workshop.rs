@@ -138,6 +138,11 @@ impl Workshop {
         self.loader.load(&self.tools, &mut &*self.inbox, patients, Losses::Carry)
     }
 
+    /// Refuses now if a load of any new records would be refused for lack of room.
+    pub fn ensure_room(&self) -> Result<(), Error> {
+        self.tools.store.ensure_room()
+    }
+
     /// As [`Self::load`], and whatever is then still missing of these patients is given up for good.
     pub fn write_off(&self, patients: Vec<Patient>) -> Result<Loaded, Error> {
         self.loader.load(&self.tools, &mut &*self.inbox, patients, Losses::WriteOff)

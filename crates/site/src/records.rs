@@ -69,6 +69,10 @@ impl Site {
         let (mut stored, mut kept) = (0, Vec::new());
         while !patients.is_empty() {
             let tokens: Vec<Token> = patients.keys().copied().take(CALL_TOKENS_MAX).collect();
+            // Enrolments go in the journal, whose reserve is for erasures.
+            if tokens.iter().any(|&token| self.workshop.holding(token).is_none()) {
+                self.workshop.ensure_room()?;
+            }
             let enrolled = match self.run(Errand::Enrol(tokens.clone())).await? {
                 Outcome::Enrolled(enrolled) => enrolled,
                 Outcome::Reply(reply) => return Err(reply.into()),

@@ -155,6 +155,11 @@ impl Store {
         !self.index.read().limping.contains(&token)
     }
 
+    /// Whether every disk has more than its slack.
+    pub fn ensure_room(&self) -> Result<(), Error> {
+        self.folders.ensure_room(1)
+    }
+
     /// Makes the frames of patients who are not suppressed durable, and calls `commit` to put them in the
     /// index or discard them. No purge runs in between, so none can miss them.
     pub fn append<T>(

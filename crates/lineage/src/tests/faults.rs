@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::rig::{Rig, Setup, both_ways, each};
+use super::stepped::Stepped;
 use super::toy::{Person, marked, patient, rows, token};
 use crate::disk::Disk;
 use crate::memory_disk::{BLOCK_BYTES, MemoryDisk};
@@ -380,4 +381,15 @@ fn zeros_that_a_killed_process_never_synced_are_not_trusted() {
         marked(&rig.disk.read_all(segment).unwrap()).all(|person| person != 0)
     });
     assert_eq!(Rig::on(&setup, rig.disk.after_kill(), &[0]).settle(), setup.twin_of(1..20));
+}
+
+#[test]
+fn records_that_rot_before_they_are_trained_stop_counting_as_held() {
+    let mut site = Stepped::holding(&Setup::replayed(1, 1), 0..3);
+    site.load([3], 0);
+    site.erase([]);
+    damage(&site.disk, "/data/records", 3);
+    site.settle();
+    let manifest = &site.contribution.unwrap().manifest;
+    assert_eq!(manifest.rows_held, manifest.rows_serving);
 }
