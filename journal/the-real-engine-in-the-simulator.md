@@ -13,7 +13,7 @@ the reading of a slice and the writing of its checkpoint. The channels by which 
 **The oracle reads bytes.** The tiny learner copies a mark of each patient into its checkpoints. After every change, all files
 are scanned for marks, in both their cached and their synced content, deleted ones too until the folder is synced.
 
-**Cost.** About 17 ms of CPU for a seed, where the stand-in took about 6. 10,000 seeds took 11 s of a 32-core VM that was busy with other
+**Cost.** About 17 ms of CPU for a seed; the stand-in was documented at about 6. 10,000 seeds took 11 s of a 32-core VM that was busy with other
 work, in the test profile: some 3,500 seeds a minute for each core.
 
 **What it found.**
@@ -22,6 +22,7 @@ work, in the test profile: some 3,500 seeds a minute for each core.
 - One seed had a backup from the midst of an erasure, with the records gone and a checkpoint left. The checkpoint was deleted at
   the start, but the folder was never synced, so a power cut could have brought it back. A site now sweeps durably before it catches up.
 - Two seeds of 10,000 had a workshop call itself idle while the records of a failed load were still waiting to be removed.
+- Two of 40,000 had records rot before they were trained. No head changed, so the site went on saying that it held them.
 
 **What it leaves out.** The races within `runner.rs` and `inbox.rs`, and between a load and the foreman, since a simulated load
 is one step. The threaded tests in `lineage/src/tests` cover those.

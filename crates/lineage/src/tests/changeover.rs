@@ -1,7 +1,8 @@
 //! A new layout or a candidate recipe, trained beside the lineage that serves.
 
 use super::rig::{Rig, Setup, both_ways};
-use super::toy::Toy;
+use super::toy::{Toy, marked};
+use crate::Disk;
 
 #[test]
 fn the_old_layout_serves_and_erases_until_the_new_one_is_whole() {
@@ -14,10 +15,19 @@ fn the_old_layout_serves_and_erases_until_the_new_one_is_whole() {
             rig = Rig::open(&new, rig.disk.after_kill()).unwrap();
         }
         rig.log.lock().contributions.clear();
+        let checkpoints_of_erased = || {
+            let files = rig.disk.paths("/data/checkpoints");
+            files
+                .iter()
+                .filter(|file| marked(&rig.disk.read_all(file).unwrap()).any(|it| it == erased))
+                .count()
+        };
+        let before = checkpoints_of_erased();
         old.toy.stop_at(&[slow]);
         rig.workshop.follow(new.course.clone(), None);
         rig.erase(&[]);
         rig.until("the new lineage is held up", || old.toy.has_stopped_at(slow));
+        rig.until("it has something to retire", || checkpoints_of_erased() > before);
 
         rig.erase(&[erased]);
         let purge = rig.purge_of(erased);
