@@ -68,7 +68,18 @@ impl<'a> History<'a> {
         }
         history.outages.sort_by_key(|outage| outage.span.0);
         history.changes.sort_by_key(|(span, _)| span.0);
+        history.holders_keep_requests();
         history
+    }
+
+    /// A holder has heard of a request by the time that it is complete. One that is removed puts nothing back.
+    fn holders_keep_requests(&mut self) {
+        for (&patient, &id) in &self.ids {
+            let since = self.knowledge.first(id, State::Complete);
+            let holders: Vec<_> =
+                self.certain_holders(patient).filter(|&site| !self.is_removed(site, NEVER)).collect();
+            holders.into_iter().for_each(|site| self.knowledge.kept_by(id, site, since));
+        }
     }
 
     fn learn(&mut self, site: Site, span: Span, exchange: &'a Exchange) {
@@ -79,7 +90,7 @@ impl<'a> History<'a> {
                 let Reply::Ok(receipts) = reply else { return };
                 for (&patient, receipt) in patients.iter().zip(receipts) {
                     self.ids.entry(patient).or_insert(receipt.id);
-                    self.knowledge.acknowledge(receipt.id, site, span);
+                    self.knowledge.kept_by(receipt.id, site, span.0);
                     self.see(Sighting { site, span, id: receipt.id, state: Some(receipt.state) });
                 }
             }

@@ -14,8 +14,8 @@ pub(super) struct Knowledge<'a> {
     pub rollbacks: Vec<&'a Rollback>,
     /// When a reply first showed the erasure in the state or beyond it, for each number of earlier rollbacks.
     reached: HashMap<(Token, State), Vec<Micros>>,
-    /// The sites that acknowledged each request, and when they had.
-    takers: HashMap<Token, Vec<(Site, Micros)>>,
+    /// The sites that are known to keep a copy of each request, and since when.
+    keepers: HashMap<Token, Vec<(Site, Micros)>>,
 }
 
 impl<'a> Knowledge<'a> {
@@ -24,8 +24,8 @@ impl<'a> Knowledge<'a> {
         Self { rollbacks, ..Self::default() }
     }
 
-    pub(super) fn acknowledge(&mut self, id: Token, site: Site, span: Span) {
-        self.takers.entry(id).or_default().push((site, span.0));
+    pub(super) fn kept_by(&mut self, id: Token, site: Site, since: Micros) {
+        self.keepers.entry(id).or_default().push((site, since));
     }
 
     pub(super) fn learn(&mut self, id: Token, state: State, span: Span) {
@@ -40,12 +40,12 @@ impl<'a> Knowledge<'a> {
     }
 
     /// Whether what `state` promises must be true throughout `span`. A rollback excuses nothing, unless the
-    /// recovery left out the only site that took the request. That site brings the request back, to start afresh.
+    /// recovery left out the only site with a copy of the request. That site brings the request back, to start afresh.
     pub(super) fn binds(&self, id: Token, state: State, span: Span) -> bool {
         self.is_known(id, state, span, |rollback| {
             let Some((absent, back)) = rollback.without else { return false };
-            let mut takers = self.takers.get(&id).into_iter().flatten().filter(|(_, at)| *at < rollback.at);
-            takers.all(|(site, _)| *site == absent) && (state > State::Accepted || span.0 < back.1)
+            let mut keepers = self.keepers.get(&id).into_iter().flatten().filter(|(_, at)| *at < rollback.at);
+            keepers.all(|(site, _)| *site == absent) && (state > State::Accepted || span.0 < back.1)
         })
     }
 

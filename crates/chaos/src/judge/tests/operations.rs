@@ -42,12 +42,15 @@ fn a_rollback_excuses_no_forgotten_request_and_no_erased_patient() {
 }
 
 #[test]
-fn a_request_that_only_an_absent_site_took_is_missing_only_until_it_is_back() {
-    check(&[], &[rollback(0, Some(2)), lookup(80, None), predict(2, 80, 1, 0.1)], &[]);
-    check(&[], &[rollback(0, Some(2)), lookup(94, None)], &[Promise::Durable]);
-    check(&[], &[rollback(0, Some(1)), lookup(80, None)], &[Promise::Durable]);
-    check(&[], &[rollback(25, Some(2)), lookup(80, None)], &[Promise::Durable]);
-    check(&[], &[rollback(0, Some(2)), erase(76, patient(), ID), lookup(80, None)], &[Promise::Durable]);
+fn a_request_that_only_an_absent_site_has_is_missing_only_until_it_is_back() {
+    // Site 2 took it. Until it is complete, its holder may not have heard of it.
+    let open = [lookup(60, Some("complete")), certified(&[1], 1)];
+    check(&open, &[rollback(0, Some(2)), lookup(80, None), predict(2, 80, 1, 0.1)], &[]);
+    check(&[], &[rollback(0, Some(2)), lookup(80, None)], &[Promise::Durable]);
+    check(&open, &[rollback(0, Some(2)), lookup(94, None)], &[Promise::Durable]);
+    check(&open, &[rollback(0, Some(1)), lookup(80, None)], &[Promise::Durable]);
+    check(&open, &[rollback(25, Some(2)), lookup(80, None)], &[Promise::Durable]);
+    check(&open, &[rollback(0, Some(2)), erase(76, patient(), ID), lookup(80, None)], &[Promise::Durable]);
 }
 
 #[test]
