@@ -51,4 +51,6 @@ that site had been heard. One was real: a newcomer whose admission survived, but
 ## Wrong guesses
 
 - I first meant to ignore whatever a removed hospital shows. That loses a witness, and needs a second rule for a removal that is itself lost. Epochs made its evidence harmless instead.
+- A halt stopped all serving, so I took the leader's version for gone. It was still in memory, and was handed out again when the halt ended, though the lost entries had fenced a patient in it.
+- A head travels ahead of the duty that it announces. A holder whose link broke between the two never got its copy of the request, so every welcome now repeats what is still owed.
 - I took `records_missing` to be no part of this. It lived only in the ledger, so a site that had been wiped last week forgot that too.

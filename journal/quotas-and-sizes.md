@@ -15,6 +15,7 @@ again for ever, and a version of 60 sites at 16,384 shards would have passed the
 | manifests | Events of their own, in as many entries as they need, before the version. | Seating fewer sites in a version, which would shrink the model after each takeover. |
 | all that a site causes | 256 MiB a day, a patient counting for what a hub keeps of one. Loads stop at three quarters. | A share of each entry alone: fair, but it fills a hub as fast. |
 | an entry | Manifests, attestations and calls get 2 MiB each, and sites take turns within each. | One budget, which attestations used first. |
+| the leader's time | One write answers 64 surveys at most, and a site that says hello again and again waits for its welcomes. | Counting a question by its own three bytes, which let one site have a thousand answered between two writes. |
 | a hub's queues | Bounded in bytes for each link or site: unread messages, calls, held queries, proofs, unsent replies. | Bounds in items for all sites together, which one site could use up. |
 
 The quota is 37 times the 45,000 requests a day that the whole network is designed for. It lives in the leader's memory, so a takeover refills it; no site can cause one.

@@ -78,10 +78,7 @@ impl Draft<'_> {
                 self.charge(quotas, site, Event::Confirm { site, seals }, Priority::Vital)
             }
             Call::Govern(decree) => self.govern(quotas, site, decree),
-            Call::Vouch { excused } => {
-                self.vouch(site, &excused);
-                Ok(())
-            }
+            Call::Vouch { excused } => self.vouch(quotas, site, &excused),
         };
         Promise::Reply(id, outcome.err().unwrap_or(Reply::Done))
     }
@@ -160,16 +157,19 @@ impl Draft<'_> {
         self.charge(quotas, site, Event::Enrol { site, tokens, commitment }, priority)
     }
 
-    fn vouch(&mut self, site: SiteId, excused: &[SiteId]) {
+    fn vouch(&mut self, quotas: &mut Quotas, site: SiteId, excused: &[SiteId]) -> Outcome {
         let state = self.state;
-        if self.vouching.insert(site) && !state.knows_roster(site) {
-            self.events.push(Event::Vouch { site });
+        if !self.vouching.contains(&site) && !state.knows_roster(site) {
+            // Whoever has a lost head can have itself doubted, and vouch again, as often as it likes.
+            self.charge(quotas, site, Event::Vouch { site }, Priority::Vital)?;
+            self.vouching.insert(site);
         }
         // A removed hospital has no say over others.
         for other in state.awaited().filter(|other| state.belongs(site) && excused.contains(other)) {
             self.events.push(Event::Excuse { site: other });
             self.sealed = true;
         }
+        Ok(())
     }
 
     fn govern(&mut self, quotas: &mut Quotas, site: SiteId, decree: Decree) -> Outcome {

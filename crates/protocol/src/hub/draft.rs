@@ -5,14 +5,16 @@ use std::collections::BTreeSet;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::term::{Session, Term};
 use crate::{
-    Admission, CallId, Denial, Event, Hello, Lessee, Millis, Query, Reply, SiteId, State, Token,
-    encoded_bytes,
+    Admission, Call, CallId, Denial, Event, Hello, Lessee, Millis, Query, Reply, SiteId, State, Token,
+    Wanted, encoded_bytes,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
 const PULSE_MS: Millis = 150;
 /// Manifests, attestations and calls each get about this much of an entry, so that none can crowd out another.
 const SHARE_BYTES: usize = 2 << 20;
+/// One write answers at most this many questions that take a pass over many erasures, or a read of the disk.
+const SURVEYS_MAX: usize = 64;
 
 /// What a session is owed once the write in flight succeeds.
 pub(super) enum Promise {
@@ -54,8 +56,8 @@ impl Term {
             if self.evidence.may_resume(state, now) {
                 return Some(vec![Event::Resume]);
             }
-            let hellos =
-                self.sessions.values_mut().filter_map(|session| Some((session.link, session.hello.take()?)));
+            let due = self.sessions.iter_mut().filter(|&(&site, _)| self.welcomes.is_due(now, site));
+            let hellos = due.filter_map(|(_, session)| Some((session.link, session.hello.take()?)));
             self.promises.extend(hellos.map(|(link, hello)| (link, Promise::Welcome(hello))));
         }
         if trusted {
@@ -104,8 +106,7 @@ impl Term {
                 let Some((id, call, call_bytes)) = has_room.then(|| session.calls.pop()).flatten() else {
                     return false;
                 };
-                // A question adds nothing to the entry, but answering it takes as long.
-                bytes += call_bytes;
+                bytes += call_bytes + answering_bytes(draft.state, session.lessee.site, &call);
                 let promise = draft.call(&mut self.quotas, session.lessee.site, id, call);
                 self.promises.push((session.link, promise));
                 true
@@ -128,6 +129,24 @@ impl Term {
             }
         }
         draft.events.extend(expired.into_iter().map(Event::Lapse));
+    }
+}
+
+/// A question adds nothing to the entry, but answering it holds the leader as long as writing about this much.
+fn answering_bytes(state: &State, site: SiteId, call: &Call) -> usize {
+    match call {
+        Call::Query(Query::Proof(Wanted::Extract { .. })) => {
+            state.member(site).map_or(0, |member| member.roster.len() * size_of::<Token>())
+        }
+        Call::Query(
+            Query::Backlog
+            | Query::Network
+            | Query::Page { .. }
+            | Query::Feed { .. }
+            | Query::Received { .. }
+            | Query::Contribution(_),
+        ) => SHARE_BYTES / SURVEYS_MAX,
+        _ => 0,
     }
 }
 

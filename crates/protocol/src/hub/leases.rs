@@ -40,7 +40,9 @@ impl Leases {
         self.accounts.entry(lessee).or_default().granted_at = now;
     }
 
-    pub(super) fn cosign(&mut self, lessee: Lessee, cosigned: SignedHead) {
+    pub(super) fn cosign(&mut self, state: &State, lessee: Lessee, cosigned: SignedHead) {
+        // An earlier run that never joined will never lapse either.
+        self.accounts.retain(|other, _| other.site != lessee.site || state.lessees().contains(other));
         self.accounts.entry(lessee).or_default().cosigned = Some(cosigned);
     }
 
@@ -73,5 +75,23 @@ impl Leases {
     fn in_ledger(&self, state: &State) -> impl Iterator<Item = (Lessee, &Account)> {
         let accounts = self.accounts.iter().map(|(&lessee, account)| (lessee, account));
         accounts.filter(|(lessee, _)| state.lessees().contains(lessee))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Charter, Course, Layout, Recipe, SiteId};
+
+    #[test]
+    fn runs_that_cosign_and_never_ask_for_a_lease_do_not_pile_up() {
+        let recipe =
+            Recipe { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() };
+        let course = Course { recipe, layout: Layout { shards: 1, slices: 1 } };
+        let state = State::new(&Charter { origin: "test".into(), sites: Vec::new(), course, lease_ms: 1 });
+        let cosigned = SignedHead { head: state.head(), signature: [0; 64].into() };
+        let mut leases = Leases::inherit(&state, 0);
+        (0..100).for_each(|run| leases.cosign(&state, Lessee { site: SiteId(1), run }, cosigned));
+        assert_eq!(leases.accounts.len(), 1);
     }
 }

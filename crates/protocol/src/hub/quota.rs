@@ -52,6 +52,28 @@ impl Quotas {
     }
 }
 
+/// A welcome lists a site's whole roster, and the leader does nothing else meanwhile. A site that says hello again
+/// and again therefore waits, for about ten times as long as its welcomes took.
+#[derive(Default)]
+pub(super) struct Welcomes {
+    repaid_at: BTreeMap<SiteId, Millis>,
+}
+
+impl Welcomes {
+    const PATIENTS_PER_MS: usize = 500;
+    /// No one welcome costs more than this either, so the two that a recovery needs never wait.
+    const CREDIT_MS: Millis = 10_000;
+
+    pub(super) fn is_due(&self, now: Millis, site: SiteId) -> bool {
+        self.repaid_at.get(&site).is_none_or(|&repaid_at| repaid_at <= now + Self::CREDIT_MS)
+    }
+
+    pub(super) fn charge(&mut self, now: Millis, site: SiteId, patients: usize) {
+        let repaid_at = self.repaid_at.entry(site).or_default();
+        *repaid_at = now.max(*repaid_at) + Self::CREDIT_MS.min((patients / Self::PATIENTS_PER_MS) as Millis);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -8,7 +8,7 @@ use ed25519_dalek::VerifyingKey;
 use super::calls::Calls;
 use super::draft::Promise;
 use super::leases::Leases;
-use super::quota::{Priority, Quotas};
+use super::quota::{Priority, Quotas, Welcomes};
 use super::recovery::Evidence;
 use super::roll::{Roll, Rolls};
 use super::seats::Seats;
@@ -65,6 +65,7 @@ pub(super) struct Term {
     pub(super) applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
     pub(super) evidence: Evidence,
     pub(super) quotas: Quotas,
+    pub(super) welcomes: Welcomes,
     pub(super) leases: Leases,
     pub(super) seats: Seats,
     rolls: Rolls,
@@ -90,6 +91,7 @@ impl Term {
             applicants: BTreeMap::new(),
             evidence: Evidence::new(now),
             quotas: Quotas::new(quota_bytes),
+            welcomes: Welcomes::default(),
             leases: Leases::inherit(state, now),
             seats: Seats::new(state, now),
             rolls: Rolls::default(),
@@ -119,9 +121,10 @@ impl Term {
         now >= self.heard_at + for_ms
     }
 
-    /// Whether the ledger may be acted on, as far as this hub can tell.
+    /// Whether the ledger may be acted on, as far as it says itself. Evidence is written ahead of all else, so
+    /// it need stop nothing here, where a site could stop everything by showing it again and again.
     pub(super) fn is_trusted(&self, state: &State) -> bool {
-        !self.is_canvassing() && !state.is_halted() && self.evidence.is_empty()
+        !self.is_canvassing() && !state.is_halted()
     }
 
     pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
@@ -207,7 +210,7 @@ impl Term {
             ToHub::Cosign(cosigned) => {
                 let possible = state.contains(&cosigned.head) && cosigned.head.floor <= state.floor();
                 if possible {
-                    self.leases.cosign(session.lessee, cosigned);
+                    self.leases.cosign(state, session.lessee, cosigned);
                 }
                 possible
             }
@@ -344,9 +347,7 @@ impl Term {
                 }
                 self.tell_version(state, outputs, *site);
             }
-            Event::Govern { decree: Decree::Propose(_) | Decree::Abandon | Decree::Switch, .. } => {
-                self.seats.call_for_offers(now);
-            }
+            Event::Govern { decree: Decree::Switch, .. } => self.seats.call_for_offers(now),
             // Sessions from either side of these know the wrong things.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
                 let stale = self.sessions.values().filter(|session| session.is_welcome());
@@ -355,6 +356,8 @@ impl Term {
                 self.seats.call_for_offers(now);
                 if matches!(event, Event::Halt { .. }) {
                     self.evidence.halted(now);
+                    // The version and the offers may owe something to patients whom the lost entries had fenced.
+                    self.seats = Seats::new(state, now);
                 }
             }
             _ => {}
@@ -377,7 +380,7 @@ impl Term {
         };
         let message = match promise {
             Promise::Greet | Promise::Decision(_) => return,
-            Promise::Welcome(hello) => return self.welcome(state, outputs, link, &hello),
+            Promise::Welcome(hello) => return self.welcome(state, outputs, now, link, &hello),
             Promise::Answer(id, query) => return outputs.push(Output::Answer(link, site, id, query)),
             Promise::Grant(lessee, asked_at) => {
                 self.leases.grant(lessee, now);
@@ -392,7 +395,14 @@ impl Term {
         self.tell(state, outputs, site, message);
     }
 
-    fn welcome(&mut self, state: &State, outputs: &mut Vec<Output>, link: LinkId, hello: &Hello) {
+    fn welcome(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        link: LinkId,
+        hello: &Hello,
+    ) {
         let site = hello.lessee.site;
         let known = hello.head.map(|signed| signed.head);
         let (diverged, removed) = (known.is_some_and(|head| !state.contains(&head)), !state.belongs(site));
@@ -417,6 +427,8 @@ impl Term {
             roster: state.listings(site),
             requests: if removed { Vec::new() } else { state.requests_since(known, site) },
         };
+        let searched = if removed { 0 } else { state.erasures_since(known).count() };
+        self.welcomes.charge(now, site, welcome.roster.len() + searched);
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
         self.tell_version(state, outputs, site);
     }

@@ -219,6 +219,11 @@ impl Erasures {
         }
     }
 
+    /// The erasures that name `site`, and that it has not attested.
+    pub(super) fn owed_by(&self, site: SiteId) -> impl Iterator<Item = (Token, Erasure)> {
+        self.duties.get(&site).into_iter().flat_map(|duties| &duties.owed).map(|&index| self.all[index])
+    }
+
     /// The sites that have not vouched for their rosters: since the founding, or since the ledger lost entries.
     pub fn unknown_rosters(&self) -> &BTreeSet<SiteId> {
         &self.unknown_rosters

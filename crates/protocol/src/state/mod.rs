@@ -401,19 +401,28 @@ impl State {
         Some(seats.collect())
     }
 
-    /// The requests that `site` should keep and may not have, if it has all up to `position`: those that it took,
-    /// those whose patient it has held, and those that removed hospitals took.
+    /// The requests that `site` should keep and may not have, if it has seen the head at `position`: those that it
+    /// took, those whose patient it has held, and those that removed hospitals took.
+    ///
+    /// A head travels ahead of what its entry says, and a link can break between the two. So what the site has yet
+    /// to attest is always among them, however old.
     pub fn requests_since(&self, position: Position, site: SiteId) -> Vec<Request> {
         let holds = |token: &Token| self.member(site).is_some_and(|member| member.roster.contains(&token.0));
-        let may_inherit = self.configured_at() > position && self.members.iter().any(|member| member.removed);
-        let all = self.erasures.all().iter().rev();
-        let wanted = all.take_while(|(_, erasure)| may_inherit || erasure.accepted > position).filter(
-            |(token, erasure)| {
-                !self.belongs(erasure.taken_at)
-                    || (erasure.accepted > position && (erasure.taken_at == site || holds(token)))
-            },
-        );
+        let news = self.erasures_since(position).filter(|(token, erasure)| {
+            !self.belongs(erasure.taken_at)
+                || (erasure.accepted > position && (erasure.taken_at == site || holds(token)))
+        });
+        let owed = self.erasures.owed_by(site).filter(|(_, erasure)| erasure.accepted <= position);
+        let wanted = news.chain(owed).unique_by(|&(token, _)| token);
         wanted.map(|(token, erasure)| Request { token, accepted_ms: erasure.accepted_ms }).collect()
+    }
+
+    /// The erasures that may be news to a site that has seen the head at `position`, newest first.
+    pub(crate) fn erasures_since(&self, position: Position) -> impl Iterator<Item = (Token, Erasure)> {
+        let may_inherit =
+            self.configured_at() >= position && self.members.iter().any(|member| member.removed);
+        let all = self.erasures.all().iter().rev();
+        all.take_while(move |(_, erasure)| may_inherit || erasure.accepted > position)
     }
 
     /// The requests that `site` took.

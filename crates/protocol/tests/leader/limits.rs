@@ -1,6 +1,6 @@
 //! No site can fill the ledger, or crowd out another, and nothing legal is too large.
 
-use tamsin_protocol::hub::CALL_TOKENS_MAX;
+use tamsin_protocol::hub::{CALL_TOKENS_MAX, Output};
 use tamsin_protocol::*;
 
 use crate::script::*;
@@ -135,4 +135,62 @@ fn purges_of_any_size_are_attested_in_batches_that_the_hub_takes() {
     let expected =
         purges.into_iter().flat_map(|purge| leaves(&purge.tokens, Work::Listed(purge.retirements).digest()));
     assert!(attested.flat_map(|purge| leaves(&purge.tokens, purge.work.digest())).eq(expected));
+}
+
+#[test]
+fn a_member_cannot_hold_the_leader_with_questions_that_are_short_to_ask_and_long_to_answer() {
+    let mut script = Script::new();
+    for batch in 0..3 {
+        let tokens = tokens(batch, CALL_TOKENS_MAX);
+        script.call(HOLDER, Call::Enrol { commitment: script.commitment(HOLDER, &tokens), tokens });
+    }
+    let extract = Query::Proof(Wanted::Extract { nonce: Digest::default() });
+    for (query, most) in [(Query::Network, 64), (extract, 1)] {
+        (0..1_000)
+            .for_each(|id| script.hub.receive(script.now, 1, ToHub::Call(id, Call::Query(query.clone()))));
+        script.hub.draft(script.now, script.now).unwrap();
+        script.hub.written(script.now);
+        let answers =
+            script.hub.take_outputs().iter().filter(|out| matches!(out, Output::Answer(..))).count();
+        assert!((1..=most).contains(&answers), "{answers} of {query:?} after one write");
+        script.write_all();
+    }
+}
+
+#[test]
+fn a_removed_hospital_cannot_keep_the_leader_busy_with_listing_its_roster() {
+    let mut script = Script::new();
+    for batch in 0..4 {
+        let tokens = tokens(batch, CALL_TOKENS_MAX);
+        script.call(HOLDER, Call::Enrol { commitment: script.commitment(HOLDER, &tokens), tokens });
+    }
+    script.call(BYSTANDER, Call::Govern(Decree::Remove(SiteId(HOLDER))));
+    let is_welcomed =
+        |script: &mut Script| script.said.drain(..).any(|said| matches!(said, (HOLDER, ToSite::Welcome(_))));
+    let welcomed = (0..100).filter(|_| {
+        script.hello(HOLDER, 0, None);
+        is_welcomed(&mut script)
+    });
+    assert!((3..30).contains(&welcomed.count()));
+    script.pass(1_000, &[BYSTANDER]);
+    assert!(is_welcomed(&mut script), "it must still be able to attest");
+}
+
+#[test]
+fn a_member_cannot_hold_up_versions_by_proposing_candidates() {
+    let mut script = Script::new();
+    script.enrol(BYSTANDER, Token([9; 16]));
+    script.call(BYSTANDER, Call::Erase(vec![Token([9; 16])]));
+    script.offer(BYSTANDER, script.hub.state().position(), "clean");
+    let course = Course { recipe: Recipe { seed: 1, ..recipe() }, layout: Layout { shards: 1, slices: 1 } };
+    // It keeps its seat, and leaves the leader with no offer that could fill it.
+    script.call(BYSTANDER, Call::Govern(Decree::Propose(course.clone())));
+    script.offer(BYSTANDER, 0, "stale");
+    let duty = script.erase();
+    script.offer(HOLDER, duty, "clean");
+    for _ in 0..30 {
+        script.call(BYSTANDER, Call::Govern(Decree::Propose(course.clone())));
+        script.pass(1_000, &[HOLDER, BYSTANDER]);
+    }
+    assert_eq!(script.stage(), Stage::Fenced);
 }

@@ -138,3 +138,108 @@ fn a_hub_that_knows_its_disk_for_a_copy_waits_for_the_sites_that_it_has_not_hear
         assert_eq!(script.stage(), stage);
     }
 }
+
+/// The requests in the welcome of a site that has seen the newest head.
+fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Token> {
+    script.said.clear();
+    script.hello(site, 0, Some(script.head(99)));
+    let welcome = script.said.iter().find_map(|said| match said {
+        (_, ToSite::Welcome(welcome)) => Some(welcome),
+        _ => None,
+    });
+    welcome.unwrap().requests.iter().map(|request| request.token).collect()
+}
+
+#[test]
+fn a_holder_gets_its_copy_of_a_request_even_if_its_link_broke_between_the_head_and_the_duty() {
+    let mut script = Script::new();
+    script.erase();
+    assert_eq!(requests_in_welcome(&mut script, HOLDER), [PATIENT]);
+}
+
+#[test]
+fn a_holder_that_is_away_when_a_halt_ends_gets_its_copy_of_the_restored_requests() {
+    let (lost, mut script) = (Script::new(), Script::started(2, &[], false));
+    [HOLDER, BYSTANDER].into_iter().for_each(|site| script.show(lost.memory(site)));
+    script.call(BYSTANDER, Call::RestoreRequests(vec![Request { token: PATIENT, accepted_ms: 1 }]));
+    script.restore(HOLDER, PATIENT);
+    [BYSTANDER, HOLDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
+    script.hub.disconnect(HOLDER.into());
+    script.pass(LEASE_MS + 500, &[]);
+    assert_eq!(requests_in_welcome(&mut script, HOLDER), [PATIENT]);
+}
+
+#[test]
+fn members_inherit_the_requests_of_a_hospital_whose_removal_comes_back_late() {
+    let mut lost = Script::founded(3);
+    lost.erase();
+    let mut script = Script::started(3, &lost.entries, false);
+    lost.call(HOLDER, Call::Govern(Decree::Remove(SiteId(BYSTANDER))));
+    script.hello(3, 0, None);
+    script.pass(LEASE_MS + 500, &[]);
+    script.show(lost.memory(HOLDER));
+    assert!(!script.hub.state().belongs(SiteId(BYSTANDER)));
+    assert_eq!(requests_in_welcome(&mut script, 3), [PATIENT]);
+}
+
+#[test]
+fn a_member_that_keeps_showing_a_lost_head_holds_up_no_version() {
+    let (mut script, memory) = recovered_without_the_holder();
+    script.enrol(BYSTANDER, PATIENT);
+    script.offer(BYSTANDER, 0, "with the patient");
+    script.pass(1_000, &[BYSTANDER]);
+    script.hub.receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
+    // A hello arrives before each of the leader's turns.
+    for link in 100..2_000 {
+        script.now += 20;
+        script.hub.connect(link, key(HOLDER).verifying_key());
+        script.hub.receive(script.now, link, ToHub::Hello(memory.clone()));
+        script.hub.receive(script.now, 2, ToHub::Ping);
+        script.write_once();
+    }
+    assert_eq!(script.stage(), Stage::Fenced);
+}
+
+#[test]
+fn a_member_pays_for_vouching_again_and_again() {
+    let (mut script, memory) = recovered_without_the_holder();
+    script.show(memory.clone());
+    // It spends all that it has.
+    let mut numbers = (1 << 64..).map(|number: u128| Token(number.to_le_bytes()));
+    for count in [50_000, 5_000, 500, 50, 5, 1] {
+        let mut erase = || script.call(HOLDER, Call::Erase(numbers.by_ref().take(count).collect()));
+        while matches!(erase(), Some(Reply::Accepted(_))) {}
+    }
+    let before = script.entries.len();
+    for _ in 0..20 {
+        script.show(Hello { recovering: true, ..memory.clone() });
+        vouch(&mut script, HOLDER, &[]);
+    }
+    assert!(script.entries.len() <= before + 4, "{} entries", script.entries.len() - before);
+}
+
+#[test]
+fn no_version_from_before_a_halt_is_served_after_it() {
+    // The patient is fenced while the holder is down. That is lost, and the holder's contribution serves again.
+    let (mut lost, mut script) = (Script::new(), Script::new());
+    lost.erase();
+    lost.pass(2 * LEASE_MS, &[BYSTANDER]);
+    assert_eq!(lost.stage(), Stage::Fenced);
+    script.show(lost.memory(BYSTANDER));
+    script.call(BYSTANDER, Call::RestoreRequests(vec![Request { token: PATIENT, accepted_ms: 1 }]));
+    script.hello(HOLDER, 0, None);
+    [HOLDER, BYSTANDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
+    script.pass(LEASE_MS, &[HOLDER, BYSTANDER]);
+    assert!(!script.hub.state().is_halted());
+
+    let resumed = script.hub.state().position();
+    script.said.clear();
+    [HOLDER, BYSTANDER].into_iter().for_each(|site| script.hello(site, 0, None));
+    script.offer(HOLDER, script.hub.state().erasures().last_duty(SiteId(HOLDER)), "clean");
+    script.offer(BYSTANDER, 0, "without");
+    let positions = script.said.iter().filter_map(|said| match said {
+        (_, ToSite::Version { version, .. }) => Some(version.position),
+        _ => None,
+    });
+    assert!(positions.min().unwrap() > resumed);
+}

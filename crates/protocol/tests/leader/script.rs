@@ -85,27 +85,29 @@ impl Script {
     }
 
     pub fn write_all(&mut self) {
-        loop {
-            let write = self.hub.draft(self.now, self.now);
-            if let Some(Write::Append(_, entry)) = &write {
-                self.entries.push(entry.clone());
-            }
-            if write.is_some() {
-                self.hub.written(self.now);
-            }
-            let outputs = self.hub.take_outputs();
-            if write.is_none() && outputs.is_empty() {
-                return;
-            }
-            for output in outputs {
-                match output {
-                    Output::Send(link, message) => self.said.push((link as u16, message)),
-                    Output::Merge(merge) => self.hub.merged(merge.id, Vec::new()),
-                    Output::Close(link) => self.hub.disconnect(link),
-                    Output::Answer(..) => {}
-                }
+        while self.write_once() {}
+    }
+
+    /// One turn of the leader. Returns whether it did anything.
+    pub fn write_once(&mut self) -> bool {
+        let write = self.hub.draft(self.now, self.now);
+        if let Some(Write::Append(_, entry)) = &write {
+            self.entries.push(entry.clone());
+        }
+        if write.is_some() {
+            self.hub.written(self.now);
+        }
+        let outputs = self.hub.take_outputs();
+        let was_busy = write.is_some() || !outputs.is_empty();
+        for output in outputs {
+            match output {
+                Output::Send(link, message) => self.said.push((link as u16, message)),
+                Output::Merge(merge) => self.hub.merged(merge.id, Vec::new()),
+                Output::Close(link) => self.hub.disconnect(link),
+                Output::Answer(..) => {}
             }
         }
+        was_busy
     }
 
     pub fn say(&mut self, site: u16, message: ToHub) {
