@@ -133,7 +133,9 @@ impl Lineage {
             Job::then(move || {
                 let store = |checkpoint: Checkpoint| {
                     let is_wanted = checkpoint.length_bytes() >= store_from_bytes && stop.check().is_ok();
-                    Made { stored: is_wanted.then(|| tools.vault.store(&checkpoint)), checkpoint }
+                    // No purge would find a file that was written beneath a mount point.
+                    let write = || tools.store.ensure_present().and_then(|()| tools.vault.store(&checkpoint));
+                    Made { stored: is_wanted.then(write), checkpoint }
                 };
                 Outcome::Trained { lineage, shard, made: checkpoint.map(store) }.into()
             })

@@ -85,7 +85,8 @@ impl Sweeper {
                 tracing::warn!(%error, "cannot note which checkpoints were retired");
                 if error.is_disk_full() { Ok(()) } else { Err(error) }
             });
-            let deleted = match noted {
+            // On a disk that is not mounted, every deletion would seem to succeed.
+            let deleted = match tools.store.ensure_present().and(noted) {
                 Ok(()) => tools.vault.delete(trash),
                 Err(error) => {
                     tools.vault.put_back(trash);

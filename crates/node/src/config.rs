@@ -15,7 +15,7 @@ use crate::access::Gate;
 use crate::checksums::Checksums;
 use crate::error::require_match;
 use crate::settings::{self, Webhook};
-use crate::{Error, Terms, TokenKey, Trust, files, keys, owner, tls};
+use crate::{Error, Terms, TokenKey, Trust, files, keys, mirror, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
 const DEFAULT_MAX_THREADS: usize = 4;
@@ -99,13 +99,15 @@ impl SiteConfig {
         }
     }
 
-    /// Refuses data that another node wrote, and marks the rest as this site's. Call it before writing any.
+    /// Refuses data that another node wrote, and a mirror whose disk is not mounted. Marks the rest as this
+    /// site's. Call it before writing any.
     pub fn claim_data(&self) -> Result<(), Error> {
         let (name, identity) = (self.id.to_string(), self.signing_key.verifying_key());
-        [&self.data_dir]
-            .into_iter()
-            .chain(&self.mirror)
-            .try_for_each(|dir| owner::claim(dir, &name, &identity))
+        owner::claim(&self.data_dir, &name, &identity)?;
+        self.mirror.iter().try_for_each(|mirror| {
+            mirror::require_mounted(mirror, &self.data_dir)?;
+            owner::claim(mirror, &name, &identity)
+        })
     }
 
     /// The layout that the settings file asks for now. Unlike the rest, it may change while the site runs.

@@ -19,6 +19,7 @@ mod init;
 mod join;
 mod keys;
 pub mod link;
+mod mirror;
 mod owner;
 mod settings;
 pub mod tls;

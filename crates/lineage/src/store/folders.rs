@@ -72,6 +72,20 @@ impl Folders {
         })
     }
 
+    /// Fails while a folder is not there. A disk that is not mounted must not pass for one that lost its files:
+    /// it still has the patients who are to be wiped, and the records that would be given up as damaged.
+    pub fn ensure_present(&self) -> Result<(), Error> {
+        self.paths.iter().try_for_each(|folder| self.disk.list(folder).map(drop))
+    }
+
+    /// The length of one copy of a segment, or zero if its folder lacks it.
+    pub fn length(&self, file: &Path) -> Result<u64, Error> {
+        match self.disk.length(file)? {
+            0 => self.ensure_present().map(|()| 0),
+            length => Ok(length),
+        }
+    }
+
     /// Makes the making and removing of segments durable.
     pub fn sync_names(&self) -> Result<(), Error> {
         self.paths.iter().try_for_each(|folder| self.disk.sync(folder))

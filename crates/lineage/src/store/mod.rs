@@ -128,11 +128,15 @@ impl Store {
             if copies.iter().all(is_intact) {
                 return copies.swap_remove(0);
             }
+            let intact = copies.iter().position(is_intact);
+            if intact.is_none() {
+                self.ensure_present()?;
+            }
             let mut index = self.index.write();
             if index.entries.get(&token) != Some(&entry) {
                 continue;
             }
-            if let Some(intact) = copies.iter().position(is_intact) {
+            if let Some(intact) = intact {
                 index.limping.insert(token);
                 return copies.swap_remove(intact);
             }
@@ -148,6 +152,11 @@ impl Store {
     pub fn read_range(&self, tokens: RangeInclusive<Token>) -> Result<Vec<Frame>, Error> {
         let tokens: Vec<Token> = self.index.read().entries.range(tokens).map(|(&token, _)| token).collect();
         tokens.into_iter().filter_map(|token| self.read(token).transpose()).collect()
+    }
+
+    /// Fails while the site's disk or its mirror is not mounted.
+    pub fn ensure_present(&self) -> Result<(), Error> {
+        self.folders.ensure_present()
     }
 
     /// Whether every folder has the patient's frame, as far as is known.

@@ -23,9 +23,7 @@ impl Store {
         let mut frames: Vec<_> = inside.map(|(&token, entry)| (entry.place, token)).collect();
         drop(index);
 
-        // Damaged records are wiped, so a disk that is not mounted must not pass for one that lost its files.
         let folders = &self.folders;
-        folders.paths.iter().map(|folder| folders.disk.list(folder)).reduce(Result::or).transpose()?;
         // A copy that cannot be opened is for the reads to judge.
         folders.files(segment).for_each(|file| _ = folders.disk.drop_cache(&file));
         frames.sort_unstable();

@@ -97,10 +97,11 @@ impl Writer {
                 .flat_map(|&id| folders.files(id))
                 .try_for_each(|file| disk.remove(&file))?;
             folders.sync_names()?;
+            folders.ensure_present()?;
             self.to_remove.clear();
         }
         while let Some(duty) = self.to_truncate.first_entry() {
-            if disk.length(duty.key())? > *duty.get() {
+            if folders.length(duty.key())? > *duty.get() {
                 disk.truncate(duty.key(), *duty.get())?;
             }
             disk.sync(duty.key())?;
@@ -108,7 +109,7 @@ impl Writer {
         }
         while let Some(duty) = self.to_wipe.first_entry() {
             // An old copy of a segment may be shorter than its twin, or missing.
-            let length = disk.length(duty.key())?;
+            let length = folders.length(duty.key())?;
             for place in duty.get().iter().filter(|place| u64::from(place.offset) < length) {
                 salvage::zero(&**disk, duty.key(), place.offset.into()..place.end().min(length), length)?;
             }

@@ -15,3 +15,4 @@ mod rig;
 mod stepped;
 mod toy;
 mod unblocked;
+mod unmounted;

@@ -128,3 +128,24 @@ fn the_examples_in_comments_are_valid() {
     let site = founded.site(1);
     assert_eq!((site.checkpoints, site.threads, site.mirror.is_some()), (Some(Keep::EverySlice), 4, true));
 }
+
+#[test]
+fn a_mirror_may_be_empty_but_its_disk_must_be_mounted() {
+    let founded = Founded::new(&plan());
+    // A link to another file system stands in for a mount.
+    let (disk, mount_point) = (tempfile::tempdir_in("/dev/shm").unwrap(), founded.path("second-disk"));
+    std::os::unix::fs::symlink(&disk, &mount_point).unwrap();
+    founded.edit(
+        "site-1/site.toml",
+        "# mirror = \"/mnt",
+        &format!("mirror = \"{}", founded.0.path().display()),
+    );
+    founded.site(1).claim_data().unwrap();
+    std::fs::remove_dir_all(disk.path().join("tamsin")).unwrap();
+    founded.site(1).claim_data().unwrap();
+
+    std::fs::remove_file(&mount_point).and_then(|()| std::fs::create_dir(&mount_point)).unwrap();
+    let refusal = founded.site(1).claim_data().unwrap_err().to_string();
+    assert!(refusal.contains(&format!("not mounted at {}", mount_point.display())), "{refusal}");
+    assert_eq!(mount_point.read_dir().unwrap().count(), 0);
+}
