@@ -175,11 +175,15 @@ impl Vault {
             let mut inventory = vault.inventory.lock();
             inventory.new_labels.extend(label.clone());
             let parsed = parse_file_name(&file_name);
-            let after = parsed.map_or(0, |(_, serial)| serial.saturating_add(1));
+            let after = parsed.map_or(0, |(.., serial)| serial.saturating_add(1));
             inventory.next_serial = inventory.next_serial.max(after);
             drop(inventory);
             // A file that is torn or of another format is as good as lost, and may have seen anyone.
-            let Some(((name, _), label)) = parsed.zip(label) else { continue };
+            let Some(((name, digest, _), label)) = parsed.zip(label) else { continue };
+            // So is one that a power cut has left with the blocks of another.
+            if digest != label.head.checkpoint {
+                continue;
+            }
             leftovers.by_name.insert(name, stored);
             if !leftovers.layouts.contains(&label.layout) {
                 leftovers.layouts.push(label.layout);
@@ -306,8 +310,8 @@ fn trailer_bytes(end: &[u8]) -> Option<usize> {
     Some(u32::from_le_bytes(*end.last_chunk()?) as usize + FOOTER_BYTES)
 }
 
-/// The checkpoint's name, and the file's serial number.
-fn parse_file_name(text: &str) -> Option<(Digest, u64)> {
-    let [FORMAT, name, _digest, serial] = text.split('-').collect::<Vec<_>>()[..] else { return None };
-    Some((name.parse().ok()?, serial.parse().ok()?))
+/// The checkpoint's name and digest, and the file's serial number.
+fn parse_file_name(text: &str) -> Option<(Digest, Digest, u64)> {
+    let [FORMAT, name, digest, serial] = text.split('-').collect::<Vec<_>>()[..] else { return None };
+    Some((name.parse().ok()?, digest.parse().ok()?, serial.parse().ok()?))
 }

@@ -36,7 +36,8 @@ impl Journal {
         let file = folder.join(FILE_NAME);
         let bytes = salvage::read_all(&*disk, &file)?;
         let (mut recovered, mut rest) = (Vec::new(), &bytes[..]);
-        while let Some((note, after)) = decode(rest) {
+        // Damage costs only the notes that it hits.
+        while let Some((note, after)) = (0..rest.len()).find_map(|start| decode(&rest[start..])) {
             recovered.push(Arc::new(note));
             rest = after;
         }

@@ -393,3 +393,37 @@ fn records_that_rot_before_they_are_trained_stop_counting_as_held() {
     let manifest = &site.contribution.unwrap().manifest;
     assert_eq!(manifest.rows_held, manifest.rows_serving);
 }
+
+#[test]
+fn a_file_that_holds_another_checkpoint_than_its_name_says_is_not_taken_up() {
+    both_ways(1, 1, |setup| {
+        let mut site = Stepped::holding(&setup, 0..20);
+        let tainted = site.disk.read_all(&site.disk.paths("/data/checkpoints")[0]).unwrap();
+        site.erase([0]);
+        site.settle();
+        site.erased.clear();
+        // A power cut can leave a file that was never synced with the blocks of one that was just deleted.
+        site.disk.tamper(&site.disk.paths("/data/checkpoints")[0], |bytes| bytes.clone_from(&tainted));
+        site.restart(None);
+        site.settle();
+        assert!(site.contribution == Stepped::holding(&setup, 1..20).contribution);
+        assert!(site.disk.contents().iter().flat_map(|file| marked(file)).all(|person| person != 0));
+    });
+}
+
+#[test]
+fn rot_in_one_note_of_what_was_retired_costs_no_other() {
+    let setup = Setup::replayed(2, 1);
+    let mut site = Stepped::holding(&setup, 0..20);
+    let [first, second] = [0, 1].map(|shard| setup.people_in(shard, 0)[0]);
+    for person in [first, second] {
+        site.erase([person]);
+        site.settle();
+    }
+    let purge = site.purges[&second].clone();
+    let disk = site.disk.after_kill();
+    disk.tamper(&disk.paths("/data/retired")[0], |bytes| bytes[0] ^= 1);
+    site.restart(Some(disk));
+    site.settle();
+    assert_eq!(site.purges[&second], purge);
+}
