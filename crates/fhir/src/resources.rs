@@ -196,6 +196,7 @@ struct Coding {
 
 #[derive(Deserialize)]
 pub(crate) struct Quantity {
+    /// With a `comparator`, as in "<0.01", this is the assay's limit, which is the best value that there is.
     pub(crate) value: Option<f64>,
     unit: Option<String>,
     system: Option<String>,
