@@ -22,6 +22,7 @@ pub(super) struct Session {
     history: History,
     courses: Courses,
     removed: bool,
+    halted: bool,
     /// Whether [`Memory::losses`](super::Memory::losses) has every loss that this session knows of.
     pub(super) losses_saved: bool,
     pub(super) holdings: Holdings,
@@ -52,7 +53,7 @@ impl Session {
         strays: Vec<Token>,
         disk: &dyn Disk,
     ) -> Self {
-        let Welcome { removed, lease_ms, configuration, last_duty, roster, .. } = welcome;
+        let Welcome { removed, halted, lease_ms, configuration, last_duty, roster, .. } = welcome;
         let (holdings, mut arrears) =
             Holdings::reconcile(core.settings.lessee.site, core.settings.secret, &roster, on_disk);
         arrears.to_erase.extend(strays);
@@ -61,6 +62,7 @@ impl Session {
             history,
             courses: courses.clone(),
             removed,
+            halted,
             losses_saved: false,
             holdings,
             enrolment: None,
@@ -86,7 +88,7 @@ impl Session {
                 session.confirm(core, &news);
             }
         }
-        core.records_missing = session.holdings.lacks_records(disk);
+        session.look_for_losses(core, disk);
         session
     }
 
@@ -144,14 +146,7 @@ impl Session {
     pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> bool {
         self.send_enrolment(core);
         self.send_errands(core);
-        core.records_missing = self.holdings.lacks_records(disk);
-        if !std::mem::replace(&mut self.losses_saved, true) {
-            let losses = self.holdings.losses(disk);
-            if losses != core.memory.losses {
-                core.memory.losses.clone_from(&losses);
-                core.outputs.push(Output::RememberLosses(losses));
-            }
-        }
+        self.look_for_losses(core, disk);
         if core.caught_up {
             self.send_offer(core);
             self.send_attestations(core);
@@ -162,6 +157,22 @@ impl Session {
             self.cosign(core);
         }
         core.caught_up
+    }
+
+    fn look_for_losses(&mut self, core: &mut Core, disk: &dyn Disk) {
+        // Only a removed hospital has a session in a halt. Until that ends, the ledger may list patients as held
+        // whom it has rightly purged.
+        if self.halted {
+            return;
+        }
+        core.records_missing = self.holdings.lacks_records(disk);
+        if !std::mem::replace(&mut self.losses_saved, true) {
+            let losses = self.holdings.losses(disk);
+            if losses != core.memory.losses {
+                core.memory.losses.clone_from(&losses);
+                core.outputs.push(Output::RememberLosses(losses));
+            }
+        }
     }
 
     fn cosign(&mut self, core: &mut Core) {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::Recovery;
+use futures_util::future::join_all;
+use tamsin_client::shapes::{Network, Presence, Recovery};
 use tamsin_client::{Client, Method, retry};
 use tamsin_protocol::SiteId;
 use tamsin_testbed::eventually;
@@ -35,26 +36,46 @@ pub async fn run(args: Args) -> Result<()> {
     let recovery = Recovery { without: args.without.iter().map(SiteId::to_string).collect() };
     let mut sites = args.target.sites()?;
     sites.retain(|site| !recovery.without.iter().any(|excused| excused == site.name()));
-    for site in &sites {
+    let consents = sites.iter().map(|site| async {
         retry(PATIENCE, || site.send(site.request(Method::POST, "/v1/recovery").json(&recovery)))
             .await
-            .with_context(|| format!("cannot reach {}; start it, or go on --without it", site.name()))?;
+            .with_context(|| format!("cannot reach {}; start it, or go on --without it", site.name()))
+    });
+    let (mut reached, mut unreached) = (Vec::new(), Vec::new());
+    for (site, consent) in sites.iter().zip(join_all(consents).await) {
+        match consent {
+            Ok(_) => reached.push(site),
+            Err(error) => unreached.push((site, error)),
+        }
     }
-    for site in &sites {
-        eventually(site.name(), args.wait, || is_recovered(site))
-            .await
-            .context(Exit::TryAgain("the recovery still waits for a site or for the hubs".into()))?;
+    // A removed hospital need not take part, but only a recovered ledger can say which those are.
+    let mut waited = Ok(());
+    for site in reached {
+        match eventually(site.name(), args.wait, || removed_once_recovered(site)).await {
+            Ok(removed) => unreached.retain(|(site, _)| !removed.iter().any(|name| name == site.name())),
+            Err(error) => {
+                waited = Err(error);
+                break;
+            }
+        }
     }
+    if let Some((_, error)) = unreached.into_iter().next() {
+        return Err(error);
+    }
+    waited.context(Exit::TryAgain("the recovery still waits for a site or for the hubs".into()))?;
     println!("The ledger is whole, and has every request that the sites remember.");
     Ok(())
 }
 
-async fn is_recovered(site: &Client) -> Result<()> {
+/// The hospitals that have been removed, as far as `site` may know. It fails until `site` has recovered.
+async fn removed_once_recovered(site: &Client) -> Result<Vec<String>> {
     // A halted ledger answers no question.
-    match site.get::<serde_json::Value>("/v1/network").await {
-        Err(tamsin_client::Error::Refused { problem, .. }) if problem.kind.ends_with(":removed") => {}
-        answered => _ = answered?,
-    }
+    let sites = match site.get::<Network>("/v1/network").await {
+        Err(tamsin_client::Error::Refused { problem, .. }) if problem.kind.ends_with(":removed") => {
+            Vec::new()
+        }
+        answered => answered?.sites,
+    };
     ensure!(site.status().await?.leader.is_some(), "it is not in session with a hub");
-    Ok(())
+    Ok(sites.into_iter().filter(|site| site.state == Presence::Removed).map(|site| site.site).collect())
 }

@@ -72,3 +72,9 @@ fn the_model_and_the_membership_survive_a_recovery() {
     let verdict = keeps_every_promise(CHANGES_THEN_RECOVERIES, "--hubs 1 --learner curvature --seed 6");
     assert_tested(&verdict, "in-force");
 }
+
+#[test]
+fn a_removal_survives_a_recovery() {
+    let faults = "remove-then-recover,remove-down-site-then-recover";
+    assert_tested(&keeps_every_promise(faults, "--hubs 1 --learner curvature --seed 2"), "in-force");
+}

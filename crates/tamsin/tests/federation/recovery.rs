@@ -127,3 +127,13 @@ async fn a_removed_hospital_halts_nobody_and_attests_without_its_operator() -> R
     assert_eq!(retry(PATIENCE, || region.site(3).placements(patients)).await?, [[], []]);
     region.answers(region.site(2)).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_recovery_need_not_be_told_of_a_removed_hospital_that_is_down() -> Result<()> {
+    let region = Region::launch(Spec::new(3)).await?;
+    tamsin(region.dir(), "remove site-1 site-2 --yes").succeeds();
+    region.kill("site-2");
+    lose_the_ledger(&region)?;
+    tamsin(region.dir(), "recover .").succeeds();
+    region.answers(region.site(3)).await.map(drop)
+}
