@@ -51,8 +51,9 @@ impl World<'_> {
             let byte = place / 8 % bytes.len().max(1);
             bytes.get_mut(byte).into_iter().for_each(|byte| *byte ^= 1 << (place % 8));
         });
-        disk.has_suffered = true;
+        (disk.has_suffered, disk.has_rotted) = (true, true);
         disk.scan();
+        self.forgive_losses(site);
         if let Some((process, running)) = self.env.process(Node::Site(site)).zip(self.sites[site].as_mut()) {
             running.workshop.scrubs_due += 1;
             self.env.at(until, Event::Site(process, Input::Scrub));

@@ -103,25 +103,21 @@ impl World<'_> {
         if self.env.oracle.witness.is_none() && ledger.knows_roster(site_id(site)) {
             calls.push(Call::Vouch { excused: ledger.awaited().collect() });
         }
-        let mut messages: Vec<ToHub> = calls.into_iter().map(|call| ToHub::Call(0, call)).collect();
+        let calls: Vec<ToHub> = calls.into_iter().map(|call| ToHub::Call(0, call)).collect();
         let strangers = tokens.into_iter().filter(|token| !self.env.oracle.enrolled[site].has(*token));
         let purges = vec![Attested { tokens: strangers.collect(), work: Work::Listed(Vec::new()) }];
-        messages.push(ToHub::Attest(Attestation::sign(
-            purges,
-            ledger.head(),
-            site_id(site),
-            ORIGIN,
-            &blank_signer(),
-        )));
+        let attestation = Attestation::sign(purges, ledger.head(), site_id(site), ORIGIN, &blank_signer());
 
         self.env.tally.intrusions += 1;
         let (link, delay_ms) = (self.env.serial(), self.env.dice.span(2_000));
         self.visit(0, link, site, vec![ToHub::Hello(hello)]);
-        self.visit(delay_ms, link, site, messages);
+        self.visit(delay_ms, link, site, calls);
+        // A hub hangs up on this, and drops the calls that it has yet to judge.
+        self.visit(delay_ms + ROUNDS_MS, link, site, vec![ToHub::Attest(attestation)]);
         for process in
             (0..self.hubs.len()).filter_map(|hub| self.env.process(Node::Hub(hub))).collect::<Vec<_>>()
         {
-            self.env.at(self.now() + delay_ms + ROUNDS_MS, Event::Hub(process, hub::Input::Closed(link)));
+            self.env.at(self.now() + delay_ms + 2 * ROUNDS_MS, Event::Hub(process, hub::Input::Closed(link)));
         }
     }
 

@@ -93,12 +93,16 @@ pub(crate) struct Oracle {
     pub ledger: State,
     /// What the ledger has said that must still hold.
     pub promised: Told,
+    /// What it has said in any history.
+    pub ever: Told,
     /// What clients have been told.
     pub told: Told,
     /// Requests that were acknowledged, and so must complete.
     pub acknowledged: Patients,
     /// By site: loads that were acknowledged.
     pub confirmed: Vec<Patients>,
+    /// By site: those of them whose records it must have, or else say that it lacks.
+    pub accountable: Vec<Patients>,
     /// By site: everyone on its roster, in any history.
     pub enrolled: Vec<Patients>,
     /// By site: erased patients whom a backup has brought back. The site must purge them before it takes part.
@@ -128,9 +132,11 @@ impl Oracle {
         Self {
             ledger: State::new(&scenario.charter()),
             promised: Told::default(),
+            ever: Told::default(),
             told: Told::default(),
             acknowledged: Patients::default(),
             confirmed: vec![Patients::default(); scenario.sites],
+            accountable: vec![Patients::default(); scenario.sites],
             enrolled: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
             forgotten: vec![Patients::default(); scenario.sites],
@@ -155,9 +161,14 @@ impl Oracle {
         entry.events.iter().for_each(|event| self.judge(event, tally));
         self.ledger.apply(entry);
         let after = self.in_ledger();
-        // An erasure that has gained a holder is open again.
-        self.promised.complete -= before.complete - after.complete;
+        // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
+        let reopened = before.complete - after.complete;
+        if !self.rolled_back {
+            self.forbid(reopened, Violation::WrongStatus);
+        }
+        self.promised.complete -= reopened;
         self.promised.add(after);
+        self.ever.add(after);
         (after.complete - before.complete).tokens().for_each(|token| self.check_holders(token));
         if let Some(&Event::Lead { run, .. }) = entry.events.last() {
             tally.takeovers += u64::from(self.leader.replace(run) != Some(run));
@@ -244,8 +255,7 @@ impl Oracle {
     pub fn acknowledged(&mut self, patients: Patients, disk: &Disk) {
         self.acknowledged |= patients;
         let saved = disk.journal.requested();
-        let in_ledger = if self.rolled_back { Patients::ALL } else { self.promised.accepted };
-        self.forbid(patients - (saved & in_ledger), Violation::NotDurable);
+        self.forbid(patients - (saved & self.ever.accepted), Violation::NotDurable);
     }
 
     /// A client that asked about `tokens`, when `before` had been told, has its answer.
@@ -257,15 +267,18 @@ impl Oracle {
     ) {
         let answer = Told::of(statuses.map(|status| (status.token, status.stage)));
         before.keep(tokens.iter().copied().collect());
+        self.forbid(answer.beyond(self.ever), Violation::WrongStatus);
         // A recovered request takes its steps again.
         if !self.rolled_back {
-            self.forbid(before.beyond(answer) | answer.beyond(self.promised), Violation::WrongStatus);
+            self.forbid(before.beyond(answer), Violation::WrongStatus);
         }
         self.told.add(answer);
     }
 
     /// A site asks for a lease or offers a contribution.
     pub fn takes_part(&mut self, site: usize, disk: &Disk) {
+        // Not before now: a job that was under way may yet write a checkpoint, which the purge then deletes.
+        self.restored[site] &= disk.traces();
         let lingering = disk.traces() & self.promised.complete & self.in_ledger().complete;
         self.forbid(lingering - self.forgotten[site], |patients| {
             Violation::UnpurgedBackup(site_id(site), patients)
@@ -277,7 +290,6 @@ impl Oracle {
         self.forbid(exposed & self.promised.fenced, |patients| {
             Violation::ServesFenced(site_id(site), patients)
         });
-        self.restored[site] &= disk.traces();
         let kept = (disk.traces() & self.promised.complete) - self.restored[site] - self.forgotten[site];
         self.forbid(kept, |patients| Violation::KeepsErased(site_id(site), patients));
     }

@@ -11,8 +11,6 @@ use tamsin_protocol::{Part, Token};
 pub struct Patients(pub(crate) u64);
 
 impl Patients {
-    pub(crate) const ALL: Self = Self(u64::MAX);
-
     pub(crate) fn token(number: u8) -> Token {
         Token([number.reverse_bits(); 16])
     }

@@ -2,7 +2,8 @@
 //!
 //! A promise is released only when every copy of what it rests on is gone at once: see [`World::forgive`].
 
-use tamsin_protocol::{Millis, SiteId, State};
+use tamsin_protocol::site::Disk as _;
+use tamsin_protocol::{Listing, Millis, SiteId, State};
 
 use crate::Patients;
 use crate::env::{Env, Node};
@@ -20,6 +21,7 @@ impl World<'_> {
         oracle.restored[site] = self.disks[site].traces() & oracle.promised.accepted;
         self.env.note(format_args!("its disk now holds {:?}", self.disks[site].held));
         self.forgive();
+        self.forgive_losses(site);
     }
 
     /// Nobody can notice a rollback while all who know better are out of reach. So if a site that has
@@ -57,6 +59,23 @@ impl World<'_> {
             }
         }
         self.forgive();
+        (0..self.sites.len()).for_each(|site| self.forgive_losses(site));
+    }
+
+    /// A site need not report records that it lost together with the ledger's note of them. Only a fault calls this,
+    /// so a site that forgets a loss of its own accord is not forgiven.
+    pub(crate) fn forgive_losses(&mut self, site: usize) {
+        let (disk, oracle) = (&self.disks[site], &mut self.env.oracle);
+        if !oracle.rolled_back {
+            return;
+        }
+        let listings = oracle.ledger.listings(site_id(site)).into_iter();
+        let sealed = listings.filter(|(_, it)| matches!(it, Listing::Held(Some(_)))).map(|(token, _)| token);
+        let saved = disk.journal.memory.losses.iter().map(|&(token, _)| token);
+        let reported =
+            self.sites[site].iter().filter_map(|it| it.site.missing(|token| it.workshop.holding(token)));
+        let held = if disk.has_rotted { Patients::default() } else { disk.held };
+        oracle.accountable[site] &= held | sealed.chain(saved).chain(reported.flatten()).collect();
     }
 
     /// Whether a site is a member in good health that knows of a loss of which `ledger` does not.
@@ -81,7 +100,7 @@ impl World<'_> {
     pub(crate) fn forgive(&mut self) {
         let oracle = &mut self.env.oracle;
         let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
-        let mut at_hand = remembered;
+        let (mut at_hand, complete) = (remembered, oracle.in_ledger().complete);
         let recovering = oracle.witness.is_some() || ledger.is_halted();
         let is_known = |id: SiteId| {
             let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
@@ -111,7 +130,7 @@ impl World<'_> {
                 .iter()
                 .chain([disk])
                 .fold(oracle.confirmed[site], |all, disk| all | disk.traces());
-            let relearned = listed - oracle.promised.complete;
+            let relearned = listed - (oracle.promised.complete - complete);
             oracle.forgotten[site] = (oracle.forgotten[site] - relearned) | (written - saved - listed);
         }
         oracle.acknowledged &= remembered;

@@ -221,6 +221,7 @@ impl SiteProcess {
             (_, Outcome::Enrolled(enrolled)) => self.soon(env, env.scenario.chore_ms, Input::Load(enrolled)),
             (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
                 env.oracle.confirmed[self.index] |= patients;
+                env.oracle.accountable[self.index] |= patients;
             }
             (Some(Waiting::Statuses(tokens, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
                 env.oracle.acknowledged(tokens.iter().copied().collect(), disk);

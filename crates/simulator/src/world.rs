@@ -197,10 +197,12 @@ impl<'t> World<'t> {
     fn conclude(&mut self) -> Result<Tally, Violation> {
         let oracle = &self.env.oracle;
         for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
-            let lost = oracle.confirmed[site] - disk.held - oracle.promised.accepted;
+            let lost = oracle.accountable[site] - disk.held - oracle.ever.accepted;
             let admits =
                 |process: &mut SiteProcess| !process.site.is_connected() || process.site.records_missing();
-            if !lost.is_empty() && !oracle.rolled_back && !process.as_mut().is_some_and(admits) {
+            // A removed hospital cannot write its losses to a ledger that has forgotten them, nor make up for them.
+            let is_released = oracle.rolled_back && !oracle.ledger.belongs(site_id(site));
+            if !lost.is_empty() && !is_released && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }
         }

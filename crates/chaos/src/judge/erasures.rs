@@ -106,11 +106,19 @@ fn certificates_hold(history: &History, verdict: &mut Verdict) {
                     sent.contains(&(patient, *site))
                         || history.holders.get(&patient).is_some_and(|holders| holders.contains_key(site))
                 };
-                let omits_none = match certified.recovered {
-                    true => history.knowledge.rollbacks.iter().any(|rollback| rollback.at < span.1),
-                    false => history.certain_holders(patient).all(|it| certified.holders.contains(&it)),
+                // A recovery forgets a holder only if that site's disk was lost as well.
+                let may_be_forgotten = |site: Site| {
+                    let lost = history.first_loss(site, &[Disk::OldCopy, Disk::Emptied]);
+                    let mut rollbacks = history.knowledge.rollbacks.iter();
+                    certified.recovered
+                        && rollbacks.any(|it| it.at < span.1 && lost < it.recovered.min(span.1))
                 };
-                certified.id == *id && certified.holders.iter().all(may_hold) && omits_none
+                let omits_none = history
+                    .certain_holders(patient)
+                    .all(|site| certified.holders.contains(&site) || may_be_forgotten(site));
+                let is_believable =
+                    !certified.recovered || history.knowledge.rollbacks.iter().any(|it| it.at < span.1);
+                certified.id == *id && certified.holders.iter().all(may_hold) && omits_none && is_believable
             }
             (Reply::Ok(_), _) => false,
             (Reply::Refused(404, _), _) => !history.knowledge.must_show(*id, State::Accepted, *span),

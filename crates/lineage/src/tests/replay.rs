@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use super::rig::{Rig, Setup, both_ways};
 use super::toy::{Person, marked, rows};
 use crate::ShardState;
+use crate::keys::Secret;
 
 /// One shard of four slices, and two people from each slice.
 fn four_slices() -> (Setup, Rig, [[Person; 2]; 4]) {
@@ -94,8 +95,9 @@ fn patients_erased_together_each_retire_only_the_checkpoints_that_saw_them() {
 fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
     let setup = Setup::amended(1, 1);
     let [old, first, erased, other] = setup.people_in(0, 0)[..4].try_into().unwrap();
+    setup.toy.keeps_made.store(true, Ordering::SeqCst);
     let rig = Rig::holding(&setup, [old]);
-    let contributed = rig.settle().contribution.manifest.shards[0];
+    rig.settle();
     stop_replay_at(&setup, &rig, first, || drop(rig.load([first], 0)));
     drop(rig.load([erased, other], 0));
     // One job ends after their load, and the next stops short of them.
@@ -104,8 +106,14 @@ fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
     rig.until("the erasure is taken in", || rig.workshop.status().patients == 3);
     setup.toy.stop_at(&[]);
     // The job that was under way went on to make one head with them.
-    let retired = rig.purge_of(erased).retirements[0].retired.clone();
-    assert!(retired.len() == 1 && retired[0] != contributed);
+    let retired =
+        Vec::from_iter(rig.purge_of(erased).retirements[0].retired.iter().map(|head| head.checkpoint));
+    let made = setup.toy.made.lock();
+    let tainted = made.iter().filter(|state| marked(state).any(|person| person == erased));
+    let mut tainted =
+        Vec::from_iter(tainted.map(|state| Secret(setup.settings.secret).checkpoint_digest(state)));
+    tainted.dedup();
+    assert_eq!((retired.len(), retired), (1, tainted));
 }
 
 #[test]

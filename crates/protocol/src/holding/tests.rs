@@ -17,8 +17,8 @@ type Rows = BTreeMap<Key, u8>;
 struct Disk {
     rows: Rows,
     notes: Option<(Holding, Corrections)>,
-    /// Replaced by a load that got no reply. Such a load may take effect at any time.
-    overtaken: BTreeSet<(Key, u8)>,
+    /// Replaced by a load that got no reply, with that load's number. It may take effect at any time, but only once.
+    overtaken: BTreeSet<(Key, u8, usize)>,
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +49,11 @@ struct World {
     remembered: Option<Holding>,
     /// The model: acknowledged rows, until a load replaces them on a disk that has them.
     due: BTreeSet<(Key, u8)>,
+    /// Every hour that was ever acknowledged, whatever has replaced its value since.
+    hours: BTreeSet<Key>,
+    writes: usize,
+    /// Of [`Disk::overtaken`], what an acknowledged load has put back. A backup that undoes that has lost a row.
+    spent: BTreeSet<(Key, u8, usize)>,
 }
 
 fn hashes(rows: &Rows) -> Vec<RowHash> {
@@ -76,12 +81,16 @@ impl World {
             Step::Load(rows) => {
                 let holding = self.write(&rows, self.ledger, false);
                 self.confirm(holding);
-                self.disk.overtaken.retain(|(key, value)| rows.get(key) != Some(value));
+                self.spent
+                    .extend(self.disk.overtaken.iter().filter(|(key, old, _)| rows.get(key) == Some(old)));
+                self.hours.extend(rows.keys());
                 self.due.extend(rows);
             }
             Step::Write(rows) => {
                 let is_replaced = |(key, old): &(Key, u8)| rows.get(key).is_some_and(|new| new != old);
-                self.disk.overtaken.extend(self.disk.rows.clone().into_iter().filter(is_replaced));
+                let replaced = self.disk.rows.clone().into_iter().filter(is_replaced);
+                self.disk.overtaken.extend(replaced.map(|(key, old)| (key, old, self.writes)));
+                self.writes += 1;
                 let holding = self.write(&rows, self.welcome, false);
                 self.unconfirmed.push(holding);
             }
@@ -95,10 +104,13 @@ impl World {
                 self.remembered = notes.map(|(holding, _)| holding).or(self.remembered);
             }
         }
-        let is_held = |(key, value): &(Key, u8)| {
-            self.disk.rows.get(key) == Some(value) || self.disk.overtaken.contains(&(*key, *value))
+        let is_held = |&(key, value): &(Key, u8)| {
+            self.disk.rows.get(&key) == Some(&value)
+                || self.disk.overtaken.difference(&self.spent).any(|it| (it.0, it.1) == (key, value))
         };
-        assert!(self.is_missing() || self.due.iter().all(is_held), "acknowledged rows are lost silently");
+        let is_whole =
+            self.due.iter().all(is_held) && self.hours.iter().all(|it| self.disk.rows.contains_key(it));
+        assert!(self.is_missing() || is_whole, "acknowledged rows are lost silently");
     }
 
     fn write(&mut self, rows: &Rows, confirmed: Holding, write_off: bool) -> Holding {

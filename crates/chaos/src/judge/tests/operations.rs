@@ -64,7 +64,9 @@ fn an_erasure_that_does_not_wait_for_a_site_that_was_left_out() {
 
 #[test]
 fn a_certificate_after_a_rollback_is_true_or_says_what_it_does_not_know() {
-    check(&[], &[rollback(0, None), late_certificate(&[1], false), late_certificate(&[], true)], &[]);
+    check(&[], &[rollback(0, None), late_certificate(&[1], false), late_certificate(&[1], true)], &[]);
+    check(&[], &[outage(70, 71, "emptied"), rollback(0, None), late_certificate(&[], true)], &[]);
+    check(&[], &[rollback(0, None), late_certificate(&[], true)], &[Promise::Certified]);
     check(&[], &[rollback(0, None), late_certificate(&[], false)], &[Promise::Certified]);
     check(&[], &[rollback(0, None), late_certificate(&[1, 2], true)], &[Promise::Certified]);
     check(&[], &[late_certificate(&[1], true)], &[Promise::Certified]);
