@@ -48,6 +48,19 @@ then put on a machine that is switched off is invisible to any protocol that doe
 Of the first 150,000 seeds, five failed. Four were the oracle's: three met a `complete` from the remaining window again after a second rollback, and one let go of its witness before
 that site had been heard. One was real: a newcomer whose admission survived, but whose invitation and the reply to it did not, could never learn its number, and so held everyone for ever.
 
+## What a second reader found
+
+Someone who wrote none of this compared every changed test with the one that it replaced. No limit, timing or seed count was loosened, but the checks excused more than the guarantees do:
+
+- After any rollback the oracle looked neither for silent losses of records nor for a status that overstates. A rollback in place also excused patients whom the site had
+  attested, and an erasure could open again with no rollback at all. The chaos judge let a recovered certificate omit any holder, which is the second bug above.
+- The intruder sent its false attestation along with its calls, so the hub hung up before it read them. A planted bug that lets it erase survived 10,000 seeds.
+- The model of lost records let one unanswered load take effect any number of times, and a test of retirement did not check that its one checkpoint had seen the patient.
+
+All that is tightened, and it showed two things about removed hospitals. After a rollback one may not say that it lacks records (17 seeds of 10,000); it can take no resend, so the
+guarantees now say so. Worse, its requests pass to the members only *after* its removal, and a ledger that is lost in between drops them with every disk sound. **That is not fixed,**
+and `forgive` still excuses it. A hub's signature on each request would let anyone bring one back, and would replace the handover.
+
 ## Wrong guesses
 
 - I first meant to ignore whatever a removed hospital shows. That loses a witness, and needs a second rule for a removal that is itself lost. Epochs made its evidence harmless instead.

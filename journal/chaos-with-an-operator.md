@@ -17,7 +17,7 @@ the fixes and before they existed.
 | A request survives the loss of the ledger | `durable`, `fenced`, `gone` and `suppressed` hold across a recovery. Only a request of which nobody but a left-out site is known to have a copy is excused, until that site is back. |
 | A state steps back only across a recovery | `forward` forgets what clients learned after the hubs' backup was begun, and nothing else. |
 | A site that is left out holds everyone | `never-early`: whatever was asked for after the backup lists it in `waiting_for`, and is not complete. |
-| Certificates stay true | `certified`: exact holders, or marked as recovered and naming only real ones. The mark without a rollback is a violation. |
+| Certificates stay true | `certified`: exact holders. One that is marked as recovered may omit only a holder whose own disk was lost too. The mark without a rollback is a violation. |
 | The model and the membership survive | `in-force`: every answer outside a change equals the last decision. The twin is founded with the last seed and the last members. |
 | A node refuses a damaged file, naming it | `names-damage`. One that runs with the file is held to every other promise. |
 | `records_missing` false means that every row is there | `records-kept`: the EHR sends all that was confirmed, and no row may count as stored. |
