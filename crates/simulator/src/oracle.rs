@@ -23,6 +23,8 @@ pub enum Violation {
     NotDurable(Patients),
     #[error("a client was told more than is true, or less than was told before, about {0:?}")]
     WrongStatus(Patients),
+    #[error("the erasure of {0:?} was complete and is open again, though the ledger lost nothing")]
+    Reopened(Patients),
     #[error("{0} stopped serving, though only a minority of hubs was lost")]
     Refuses(SiteId),
     #[error("a hub acted on a rolled-back ledger, though {0} was there to tell it so")]
@@ -164,7 +166,7 @@ impl Oracle {
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
         let reopened = before.complete - after.complete;
         if !self.rolled_back {
-            self.forbid(reopened, Violation::WrongStatus);
+            self.forbid(reopened, Violation::Reopened);
         }
         self.promised.complete -= reopened;
         self.promised.add(after);
