@@ -33,7 +33,8 @@ Weighed on paper; only the last was built.
 - **Hubs sign the configuration,** and a hello carries it. Nobody is welcomed until all have shown theirs or a lease has passed, so a removed hospital gains nothing by speaking first.
 - **Heads carry an epoch.** Evidence of a loss halts the federation once, so it can be taken from anyone, and a site that returns late disturbs nobody.
 - **A halt lasts a lease,** because a site that is left out may still be serving the lost history.
-- **A removed hospital's requests pass to every member** at its removal, since a recovery will not take them on its word.
+- **Requests are kept as receipts,** under a key that only hubs have, so a removed hospital can give back what it took and cannot make one up. Its requests also pass
+  to every member at its removal, since it may then be switched off for good.
 - **Certificates prove whether a recovery lies inside them,** from the epochs in two headers.
 
 The price: a hospital that is left out stops every erasure from completing until it, or its keys, come back.
@@ -63,6 +64,8 @@ and `forgive` still excuses it. A hub's signature on each request would let anyo
 
 ## Wrong guesses
 
+- I thought that passing a removed hospital's requests to the members made receipts unnecessary, and let the oracle assume it. A second reader took that assumption out, and
+  seed 3503 then lost an acknowledged request with every disk sound: the removal was saved before the requests were.
 - I first meant to ignore whatever a removed hospital shows. That loses a witness, and needs a second rule for a removal that is itself lost. Epochs made its evidence harmless instead.
 - A halt stopped all serving, so I took the leader's version for gone. It was still in memory, and was handed out again when the halt ended, though the lost entries had fenced a patient in it.
 - A head travels ahead of the duty that it announces. A holder whose link broke between the two never got its copy of the request, so every welcome now repeats what is still owed.

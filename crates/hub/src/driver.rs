@@ -85,6 +85,7 @@ impl Driver {
             run: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
             charter,
             restored: rewound || !tamsin_ledger::is_stamped_current(&config.data_dir),
+            receipt_key: config.receipt_key,
             quota_bytes: config.quota_bytes,
             signer: Box::new(config.signing_key.clone()),
         };

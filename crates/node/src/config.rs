@@ -9,7 +9,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use rustls::ServerConfig;
 use tamsin_ledger::Backend;
-use tamsin_protocol::{Keep, Layout, Recipe, SiteId};
+use tamsin_protocol::{Keep, Layout, ReceiptKey, Recipe, SiteId};
 
 use crate::access::Gate;
 use crate::checksums::Checksums;
@@ -188,6 +188,8 @@ pub struct HubConfig {
     pub listen: SocketAddr,
     /// How long the leases last.
     pub lease: Duration,
+    /// The same at every hub.
+    pub receipt_key: ReceiptKey,
     /// How much one site may add to the ledger in a day.
     pub quota_bytes: u64,
     /// What the federation learns until the ledger says otherwise.
@@ -220,7 +222,7 @@ impl HubConfig {
             &folder,
             &trust,
             (files::HUB_SETTINGS, &name),
-            pinned.chain([files::IDENTITY_KEY]),
+            pinned.chain([files::IDENTITY_KEY, files::RECEIPT_KEY]),
         )?;
 
         let layout = settings.layout();
@@ -245,6 +247,7 @@ impl HubConfig {
             trust,
             listen: settings.listen,
             lease: settings.lease,
+            receipt_key: ReceiptKey(keys::read(&folder.join(files::RECEIPT_KEY))?),
             quota_bytes: (settings.site_quota_mib)
                 .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| u64::from(mib.get()) << 20),
             layout,

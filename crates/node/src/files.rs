@@ -21,6 +21,7 @@ pub const TRUST: &str = "trust.json";
 pub const CHECKSUMS: &str = "checksums.json";
 pub const DIRECTORY: &str = "cluster.json";
 pub const IDENTITY_KEY: &str = "identity.key";
+pub const RECEIPT_KEY: &str = "receipt.key";
 pub const TOKEN_KEY: &str = "token.key";
 pub const SITE_SECRET: &str = "secret.key";
 pub const ACCESS: &str = "access.toml";

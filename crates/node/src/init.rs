@@ -193,9 +193,11 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
     for site in sites {
         draft.nest(&site.name, charter.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?);
     }
+    let receipt_key = keys::encode(&keys::random());
     for hub in hubs {
         let mut folder = hub.draft(&charter.trust, &root)?;
         folder.public(files::HUB_SETTINGS, templates::hub(hub, hubs, plan));
+        folder.private(files::RECEIPT_KEY, &receipt_key);
         folder.public(files::FEATURES, &plan.recipe.features);
         folder.public(files::LEARNER_SETTINGS, &plan.recipe.settings);
         if plan.hubs > 1 && plan.etcd.is_empty() {

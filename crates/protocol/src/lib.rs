@@ -15,6 +15,7 @@ mod model;
 mod names;
 pub mod overview;
 mod query;
+mod receipt;
 pub mod site;
 mod state;
 mod statement;
@@ -32,5 +33,6 @@ pub use model::{
 };
 pub use names::{Digest, MalformedName, MalformedSite, Millis, Position, SiteId, Token};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
+pub use receipt::{Receipt, ReceiptKey};
 pub use state::{Erasure, Erasures, List, Member, Seat, State};
 pub use statement::{Attestation, Attested, Commitment, Presence, SignedHead, Signer, Work};

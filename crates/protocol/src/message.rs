@@ -8,7 +8,7 @@ use tamsin_transparency::Hash;
 
 use crate::{
     Admitted, Answer, Application, Attestation, Commitment, Contribution, Decree, Denial, Digest,
-    ErasureStatus, Lessee, Millis, Part, Position, Presence, Query, Request, Seal, SignedConfiguration,
+    ErasureStatus, Lessee, Millis, Part, Position, Presence, Query, Receipt, Seal, SignedConfiguration,
     SignedHead, SiteId, Token,
 };
 
@@ -100,7 +100,7 @@ pub enum Call {
     /// Gives an operator's order.
     Govern(Decree),
     /// Puts back requests that the ledger may have lost.
-    RestoreRequests(Vec<Request>),
+    RestoreRequests(Vec<Receipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them wait for it anew.
     RestoreRoster { tokens: Vec<Token>, commitment: Commitment },
     /// Says that the ledger has all that the site remembers, and lets a halt end without the `excused` sites.
@@ -141,10 +141,10 @@ pub enum ToSite {
     /// Versions from `floor` on may be served for one lease, counted from the asking.
     Grant { asked_at: Millis, floor: Position, hubs_voting: u32 },
     /// Erasures at this position name the site as a holder.
-    Duty { position: Position, requests: Vec<Request> },
-    /// Requests that a hospital took before it was removed. A recovery will not take them on its word, so every
-    /// member keeps them.
-    Inherited(Vec<Request>),
+    Duty { position: Position, requests: Vec<Receipt> },
+    /// Requests for the site to keep: those that it has just asked for, or those of a hospital that was just
+    /// removed, which may be switched off for good.
+    Receipts(Vec<Receipt>),
     /// The ledger has the site's attestation for these.
     Attested(Vec<Token>),
     /// The newest version, and the name of this site's contribution to it.
@@ -200,7 +200,7 @@ pub struct Welcome {
     pub roster: Vec<(Token, Listing)>,
     /// The requests since the head in the site's hello that it took or that name it. A disk that
     /// was wiped or restored has forgotten them, and a recovery of the ledger would need them.
-    pub requests: Vec<Request>,
+    pub requests: Vec<Receipt>,
 }
 
 /// Where one token of a roster stands.

@@ -1,7 +1,7 @@
 //! Drives a production [`Hub`] as its daemon does.
 
 use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings};
-use tamsin_protocol::{Answer, Entry, Millis, Position, Query, Reply, State, ToHub, ToSite};
+use tamsin_protocol::{Answer, Entry, Millis, Position, Query, ReceiptKey, Reply, State, ToHub, ToSite};
 
 use crate::Patients;
 use crate::env::{Env, Event, Node, Process};
@@ -52,6 +52,7 @@ impl HubProcess {
             charter,
             signer: blank_signer(),
             restored: env.restored[usize::from(index) - 1],
+            receipt_key: ReceiptKey([1; 32]),
             quota_bytes: QUOTA_BYTES_DEFAULT,
         };
         env.soon(TICK_MS, Event::Hub(process, Input::Tick));

@@ -1,14 +1,14 @@
 //! What a site has saved of the ledger.
 
 use tamsin_protocol::site::{Memory, Note};
-use tamsin_protocol::{Configuration, Request, SignedHead};
+use tamsin_protocol::{Configuration, Receipt, SignedHead};
 
 use crate::Patients;
 
 #[derive(Clone, Default)]
 pub(crate) struct Journal {
     pub memory: Memory,
-    pub requests: Vec<Request>,
+    pub requests: Vec<Receipt>,
 }
 
 impl Journal {
@@ -24,7 +24,7 @@ impl Journal {
     }
 
     pub fn requested(&self) -> Patients {
-        self.requests.iter().map(|request| request.token).collect()
+        self.requests.iter().map(|receipt| receipt.request.token).collect()
     }
 
     pub fn enrolled(&self) -> Patients {

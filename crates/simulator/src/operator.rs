@@ -3,7 +3,8 @@
 use ed25519_dalek::SigningKey;
 use tamsin_protocol::site::{Errand, Trouble};
 use tamsin_protocol::{
-    Attestation, Attested, Call, Decree, Hello, Lessee, Millis, Request, SiteId, Ticket, ToHub, Work,
+    Attestation, Attested, Call, Decree, Hello, Lessee, Millis, ReceiptKey, Request, SiteId, Ticket, ToHub,
+    Work,
 };
 
 use crate::env::{Event, Node};
@@ -96,7 +97,12 @@ impl World<'_> {
         let tokens: Vec<_> = Patients(dice.bits()).tokens().collect();
         let mut calls = vec![
             Call::Erase(tokens.clone()),
-            Call::RestoreRequests(tokens.iter().map(|&token| Request { token, accepted_ms: 0 }).collect()),
+            Call::RestoreRequests(
+                tokens
+                    .iter()
+                    .map(|&token| ReceiptKey([0; 32]).issue(Request { token, accepted_ms: 0 }))
+                    .collect(),
+            ),
             Call::Govern(Decree::Remove(site_id(0))),
         ];
         // Its word on its own roster is taken, as its attestations are, so it tells no lie about that.

@@ -12,7 +12,7 @@ use tamsin_lineage::{Report, Workshop};
 use tamsin_node::clock;
 use tamsin_protocol::site::{Disk, Errand, Note, Outcome, Output, Site, Trouble};
 use tamsin_protocol::{
-    CallId, Course, Courses, Digest, Holding, Layout, Position, Reply, Request, SignedHead, ToHub, ToSite,
+    CallId, Course, Courses, Digest, Holding, Layout, Position, Receipt, Reply, SignedHead, ToHub, ToSite,
     Token,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -33,7 +33,7 @@ pub(crate) enum Input {
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),
     Errand(Errand, Waiter),
-    Recalled(LinkId, Vec<Request>),
+    Recalled(LinkId, Vec<Receipt>),
     Report(Report),
     Released(Position),
     Layout(Option<Layout>),

@@ -14,7 +14,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::{Memory, Note};
-use tamsin_protocol::{Request, SignedHead, encoded_bytes};
+use tamsin_protocol::{Receipt, SignedHead, encoded_bytes};
 
 use crate::StartError;
 
@@ -23,7 +23,7 @@ const FORMAT: u8 = 2;
 pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
 const CHECKSUM_BYTES: usize = 8;
-const NOTE_BYTES: usize = 36;
+const NOTE_BYTES: usize = 48;
 /// Notes that nobody waits for are synced once there are this many bytes of them.
 const UNSYNCED_BYTES_MAX: usize = 64 << 10;
 /// A block each, so that a torn write of one slot cannot touch another.
@@ -141,7 +141,7 @@ impl Journal {
     }
 
     /// Every intact request that was handed to [`Self::save`], even if that failed.
-    pub(crate) fn requests(&self) -> io::Result<Vec<Request>> {
+    pub(crate) fn requests(&self) -> io::Result<Vec<Receipt>> {
         let request = |note| if let Note::Request(request) = note { Some(request) } else { None };
         Ok(self.notes()?.filter_map(request).collect())
     }
@@ -197,7 +197,7 @@ fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
 mod tests {
     use std::os::unix::fs::MetadataExt;
 
-    use tamsin_protocol::Token;
+    use tamsin_protocol::{ReceiptKey, Request, Token};
     use tamsin_transparency::{Hash, Head};
 
     use super::*;
@@ -208,7 +208,9 @@ mod tests {
     }
 
     fn request(number: u8) -> Note {
-        Note::Request(Request { token: Token([number; 16]), accepted_ms: u64::MAX })
+        Note::Request(
+            ReceiptKey([0; 32]).issue(Request { token: Token([number; 16]), accepted_ms: u64::MAX }),
+        )
     }
 
     fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {

@@ -12,7 +12,7 @@ use tamsin_protocol::hub::{self, Hub, Write};
 use tamsin_protocol::site::{self, Disk, Errand, Site};
 use tamsin_protocol::{
     Charter, Contribution, Course, Decree, Digest, Entry, Holding, Layout, Lessee, Manifest, Millis, Purge,
-    Query, Recipe, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
+    Query, ReceiptKey, Recipe, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
 };
 
 use crate::Target;
@@ -68,6 +68,7 @@ impl Hubs {
             charter,
             signer: Box::new(key(0)),
             restored: false,
+            receipt_key: ReceiptKey([1; 32]),
             quota_bytes: hub::QUOTA_BYTES_DEFAULT,
         };
         let mut leader = Hub::new(settings, follower.clone(), 0);

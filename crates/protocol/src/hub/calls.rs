@@ -64,7 +64,10 @@ impl Draft<'_> {
                     refused => refused,
                 }
             }
-            Call::RestoreRequests(requests) => self.erase(quotas, site, requests, true),
+            Call::RestoreRequests(receipts) => {
+                let genuine = receipts.into_iter().filter_map(|receipt| self.receipt_key.redeem(receipt));
+                self.erase(quotas, site, genuine.collect(), true)
+            }
             Call::Enrol { tokens, commitment } => (self.refuse_the_erased(&tokens))
                 .and_then(|()| self.enrol(quotas, site, tokens, commitment, Priority::Ordinary)),
             Call::RestoreRoster { tokens, commitment } => {
@@ -89,14 +92,15 @@ impl Draft<'_> {
             return Err(Reply::Forbidden("too many patients in one call".into()));
         }
         if let Some(member) = state.member(site).filter(|member| member.removed) {
-            // It may say what it owes if the ledger has lost that, once, and within bounds.
+            // It may give back what the ledger has lost: requests that it has receipts for, and its roster, once
+            // and within bounds.
             let allowed = match call {
                 Call::RestoreRoster { tokens, .. } => {
-                    member.roster.len() + tokens.len() <= quotas.patients_max()
+                    !state.knows_roster(site) && member.roster.len() + tokens.len() <= quotas.patients_max()
                 }
-                other => matches!(other, Call::Vouch { .. }),
+                other => matches!(other, Call::RestoreRequests(_) | Call::Vouch { .. }),
             };
-            return (allowed && !state.knows_roster(site)).then_some(()).ok_or(Reply::Removed);
+            return allowed.then_some(()).ok_or(Reply::Removed);
         }
         let restores =
             matches!(call, Call::RestoreRequests(_) | Call::RestoreRoster { .. } | Call::Vouch { .. });

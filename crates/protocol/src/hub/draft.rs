@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::term::{Session, Term};
 use crate::{
-    Admission, Call, CallId, Denial, Event, Hello, Lessee, Millis, Query, Reply, SiteId, State, Token,
-    Wanted, encoded_bytes,
+    Admission, Call, CallId, Denial, Event, Hello, Lessee, Millis, Query, ReceiptKey, Reply, SiteId, State,
+    Token, Wanted, encoded_bytes,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -30,6 +30,7 @@ pub(super) enum Promise {
 /// An entry in the making. It is judged against the state before it, plus what it holds itself.
 pub(super) struct Draft<'a> {
     pub(super) state: &'a State,
+    pub(super) receipt_key: ReceiptKey,
     pub(super) now: Millis,
     pub(super) wall_ms: u64,
     pub(super) events: Vec<Event>,
@@ -49,7 +50,17 @@ impl Term {
             return Some(events);
         }
         let (erasing, enrolling, vouching) = Default::default();
-        let mut draft = Draft { state, now, wall_ms, events, erasing, enrolling, vouching, sealed: false };
+        let mut draft = Draft {
+            state,
+            receipt_key: self.receipt_key,
+            now,
+            wall_ms,
+            events,
+            erasing,
+            enrolling,
+            vouching,
+            sealed: false,
+        };
         let trusted = self.is_trusted(state);
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !self.is_canvassing() {

@@ -28,7 +28,8 @@ use term::Term;
 
 use crate::overview::Overview;
 use crate::{
-    CallId, Charter, Entry, Event, Millis, Part, Position, Query, Signer, SiteId, State, ToHub, ToSite,
+    CallId, Charter, Entry, Event, Millis, Part, Position, Query, ReceiptKey, Signer, SiteId, State, ToHub,
+    ToSite,
 };
 
 /// How long silence lasts before it is acted on: a holder's by the hub, the leader's by other hubs.
@@ -56,6 +57,8 @@ pub struct Settings {
     pub signer: Signer,
     /// Whether the hub's disk is empty or a copy, so that its ledger may well lack entries.
     pub restored: bool,
+    /// The key of all hubs.
+    pub receipt_key: ReceiptKey,
     /// How much one site may add to the ledger in a day.
     pub quota_bytes: u64,
 }
@@ -291,7 +294,7 @@ impl Hub {
             self.witnessed |= !term.is_canvassing() && term.evidence.is_empty();
         } else {
             let links = self.links.keys().copied().collect();
-            let term = Term::new(&self.state, now, !self.witnessed, links, self.settings.quota_bytes);
+            let term = Term::new(&self.state, now, !self.witnessed, links, &self.settings);
             self.role = Role::Leading(Box::new(term));
         }
     }

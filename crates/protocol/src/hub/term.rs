@@ -12,10 +12,11 @@ use super::quota::{Priority, Quotas, Welcomes};
 use super::recovery::Evidence;
 use super::roll::{Roll, Rolls};
 use super::seats::Seats;
-use super::{GRACE_MS, LinkId, Output};
+use super::{GRACE_MS, LinkId, Output, Settings};
 use crate::{
-    Application, Attestation, Decree, Denial, Event, Hello, Lessee, Listing, Millis, Position, Reply,
-    SignedConfiguration, SignedHead, Signer, SiteId, State, ToHub, ToSite, Token, Welcome, encoded_bytes,
+    Application, Attestation, Decree, Denial, Event, Hello, Lessee, Listing, Millis, Position, ReceiptKey,
+    Reply, Request, SignedConfiguration, SignedHead, Signer, SiteId, State, ToHub, ToSite, Token, Welcome,
+    encoded_bytes,
 };
 
 /// A site's one conversation with the leader.
@@ -65,6 +66,7 @@ pub(super) struct Term {
     pub(super) applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
     pub(super) evidence: Evidence,
     pub(super) quotas: Quotas,
+    pub(super) receipt_key: ReceiptKey,
     pub(super) welcomes: Welcomes,
     pub(super) leases: Leases,
     pub(super) seats: Seats,
@@ -83,14 +85,21 @@ pub(super) struct Term {
 }
 
 impl Term {
-    pub(super) fn new(state: &State, now: Millis, cold: bool, links: Vec<LinkId>, quota_bytes: u64) -> Self {
+    pub(super) fn new(
+        state: &State,
+        now: Millis,
+        cold: bool,
+        links: Vec<LinkId>,
+        settings: &Settings,
+    ) -> Self {
         Self {
             sessions: BTreeMap::new(),
             sites: BTreeMap::new(),
             ungreeted: links,
             applicants: BTreeMap::new(),
             evidence: Evidence::new(now),
-            quotas: Quotas::new(quota_bytes),
+            quotas: Quotas::new(settings.quota_bytes),
+            receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),
             leases: Leases::inherit(state, now),
             seats: Seats::new(state, now),
@@ -302,6 +311,7 @@ impl Term {
             // Duties go first: they start the longest work.
             for (site, requests) in state.erasures().duties_at(state.position()) {
                 self.seats.assign(now, site, state.position());
+                let requests = self.receipt_key.issue_all(requests);
                 self.tell(state, outputs, site, ToSite::Duty { position: state.position(), requests });
             }
         }
@@ -341,9 +351,9 @@ impl Term {
                 self.tell(state, outputs, *site, ToSite::Attested(attestation.tokens().collect()));
             }
             Event::Govern { decree: Decree::Remove(site), .. } => {
-                let requests = state.requests_of(*site);
+                let requests = self.receipt_key.issue_all(state.requests_of(*site));
                 for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
-                    self.tell(state, outputs, heir, ToSite::Inherited(requests.clone()));
+                    self.tell(state, outputs, heir, ToSite::Receipts(requests.clone()));
                 }
                 self.tell_version(state, outputs, *site);
             }
@@ -387,10 +397,14 @@ impl Term {
                 ToSite::Grant { asked_at, floor: state.floor(), hubs_voting }
             }
             Promise::Reply(id, reply) => ToSite::Reply(id, reply),
-            Promise::Statuses(id, tokens) => ToSite::Reply(
-                id,
-                Reply::Accepted(tokens.into_iter().filter_map(|token| state.status(token)).collect()),
-            ),
+            Promise::Statuses(id, tokens) => {
+                let statuses: Vec<_> = tokens.into_iter().filter_map(|token| state.status(token)).collect();
+                let requests = statuses
+                    .iter()
+                    .map(|status| Request { token: status.token, accepted_ms: status.accepted_ms });
+                self.tell(state, outputs, site, ToSite::Receipts(self.receipt_key.issue_all(requests)));
+                ToSite::Reply(id, Reply::Accepted(statuses))
+            }
         };
         self.tell(state, outputs, site, message);
     }
@@ -425,7 +439,11 @@ impl Term {
             configuration,
             last_duty: state.erasures().last_duty(site),
             roster: state.listings(site),
-            requests: if removed { Vec::new() } else { state.requests_since(known, site) },
+            requests: if removed {
+                Vec::new()
+            } else {
+                self.receipt_key.issue_all(state.requests_since(known, site))
+            },
         };
         let searched = if removed { 0 } else { state.erasures_since(known).count() };
         self.welcomes.charge(now, site, welcome.roster.len() + searched);

@@ -1,11 +1,10 @@
 //! What clients ask of the ledger through a site. An errand outlives sessions, so that a change of
 //! leader costs a client time and nothing else.
 
-use super::history::Note;
 use super::session::{Session, Verdict};
 use super::{Core, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
-use crate::{Call, CallId, Commitment, Decree, Holding, Millis, Query, Reply, Request, ToHub, Token};
+use crate::{Call, CallId, Commitment, Decree, Holding, Millis, Query, Reply, ToHub, Token};
 
 /// How long an errand waits for a quorum.
 const DEADLINE_MS: Millis = 8_000;
@@ -138,23 +137,21 @@ impl Session {
             self.enrolled(core, enrolment, reply);
             return Ok(());
         }
-        let notes = match (core.errands.get(&id).map(|pending| &pending.errand), &reply) {
-            (Some(Errand::Erase(_)), Reply::Accepted(statuses)) => statuses
-                .iter()
-                .map(|status| Note::Request(Request { token: status.token, accepted_ms: status.accepted_ms }))
-                .collect(),
-            (Some(Errand::Confirm(_) | Errand::Govern(_)), Reply::Done) => Vec::new(),
+        match (core.errands.get(&id).map(|pending| &pending.errand), &reply) {
+            (Some(Errand::Erase(_)), Reply::Accepted(_))
+            | (Some(Errand::Confirm(_) | Errand::Govern(_)), Reply::Done) => {}
             // The site has counted these holdings as confirmed, and only a new welcome can undo that.
             (Some(Errand::Confirm(_)) | None, Reply::Unavailable(_)) => return Err(None),
             _ => {
                 core.finish(id, Outcome::Reply(reply));
                 return Ok(());
             }
-        };
-        // The head goes to disk before the client hears, so a ledger that loses this write is noticed.
+        }
+        // The head goes to disk before the client hears, so a ledger that loses this write is noticed. The
+        // receipts, which came just before the reply, go with it.
         core.errands.remove(&id);
         let head = core.memory.head.expect("a welcome leaves a site with a head");
-        core.outputs.push(Output::Save { head, notes, then: Some((id, Outcome::Reply(reply))) });
+        core.outputs.push(Output::Save { head, notes: Vec::new(), then: Some((id, Outcome::Reply(reply))) });
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use tamsin_transparency::{Hash, verify_consistency};
 
 use super::session::Verdict;
 use super::{Core, Output, Trouble};
-use crate::{Request, Seal, SignedConfiguration, SignedHead, Token, Welcome};
+use crate::{Receipt, Seal, SignedConfiguration, SignedHead, Token, Welcome};
 
 /// All that exposes a ledger which has lost entries, and, with the saved requests, all that recovers it.
 #[derive(Clone, Default)]
@@ -28,7 +28,7 @@ pub struct Memory {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     /// A request that the site took, or that names it.
-    Request(Request),
+    Request(Receipt),
     /// A patient on its roster.
     Enrolled(Token),
 }

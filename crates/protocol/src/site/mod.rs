@@ -23,7 +23,7 @@ use serving::Serving;
 use session::{Session, Verdict};
 
 use crate::{
-    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Request, Seal,
+    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Receipt, Seal,
     SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, Token, Version, Welcome,
 };
 
@@ -130,6 +130,8 @@ struct Core {
     last_order: u64,
     /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
     recovery: Option<Vec<SiteId>>,
+    /// The epoch in which this process last gave the ledger all that it remembers.
+    restored_epoch: Option<u32>,
     /// Whether the disk that the process started with has been purged of everyone erased since.
     caught_up: bool,
     records_missing: bool,
@@ -157,6 +159,7 @@ impl Site {
             last_call: 0,
             last_order: 0,
             recovery: None,
+            restored_epoch: None,
             caught_up: false,
             records_missing: false,
             hubs_voting: 0,
@@ -211,7 +214,7 @@ impl Site {
     }
 
     /// Answers [`Output::Recall`].
-    pub fn recalled(&mut self, requests: Vec<Request>) {
+    pub fn recalled(&mut self, requests: Vec<Receipt>) {
         if let Link::Recovering(recovery) = &mut self.link {
             recovery.recalled(&mut self.core, requests);
         }
@@ -333,19 +336,25 @@ impl Site {
 impl Core {
     /// Begins the kind of session that a welcome calls for.
     fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
-        let mut history = History::open(self, &welcome)?;
+        let history = History::open(self, &welcome)?;
         let holdings = disk.holdings();
         let listed: BTreeSet<Token> = welcome.roster.iter().map(|&(token, _)| token).collect();
         let known: BTreeSet<Token> =
             holdings.iter().map(|(token, _)| token).chain(&self.memory.roster).copied().collect();
         let strays: Vec<Token> = known.difference(&listed).copied().collect();
-        let in_doubt = welcome.halted || !history.is_consistent() || !strays.is_empty();
-        Ok(if !welcome.vouched || (in_doubt && !welcome.removed) {
+        let diverged = !history.is_consistent();
+        let must_restore = match welcome.removed {
+            // It holds on to its own history until an operator consents, but need not repeat itself.
+            true => {
+                diverged && (self.recovery.is_some() || self.restored_epoch != Some(welcome.head.head.epoch))
+            }
+            false => diverged || welcome.halted || !strays.is_empty(),
+        };
+        Ok(if must_restore || !welcome.vouched {
+            let strays = if welcome.removed && welcome.vouched { Vec::new() } else { strays };
             Link::Recovering(Box::new(Recovery::open(self, history, &welcome, strays)))
         } else {
-            if self.recovery.take().is_some() {
-                history.adopt(self);
-            }
+            self.recovery = None;
             Link::Open(Box::new(Session::open(self, history, welcome, holdings, strays, disk)))
         })
     }

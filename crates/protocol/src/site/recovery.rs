@@ -9,7 +9,7 @@ use super::history::{History, Note};
 use super::session::Verdict;
 use super::{Core, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
-use crate::{Call, CallId, Commitment, Reply, Request, ToHub, ToSite, Token, Welcome};
+use crate::{Call, CallId, Commitment, Receipt, Reply, ToHub, ToSite, Token, Welcome};
 
 enum Step {
     /// Waiting for the saved requests.
@@ -28,7 +28,7 @@ pub(super) struct Recovery {
     roster: Roster,
     /// What is yet to be restored.
     patients: Vec<Token>,
-    requests: Vec<Request>,
+    requests: Vec<Receipt>,
     step: Step,
 }
 
@@ -40,17 +40,11 @@ impl Recovery {
         let mut roster = Roster::new(core.settings.lessee.site.0);
         roster.extend(&welcome.roster.iter().map(|(token, _)| token.0).collect::<Vec<_>>());
         let (halted, requests) = (welcome.halted, Vec::new());
-        let mut recovery =
-            Self { history, halted, roster, patients: strays, requests, step: Step::Recalling };
-        // The requests of a removed hospital are not taken on its word.
-        match welcome.removed {
-            true => recovery.call_next(core),
-            false => core.outputs.push(Output::Recall),
-        }
-        recovery
+        core.outputs.push(Output::Recall);
+        Self { history, halted, roster, patients: strays, requests, step: Step::Recalling }
     }
 
-    pub(super) fn recalled(&mut self, core: &mut Core, requests: Vec<Request>) {
+    pub(super) fn recalled(&mut self, core: &mut Core, requests: Vec<Receipt>) {
         if matches!(self.step, Step::Recalling) {
             self.requests = requests;
             self.call_next(core);
@@ -61,7 +55,7 @@ impl Recovery {
         match (message, &self.step) {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
             (ToSite::Configured(signed), _) => core.configure(signed),
-            (ToSite::Duty { requests, .. } | ToSite::Inherited(requests), _) => {
+            (ToSite::Duty { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save(requests.into_iter().map(Note::Request).collect())
             }
             (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => self.call_next(core),
@@ -69,7 +63,7 @@ impl Recovery {
                 if core.recovery.take().is_some() {
                     self.history.adopt(core);
                 }
-                self.step = Step::Vouched;
+                (self.step, core.restored_epoch) = (Step::Vouched, Some(self.history.head.head.epoch));
                 // The next welcome says what the site owes now.
                 return if self.halted { Ok(()) } else { Err(None) };
             }

@@ -105,13 +105,13 @@ impl Session {
                 }
             }
             ToSite::Duty { position, requests } => {
-                let tokens: Vec<Token> = requests.iter().map(|request| request.token).collect();
+                let tokens: Vec<Token> = requests.iter().map(|receipt| receipt.request.token).collect();
                 tokens.iter().for_each(|&token| self.holdings.owe(token));
                 self.order(core, position, tokens);
                 // A second copy, in case the site that took the requests loses its own.
                 core.save(requests.into_iter().map(Note::Request).collect());
             }
-            ToSite::Inherited(requests) => core.save(requests.into_iter().map(Note::Request).collect()),
+            ToSite::Receipts(requests) => core.save(requests.into_iter().map(Note::Request).collect()),
             ToSite::Attested(tokens) => {
                 tokens.iter().for_each(|&token| self.holdings.discharge(token));
                 core.outputs.push(Output::Attested(tokens));

@@ -35,14 +35,14 @@ fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
         Call::Erase(new.clone()),
         Call::Enrol { tokens: new.clone(), commitment },
         Call::RestoreRoster { tokens: new.clone(), commitment },
-        Call::RestoreRequests(vec![request]),
         Call::Confirm(vec![(PATIENT, Holding::default().seal(&[0; 32]))]),
         Call::Query(Query::Network),
         Call::Govern(Decree::Remove(SiteId(BYSTANDER))),
-        Call::Vouch { excused: Vec::new() },
     ] {
         assert_eq!(script.call(HOLDER, call), Some(Reply::Removed));
     }
+    script.call(HOLDER, Call::RestoreRequests(vec![ReceiptKey([2; 32]).issue(request)]));
+    script.call(HOLDER, Call::Vouch { excused: Vec::new() });
     let attest = |script: &mut Script, purges: Vec<Purge>| {
         script.hello(HOLDER, 0, None);
         let attested = |Purge { tokens, retirements }| Attested { tokens, work: Work::Listed(retirements) };

@@ -90,13 +90,16 @@ fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
         assert_eq!(lost.call(BYSTANDER, Call::Govern(decree)), Some(Reply::Done));
     }
     let mut script = Script::started(2, &[], false);
-    let victim = vec![Request { token: Token([9; 16]), accepted_ms: 1 }];
+    let [victim, taken] = [9, 10].map(|number| Request { token: Token([number; 16]), accepted_ms: 1 });
+    let receipts = vec![ReceiptKey([2; 32]).issue(victim), RECEIPT_KEY.issue(taken)];
     script.show(before_its_removal.clone());
-    assert_eq!(script.call(HOLDER, Call::RestoreRequests(victim.clone())), None);
+    assert_eq!(script.call(HOLDER, Call::RestoreRequests(receipts.clone())), None);
     script.show(lost.memory(BYSTANDER));
     script.show(before_its_removal.clone());
     assert_eq!(script.hub.state().courses(), lost.hub.state().courses());
-    assert_eq!(script.call(HOLDER, Call::RestoreRequests(victim)), Some(Reply::Removed));
+    assert_eq!(script.call(HOLDER, Call::RestoreRequests(receipts)), Some(Reply::Done));
+    let accepted = [victim, taken].map(|request| script.hub.state().status(request.token).is_some());
+    assert_eq!(accepted, [false, true], "only a hub's receipt counts");
 
     // It may say whom it holds, once, and speaks for nobody else.
     assert_eq!(script.restore(HOLDER, PATIENT), Some(Reply::Done));
@@ -117,10 +120,11 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     script.erase();
     let away = script.head(99);
     script.hub.disconnect(3);
+    script.said.clear();
     script.call(HOLDER, Call::Govern(Decree::Remove(SiteId(BYSTANDER))));
     script.hello(3, 0, Some(away));
     let heirs = script.said.iter().filter(|(_, message)| match message {
-        ToSite::Inherited(requests) => requests[0].token == PATIENT,
+        ToSite::Receipts(receipts) => receipts[0].request.token == PATIENT,
         ToSite::Welcome(welcome) => !welcome.requests.is_empty(),
         _ => false,
     });
@@ -147,7 +151,7 @@ fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Token> {
         (_, ToSite::Welcome(welcome)) => Some(welcome),
         _ => None,
     });
-    welcome.unwrap().requests.iter().map(|request| request.token).collect()
+    welcome.unwrap().requests.iter().map(|receipt| receipt.request.token).collect()
 }
 
 #[test]
@@ -161,7 +165,10 @@ fn a_holder_gets_its_copy_of_a_request_even_if_its_link_broke_between_the_head_a
 fn a_holder_that_is_away_when_a_halt_ends_gets_its_copy_of_the_restored_requests() {
     let (lost, mut script) = (Script::new(), Script::started(2, &[], false));
     [HOLDER, BYSTANDER].into_iter().for_each(|site| script.show(lost.memory(site)));
-    script.call(BYSTANDER, Call::RestoreRequests(vec![Request { token: PATIENT, accepted_ms: 1 }]));
+    script.call(
+        BYSTANDER,
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(Request { token: PATIENT, accepted_ms: 1 })]),
+    );
     script.restore(HOLDER, PATIENT);
     [BYSTANDER, HOLDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
     script.hub.disconnect(HOLDER.into());
@@ -226,7 +233,10 @@ fn no_version_from_before_a_halt_is_served_after_it() {
     lost.pass(2 * LEASE_MS, &[BYSTANDER]);
     assert_eq!(lost.stage(), Stage::Fenced);
     script.show(lost.memory(BYSTANDER));
-    script.call(BYSTANDER, Call::RestoreRequests(vec![Request { token: PATIENT, accepted_ms: 1 }]));
+    script.call(
+        BYSTANDER,
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(Request { token: PATIENT, accepted_ms: 1 })]),
+    );
     script.hello(HOLDER, 0, None);
     [HOLDER, BYSTANDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
     script.pass(LEASE_MS, &[HOLDER, BYSTANDER]);

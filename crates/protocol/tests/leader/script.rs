@@ -8,6 +8,7 @@ use tamsin_protocol::*;
 
 pub const LEASE_MS: Millis = 5_000;
 pub const QUOTA_BYTES: u64 = 64 << 20;
+pub const RECEIPT_KEY: ReceiptKey = ReceiptKey([1; 32]);
 pub const PATIENT: Token = Token([7; 16]);
 pub const HOLDER: u16 = 1;
 pub const BYSTANDER: u16 = 2;
@@ -36,6 +37,7 @@ pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
             charter,
             signer: Box::new(key(99)),
             restored,
+            receipt_key: RECEIPT_KEY,
             quota_bytes: QUOTA_BYTES,
         },
         state,
