@@ -142,8 +142,8 @@ pub enum ToSite {
     Grant { asked_at: Millis, floor: Position, hubs_voting: u32 },
     /// Erasures at this position name the site as a holder.
     Duty { position: Position, requests: Vec<Receipt> },
-    /// Requests for the site to keep: those that it has just asked for, or those of a hospital that was just
-    /// removed, which may be switched off for good.
+    /// Requests for the site to keep: those that it has just asked for; those of a hospital that was just removed,
+    /// which may be switched off for good; or, ahead of a welcome, those that it may have missed or forgotten.
     Receipts(Vec<Receipt>),
     /// The ledger has the site's attestation for these.
     Attested(Vec<Token>),
@@ -198,9 +198,6 @@ pub struct Welcome {
     pub last_duty: Position,
     /// Every token that the site has ever enrolled.
     pub roster: Vec<(Token, Listing)>,
-    /// The requests since the head in the site's hello that it took or that name it. A disk that
-    /// was wiped or restored has forgotten them, and a recovery of the ledger would need them.
-    pub requests: Vec<Receipt>,
 }
 
 /// Where one token of a roster stands.

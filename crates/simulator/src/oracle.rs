@@ -194,6 +194,8 @@ impl Oracle {
     fn judge(&mut self, event: &Event, tally: &mut Tally) {
         let index = |site: &SiteId| usize::from(site.0) - 1;
         match event {
+            Event::Erase { requests, restored: true, .. }
+                if requests.iter().all(|it| it.accepted_ms > 0 && self.ever.accepted.has(it.token)) => {}
             Event::Erase { site, .. } | Event::Confirm { site, .. } | Event::Govern { site, .. }
                 if self.knows_removed(index(site)) =>
             {

@@ -96,7 +96,7 @@ impl World<'_> {
     }
 
     /// Releases the promises that rest on something of which neither the ledger nor any site has a copy. Sites that an
-    /// operator has given up on do not count while they are away, and removed hospitals do not count for requests.
+    /// operator has given up on do not count while they are away, nor does a halt wait for a removed hospital.
     pub(crate) fn forgive(&mut self) {
         let oracle = &mut self.env.oracle;
         let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
@@ -117,8 +117,8 @@ impl World<'_> {
         for (site, disk) in self.disks.iter().enumerate() {
             let id = site_id(site);
             let left_out = oracle.given_up[site] && !ledger.awaited().any(|awaited| awaited == id);
+            remembered |= disk.journal.requested();
             if !oracle.removed[site] {
-                remembered |= disk.journal.requested();
                 if recovering && is_known(id) && !(left_out && oracle.witness.is_none()) {
                     at_hand |= disk.journal.requested();
                 }

@@ -200,9 +200,7 @@ impl<'t> World<'t> {
             let lost = oracle.accountable[site] - disk.held - oracle.ever.accepted;
             let admits =
                 |process: &mut SiteProcess| !process.site.is_connected() || process.site.records_missing();
-            // A removed hospital cannot write its losses to a ledger that has forgotten them, nor make up for them.
-            let is_released = oracle.rolled_back && !oracle.ledger.belongs(site_id(site));
-            if !lost.is_empty() && !is_released && !process.as_mut().is_some_and(admits) {
+            if !lost.is_empty() && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 
-use super::calls::Calls;
+use super::calls::{CALL_TOKENS_MAX, Calls};
 use super::draft::Promise;
 use super::leases::Leases;
 use super::quota::{Priority, Quotas, Welcomes};
@@ -351,9 +351,9 @@ impl Term {
                 self.tell(state, outputs, *site, ToSite::Attested(attestation.tokens().collect()));
             }
             Event::Govern { decree: Decree::Remove(site), .. } => {
-                let requests = self.receipt_key.issue_all(state.requests_of(*site));
+                let receipts: Vec<ToSite> = self.receipts(&state.requests_of(*site)).collect();
                 for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
-                    self.tell(state, outputs, heir, ToSite::Receipts(requests.clone()));
+                    receipts.iter().for_each(|message| self.tell(state, outputs, heir, message.clone()));
                 }
                 self.tell_version(state, outputs, *site);
             }
@@ -439,16 +439,22 @@ impl Term {
             configuration,
             last_duty: state.erasures().last_duty(site),
             roster: state.listings(site),
-            requests: if removed {
-                Vec::new()
-            } else {
-                self.receipt_key.issue_all(state.requests_since(known, site))
-            },
         };
         let searched = if removed { 0 } else { state.erasures_since(known).count() };
         self.welcomes.charge(now, site, welcome.roster.len() + searched);
+        if !removed {
+            outputs.extend(
+                self.receipts(&state.requests_since(known, site)).map(|message| Output::Send(link, message)),
+            );
+        }
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
         self.tell_version(state, outputs, site);
+    }
+
+    /// In as many messages as it takes.
+    fn receipts(&self, requests: &[Request]) -> impl Iterator<Item = ToSite> {
+        let chunks = requests.chunks(CALL_TOKENS_MAX);
+        chunks.map(|chunk| ToSite::Receipts(self.receipt_key.issue_all(chunk.iter().copied())))
     }
 
     fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {

@@ -1,13 +1,16 @@
 //! What clients ask of the ledger through a site. An errand outlives sessions, so that a change of
 //! leader costs a client time and nothing else.
 
-use super::session::{Session, Verdict};
+use super::session::Session;
 use super::{Core, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
 use crate::{Call, CallId, Commitment, Decree, Holding, Millis, Query, Reply, ToHub, Token};
 
 /// How long an errand waits for a quorum.
 const DEADLINE_MS: Millis = 8_000;
+/// How long a session goes on after a refusal that calls for a new one. A site that is over its quota is refused
+/// in every session, and must have time to attest in each.
+const LINGER_MS: Millis = 2_000;
 /// Errands beyond this many are turned away.
 const ERRANDS_MAX: usize = 4_096;
 
@@ -104,7 +107,7 @@ impl Session {
 
     /// Enrols the patients of all waiting loads together.
     pub(super) fn send_enrolment(&mut self, core: &mut Core) {
-        if self.enrolment.is_some() {
+        if self.enrolment.is_some() || self.ends_at.is_some() {
             return;
         }
         let (mut tokens, mut errands) = (Vec::<Token>::new(), Vec::new());
@@ -132,27 +135,26 @@ impl Session {
         self.enrolment = Some(Enrolment { call: self.call(core, call), tokens, errands });
     }
 
-    pub(super) fn replied(&mut self, core: &mut Core, id: CallId, reply: Reply) -> Verdict {
+    pub(super) fn replied(&mut self, core: &mut Core, now: Millis, id: CallId, reply: Reply) {
         if let Some(enrolment) = self.enrolment.take_if(|enrolment| enrolment.call == id) {
-            self.enrolled(core, enrolment, reply);
-            return Ok(());
+            return self.enrolled(core, enrolment, reply);
         }
         match (core.errands.get(&id).map(|pending| &pending.errand), &reply) {
+            // It may rest on holdings that were refused. The next session sends it again.
+            (Some(Errand::Confirm(_)), _) if self.ends_at.is_some() => return,
             (Some(Errand::Erase(_)), Reply::Accepted(_))
             | (Some(Errand::Confirm(_) | Errand::Govern(_)), Reply::Done) => {}
-            // The site has counted these holdings as confirmed, and only a new welcome can undo that.
-            (Some(Errand::Confirm(_)) | None, Reply::Unavailable(_)) => return Err(None),
-            _ => {
-                core.finish(id, Outcome::Reply(reply));
-                return Ok(());
+            (Some(Errand::Confirm(_)) | None, Reply::Unavailable(_)) => {
+                self.ends_at.get_or_insert(now + LINGER_MS);
+                return;
             }
+            _ => return core.finish(id, Outcome::Reply(reply)),
         }
         // The head goes to disk before the client hears, so a ledger that loses this write is noticed. The
         // receipts, which came just before the reply, go with it.
         core.errands.remove(&id);
         let head = core.memory.head.expect("a welcome leaves a site with a head");
         core.outputs.push(Output::Save { head, notes: Vec::new(), then: Some((id, Outcome::Reply(reply))) });
-        Ok(())
     }
 
     fn enrolled(&mut self, core: &mut Core, enrolment: Enrolment, reply: Reply) {

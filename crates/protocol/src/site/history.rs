@@ -50,7 +50,7 @@ fn extends(old: Option<SignedHead>, new: SignedHead, proof: &[Hash]) -> bool {
 
 impl History {
     /// Checks a welcome, and saves what it tells.
-    pub(super) fn open(core: &mut Core, welcome: &Welcome) -> Verdict<Self> {
+    pub(super) fn open(core: &mut Core, welcome: &Welcome, receipts: Vec<Receipt>) -> Verdict<Self> {
         let consistent = extends(core.memory.head, welcome.head, &welcome.proof);
         if !(consistent || core.recovery.is_some() || welcome.removed) {
             return Err(Some(Trouble::Forked));
@@ -59,7 +59,7 @@ impl History {
         history.accept(core, welcome.head);
         core.configure(Arc::clone(&welcome.configuration));
         let mut notes = core.enrol(welcome.roster.iter().map(|&(token, _)| token));
-        notes.extend(welcome.requests.iter().copied().map(Note::Request));
+        notes.extend(receipts.into_iter().map(Note::Request));
         core.save(notes);
         Ok(history)
     }

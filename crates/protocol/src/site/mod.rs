@@ -113,7 +113,8 @@ pub enum Trouble {
 
 enum Link {
     Down,
-    Greeted,
+    /// With the receipts that have come ahead of the welcome.
+    Greeted(Vec<Receipt>),
     Recovering(Box<Recovery>),
     Open(Box<Session>),
 }
@@ -130,8 +131,6 @@ struct Core {
     last_order: u64,
     /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
     recovery: Option<Vec<SiteId>>,
-    /// The epoch in which this process last gave the ledger all that it remembers.
-    restored_epoch: Option<u32>,
     /// Whether the disk that the process started with has been purged of everyone erased since.
     caught_up: bool,
     records_missing: bool,
@@ -159,7 +158,6 @@ impl Site {
             last_call: 0,
             last_order: 0,
             recovery: None,
-            restored_epoch: None,
             caught_up: false,
             records_missing: false,
             hubs_voting: 0,
@@ -176,7 +174,7 @@ impl Site {
 
     /// A hub has said that it leads. The driver has closed the link to any hub that said so before.
     pub fn greeted(&mut self) {
-        self.link = Link::Greeted;
+        self.link = Link::Greeted(Vec::new());
         let core = &mut self.core;
         let hello = Hello {
             lessee: core.settings.lessee,
@@ -196,11 +194,13 @@ impl Site {
     pub fn receive(&mut self, now: Millis, message: ToSite, disk: &dyn Disk) {
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
-            (Link::Greeted, ToSite::Welcome(welcome)) => {
-                self.core.begin(*welcome, disk).map(|link| (self.link, self.asked_at) = (link, None))
-            }
-            (Link::Greeted, ToSite::Diverged) => Err(Some(Trouble::Diverged)),
-            (Link::Greeted, _) => Err(None),
+            (Link::Greeted(receipts), ToSite::Receipts(more)) => return receipts.extend(more),
+            (Link::Greeted(receipts), ToSite::Welcome(welcome)) => self
+                .core
+                .begin(*welcome, std::mem::take(receipts), disk)
+                .map(|link| (self.link, self.asked_at) = (link, None)),
+            (Link::Greeted(_), ToSite::Diverged) => Err(Some(Trouble::Diverged)),
+            (Link::Greeted(_), _) => Err(None),
             (Link::Recovering(recovery), message) => recovery.receive(&mut self.core, message),
             (Link::Open(session), message) => session.receive(&mut self.core, now, message),
         };
@@ -215,8 +215,10 @@ impl Site {
 
     /// Answers [`Output::Recall`].
     pub fn recalled(&mut self, requests: Vec<Receipt>) {
-        if let Link::Recovering(recovery) = &mut self.link {
-            recovery.recalled(&mut self.core, requests);
+        match &mut self.link {
+            Link::Recovering(recovery) => recovery.recalled(&mut self.core, requests),
+            Link::Open(session) => session.restore(&mut self.core, requests),
+            Link::Down | Link::Greeted(_) => {}
         }
     }
 
@@ -271,7 +273,8 @@ impl Site {
         core.expire_errands(now);
         let may_serve = match &mut self.link {
             Link::Down => return,
-            Link::Greeted | Link::Recovering(_) => false,
+            Link::Greeted(_) | Link::Recovering(_) => false,
+            Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => return self.hang_up(),
             Link::Open(session) => session.advance(core, disk),
         };
         if self.asked_at.is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8)) {
@@ -335,8 +338,8 @@ impl Site {
 
 impl Core {
     /// Begins the kind of session that a welcome calls for.
-    fn begin(&mut self, welcome: Welcome, disk: &dyn Disk) -> Verdict<Link> {
-        let history = History::open(self, &welcome)?;
+    fn begin(&mut self, welcome: Welcome, receipts: Vec<Receipt>, disk: &dyn Disk) -> Verdict<Link> {
+        let history = History::open(self, &welcome, receipts)?;
         let holdings = disk.holdings();
         let listed: BTreeSet<Token> = welcome.roster.iter().map(|&(token, _)| token).collect();
         let known: BTreeSet<Token> =
@@ -344,10 +347,7 @@ impl Core {
         let strays: Vec<Token> = known.difference(&listed).copied().collect();
         let diverged = !history.is_consistent();
         let must_restore = match welcome.removed {
-            // It holds on to its own history until an operator consents, but need not repeat itself.
-            true => {
-                diverged && (self.recovery.is_some() || self.restored_epoch != Some(welcome.head.head.epoch))
-            }
+            true => diverged && self.recovery.is_some(),
             false => diverged || welcome.halted || !strays.is_empty(),
         };
         Ok(if must_restore || !welcome.vouched {

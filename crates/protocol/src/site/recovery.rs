@@ -63,7 +63,7 @@ impl Recovery {
                 if core.recovery.take().is_some() {
                     self.history.adopt(core);
                 }
-                (self.step, core.restored_epoch) = (Step::Vouched, Some(self.history.head.head.epoch));
+                self.step = Step::Vouched;
                 // The next welcome says what the site owes now.
                 return if self.halted { Ok(()) } else { Err(None) };
             }
@@ -101,6 +101,6 @@ impl Recovery {
 }
 
 /// Oldest first, so that requests keep their order.
-fn take_some<T>(items: &mut Vec<T>) -> Vec<T> {
+pub(super) fn take_some<T>(items: &mut Vec<T>) -> Vec<T> {
     items.drain(..items.len().min(CALL_TOKENS_MAX)).collect()
 }

@@ -8,11 +8,12 @@ use tamsin_transparency::{Hash, Head};
 use super::errands::Enrolment;
 use super::history::{History, Note};
 use super::holdings::Holdings;
+use super::recovery::take_some;
 use super::{Core, Disk, Output, Trouble};
 use crate::hub::CALL_TOKENS_MAX;
 use crate::{
     Attestation, Call, CallId, Contribution, Courses, Digest, Holding, Millis, Position, Presence, Purge,
-    SignedHead, ToHub, ToSite, Token, Welcome,
+    Receipt, Reply, SignedHead, ToHub, ToSite, Token, Welcome,
 };
 
 /// An error ends the session; with trouble, it also ends the lease.
@@ -23,6 +24,11 @@ pub(super) struct Session {
     courses: Courses,
     removed: bool,
     halted: bool,
+    /// The call that is restoring requests, and those that it has left for the next.
+    restoring: Option<(CallId, Vec<Receipt>)>,
+    /// Set once the hub has refused holdings that this session counts as confirmed, which only a new welcome can
+    /// undo. Until then it takes no load, but goes on attesting.
+    pub(super) ends_at: Option<Millis>,
     /// Whether [`Memory::losses`](super::Memory::losses) has every loss that this session knows of.
     pub(super) losses_saved: bool,
     pub(super) holdings: Holdings,
@@ -63,6 +69,8 @@ impl Session {
             courses: courses.clone(),
             removed,
             halted,
+            restoring: None,
+            ends_at: None,
             losses_saved: false,
             holdings,
             enrolment: None,
@@ -79,14 +87,17 @@ impl Session {
         core.trouble = None;
         core.outputs.extend([Output::Follow(courses), Output::Attested(arrears.attested)]);
         session.order(core, last_duty, arrears.to_erase);
-        match removed {
-            true => session.leave(core),
-            false => {
-                let losses =
-                    core.memory.losses.iter().map(|(token, seal)| (*token, seal.open(&core.settings.secret)));
-                let news: Vec<_> = losses.chain(arrears.unconfirmed).collect();
-                session.confirm(core, &news);
-            }
+        let losses =
+            core.memory.losses.iter().map(|(token, seal)| (*token, seal.open(&core.settings.secret)));
+        let news: Vec<_> = losses.chain(arrears.unconfirmed).collect();
+        if removed {
+            // The ledger takes no more from it, but it still knows what it lacks.
+            session.holdings.confirm(&news);
+            session.leave(core);
+            // Without its operator it never adopts this history, so it cannot know what the ledger has back.
+            core.outputs.extend((!session.history.is_consistent()).then_some(Output::Recall));
+        } else {
+            session.confirm(core, &news);
         }
         session.look_for_losses(core, disk);
         session
@@ -134,7 +145,12 @@ impl Session {
             }
             ToSite::Removed => self.leave(core),
             ToSite::Rejected(reason) => core.trouble = Some(Trouble::Rejected(reason)),
-            ToSite::Reply(id, reply) => return self.replied(core, id, reply),
+            ToSite::Reply(id, Reply::Done)
+                if let Some((_, rest)) = self.restoring.take_if(|(call, _)| *call == id) =>
+            {
+                self.restore(core, rest);
+            }
+            ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting | ToSite::Welcome(_) | ToSite::Diverged | ToSite::Decision(_) => {
                 return Err(None);
             }
@@ -186,6 +202,13 @@ impl Session {
 
     fn head(&self) -> Head {
         self.history.head.head
+    }
+
+    pub(super) fn restore(&mut self, core: &mut Core, mut requests: Vec<Receipt>) {
+        if !requests.is_empty() {
+            let call = self.call(core, Call::RestoreRequests(take_some(&mut requests)));
+            self.restoring = Some((call, requests));
+        }
     }
 
     fn leave(&mut self, core: &mut Core) {

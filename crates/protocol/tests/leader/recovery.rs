@@ -125,7 +125,6 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     script.hello(3, 0, Some(away));
     let heirs = script.said.iter().filter(|(_, message)| match message {
         ToSite::Receipts(receipts) => receipts[0].request.token == PATIENT,
-        ToSite::Welcome(welcome) => !welcome.requests.is_empty(),
         _ => false,
     });
     assert_eq!(Vec::from_iter(heirs.map(|&(site, _)| site)), [HOLDER, 3]);
@@ -143,15 +142,15 @@ fn a_hub_that_knows_its_disk_for_a_copy_waits_for_the_sites_that_it_has_not_hear
     }
 }
 
-/// The requests in the welcome of a site that has seen the newest head.
+/// The requests that come with the welcome of a site that has seen the newest head.
 fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Token> {
     script.said.clear();
     script.hello(site, 0, Some(script.head(99)));
-    let welcome = script.said.iter().find_map(|said| match said {
-        (_, ToSite::Welcome(welcome)) => Some(welcome),
-        _ => None,
+    let receipts = script.said.iter().flat_map(|said| match said {
+        (_, ToSite::Receipts(receipts)) => &receipts[..],
+        _ => &[],
     });
-    welcome.unwrap().requests.iter().map(|receipt| receipt.request.token).collect()
+    receipts.map(|receipt| receipt.request.token).collect()
 }
 
 #[test]

@@ -106,7 +106,6 @@ impl Liar {
         let signer: Signer = Box::new(signing_key);
         let configuration = SignedConfiguration::sign(state.configuration(), state.origin(), &signer).into();
         let welcome = Welcome {
-            requests: Vec::new(),
             head,
             proof,
             halted: false,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::SigningKey;
 use tamsin_client::Error;
+use tamsin_client::shapes::State;
 use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{Node, SiteConfig};
@@ -12,13 +13,13 @@ use tamsin_protocol::{
     Attestation, Attested, Call, Contribution, Digest, Hello, Lessee, Manifest, Part, ShardHead, Signer,
     SiteId, ToHub, ToSite, Token, Work,
 };
-use tamsin_records::{Format, Labels};
-use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually, load};
+use tamsin_records::{Format, Labels, PatientId};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::TAMSIN;
-use crate::support::{stays, tamsin};
+use crate::support::{Region, stays, tamsin};
 
 /// A link to the hub, on which a test says what it likes.
 struct Rogue {
@@ -111,6 +112,24 @@ async fn a_removed_hospital_that_attests_what_it_does_not_owe_is_cut_off_and_wri
         .await?;
     assert!(rogue.hear(|message| matches!(message, ToSite::Attested(_)).then_some(())).await.is_err());
     Ok(())
+}
+
+#[tokio::test]
+async fn a_site_that_has_used_up_its_quota_still_attests_and_nobody_else_notices() -> Result<()> {
+    let region = Region::init(Spec::new(2))?;
+    region.edit("hub-1", "hub.toml", |settings| format!("site_quota_mib = 1\n{settings}"))?;
+    region.fill().await?;
+    let mut strangers = (0..).map(|number| PatientId::new(format!("nobody-{number}")).unwrap());
+    for count in [1_000, 100, 10, 1] {
+        let mut batch = || strangers.by_ref().take(count).collect::<Vec<_>>();
+        while region.site(1).erase(&batch(), State::Accepted).await.is_ok() {}
+    }
+    let refusal =
+        region.site(1).erase(&Vec::from_iter(strangers.take(100)), State::Accepted).await.unwrap_err();
+    assert!(refusal.is_transient() && refusal.to_string().contains("quota"), "{refusal}");
+
+    load(region.site(2), &stays(5)).await?;
+    complete(region.site(2), &erase(region.site(2), &region.held_by(&[1, 2])).await?).await.map(drop)
 }
 
 async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
