@@ -62,12 +62,16 @@ fn each_secret_is_private_and_only_where_it_belongs() {
     }
     let secrets =
         files.iter().filter(|(.., file)| file.extension().is_some_and(|e| e == "key" || e == "token"));
-    assert_eq!(secrets.clone().count(), 2 * 5 + 3 * 3);
+    assert_eq!(secrets.clone().count(), 2 * 5 + 3 * 4);
     for (owner, secret, file) in secrets {
         assert_eq!(fs::metadata(file).unwrap().permissions().mode() & 0o777, 0o600, "{file:?}");
         let holders =
             files.iter().filter(|(_, text, _)| text.contains(secret.trim())).map(|(node, ..)| *node);
-        let expected = if file.ends_with("token.key") { vec!["site-1", "site-2"] } else { vec![*owner] };
+        let expected = match file.file_name().unwrap().to_str().unwrap() {
+            "token.key" => vec!["site-1", "site-2"],
+            "receipt.key" => vec!["hub-1", "hub-2", "hub-3"],
+            _ => vec![*owner],
+        };
         assert_eq!(holders.collect::<Vec<_>>(), expected, "{file:?}");
     }
 }
