@@ -118,10 +118,9 @@ impl World<'_> {
             let id = site_id(site);
             let left_out = oracle.given_up[site] && !ledger.awaited().any(|awaited| awaited == id);
             remembered |= disk.journal.requested();
-            if !oracle.removed[site] {
-                if recovering && is_known(id) && !(left_out && oracle.witness.is_none()) {
-                    at_hand |= disk.journal.requested();
-                }
+            let is_away = oracle.removed[site] || (left_out && oracle.witness.is_none());
+            if recovering && is_known(id) && !is_away {
+                at_hand |= disk.journal.requested();
             }
             let listed: Patients = ledger.listings(id).into_iter().map(|(token, _)| token).collect();
             let saved = if is_known(id) { disk.journal.enrolled() | disk.held } else { Patients::default() };
