@@ -59,8 +59,8 @@ Someone who wrote none of this compared every changed test with the one that it 
 - The model of lost records let one unanswered load take effect any number of times, and a test of retirement did not check that its one checkpoint had seen the patient.
 
 All that is tightened, and it showed two things about removed hospitals. After a rollback one may not say that it lacks records (17 seeds of 10,000); it can take no resend, so the
-guarantees now say so. Worse, its requests pass to the members only *after* its removal, and a ledger that is lost in between drops them with every disk sound. **That is not fixed,**
-and `forgive` still excuses it. A hub's signature on each request would let anyone bring one back, and would replace the handover.
+guarantees now say so. Worse, its requests passed to the members only *after* its removal, and a ledger that was lost in between dropped them with every disk sound.
+Requests are now kept as receipts that a hub has signed, and `forgive` no longer excuses that.
 
 ## Wrong guesses
 
