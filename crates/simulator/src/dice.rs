@@ -1,9 +1,9 @@
-//! The one source of chance. It draws from a raw ChaCha stream, so a seed means the same everywhere.
+//! The one source of chance. A seed means the same on every machine, though a new `rand` may change what.
 
 use std::ops::RangeInclusive;
 
-use rand_chacha::ChaCha8Rng;
-use rand_chacha::rand_core::{RngCore, SeedableRng};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use tamsin_protocol::Millis;
 
 pub(crate) struct Dice(ChaCha8Rng);
@@ -16,15 +16,15 @@ impl Dice {
     }
 
     pub fn bits(&mut self) -> u64 {
-        self.0.next_u64()
+        self.0.random()
     }
 
     pub fn within(&mut self, range: RangeInclusive<u64>) -> u64 {
-        range.start() + self.bits() % (range.end() - range.start() + 1)
+        self.0.random_range(range)
     }
 
     pub fn index(&mut self, length: usize) -> usize {
-        (self.bits() % length as u64) as usize
+        self.0.random_range(..length)
     }
 
     pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -32,7 +32,7 @@ impl Dice {
     }
 
     pub fn one_in(&mut self, odds: u64) -> bool {
-        self.bits().is_multiple_of(odds)
+        self.0.random_bool(1.0 / odds as f64)
     }
 
     /// A duration up to `longest`, from any order of magnitude below it: races need both ends.

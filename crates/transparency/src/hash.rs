@@ -7,15 +7,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 /// A SHA-256 hash: base64 in text, as C2SP has it, and raw in binary formats.
+///
+/// `tlog_tiles` has a type for this, but it can be neither serialized nor ordered.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Hash(pub [u8; 32]);
 
 impl Hash {
     /// The root of a tree without leaves: the hash of no bytes.
-    pub const EMPTY: Self = Self([
-        0xe3, 0xb0, 0xc4, 0x42, 0x98, 0xfc, 0x1c, 0x14, 0x9a, 0xfb, 0xf4, 0xc8, 0x99, 0x6f, 0xb9, 0x24, 0x27,
-        0xae, 0x41, 0xe4, 0x64, 0x9b, 0x93, 0x4c, 0xa4, 0x95, 0x99, 0x1b, 0x78, 0x52, 0xb8, 0x55,
-    ]);
+    pub const EMPTY: Self = Self(tlog_tiles::EMPTY_HASH.0);
 
     pub(crate) fn of(pieces: &[&[u8]]) -> Self {
         Self(pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
@@ -24,11 +23,23 @@ impl Hash {
 
 /// The hash of a leaf with these bytes.
 pub fn leaf_hash(bytes: &[u8]) -> Hash {
-    Hash::of(&[&[0], bytes])
+    tlog_tiles::record_hash(bytes).into()
 }
 
 pub(crate) fn node_hash(left: Hash, right: Hash) -> Hash {
-    Hash::of(&[&[1], &left.0, &right.0])
+    tlog_tiles::node_hash(left.into(), right.into()).into()
+}
+
+impl From<tlog_tiles::Hash> for Hash {
+    fn from(hash: tlog_tiles::Hash) -> Self {
+        Self(hash.0)
+    }
+}
+
+impl From<Hash> for tlog_tiles::Hash {
+    fn from(hash: Hash) -> Self {
+        Self(hash.0)
+    }
 }
 
 impl Default for Hash {

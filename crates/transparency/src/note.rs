@@ -4,6 +4,7 @@ use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ed25519_dalek::{Signature, VerifyingKey};
+use signed_note::{Note, key_id, new_ed25519_verifier_key};
 
 use crate::Hash;
 
@@ -20,26 +21,25 @@ pub struct NoteKey {
 }
 
 impl NoteKey {
-    fn id(&self) -> [u8; 4] {
-        let Hash([a, b, c, d, ..]) =
-            Hash::of(&[self.name.as_bytes(), &[b'\n', ED25519], self.key.as_bytes()]);
-        [a, b, c, d]
+    fn signature_line(self, signature: Signature) -> signed_note::Signature {
+        let id = key_id(&self.name, &[&[ED25519][..], self.key.as_bytes()].concat());
+        signed_note::Signature::new(self.name, id, signature.to_vec())
+            .expect("a key's name has no spaces or plus signs")
     }
 }
 
 impl fmt::Display for NoteKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let key = BASE64_STANDARD.encode([&[ED25519][..], self.key.as_bytes()].concat());
-        write!(f, "{}+{}+{key}", self.name, hex::encode(self.id()))
+        f.write_str(&new_ed25519_verifier_key(&self.name, &self.key))
     }
 }
 
 /// Joins `text`, which ends in a newline, with signatures over it: <https://c2sp.org/signed-note>.
 pub fn signed_note(text: &str, signatures: impl IntoIterator<Item = (NoteKey, Signature)>) -> String {
-    signatures.into_iter().fold(format!("{text}\n"), |note, (signer, signature)| {
-        let encoded = BASE64_STANDARD.encode([&signer.id()[..], &signature.to_bytes()].concat());
-        note + &format!("\u{2014} {} {encoded}\n", signer.name)
-    })
+    let lines: Vec<_> =
+        signatures.into_iter().map(|(key, signature)| key.signature_line(signature)).collect();
+    let note = Note::new(text.as_bytes(), &lines).expect("the text is printable, and ends in a newline");
+    String::from_utf8(note.to_bytes()).expect("a note is text")
 }
 
 /// Shows that `leaf` is in the log whose head is the signed `note`: <https://c2sp.org/tlog-proof>.

@@ -1,45 +1,20 @@
 //! The append-only Merkle tree of RFC 9162, section 2.1.
-
-use std::sync::Arc;
+//!
+//! `tlog_tiles` makes and checks the proofs. This module stores the hashes, and adds the empty tree.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tlog_tiles::HashReader;
 
 use crate::hash::{Hash, node_hash};
-
-/// Clones of a tree share its hashes in pages of this many.
-const PAGE_HASHES: usize = 1_024;
 
 /// A log's tree, in memory: 64 bytes a leaf, any root or proof in logarithmic time, and cheap to clone.
 ///
 /// Asking about a size that the tree has not reached is the caller's bug, and panics.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tree {
-    /// `levels[h][i]` is the root of the `i`th full subtree of 2^`h` leaves.
-    levels: Vec<Level>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Level {
-    full: Vec<Arc<[Hash]>>,
-    last: Vec<Hash>,
-}
-
-impl Level {
-    fn get(&self, index: u64) -> Hash {
-        let (page, offset) = (index as usize / PAGE_HASHES, index as usize % PAGE_HASHES);
-        self.full.get(page).map_or(&self.last[..], |page| page)[offset]
-    }
-
-    fn len(&self) -> u64 {
-        (self.full.len() * PAGE_HASHES + self.last.len()) as u64
-    }
-
-    fn push(&mut self, hash: Hash) {
-        self.last.push(hash);
-        if self.last.len() == PAGE_HASHES {
-            self.full.push(self.last.drain(..).collect());
-        }
-    }
+    len: u64,
+    /// The roots of all full subtrees, in the order in which they filled up.
+    hashes: imbl::Vector<Hash>,
 }
 
 /// The way from a leaf up to a root, for trees whose size nobody signs. An inclusion proof would have to
@@ -67,25 +42,19 @@ impl Branch {
 impl Tree {
     /// Appends a leaf, given its [`leaf_hash`](crate::leaf_hash).
     pub fn push(&mut self, leaf: Hash) {
-        let mut hash = leaf;
-        for level in &mut self.levels {
-            level.push(hash);
-            if level.len() % 2 == 1 {
-                return;
-            }
-            hash = node_hash(level.get(level.len() - 2), hash);
-        }
-        self.levels.push(Level { full: Vec::new(), last: vec![hash] });
+        let filled = tlog_tiles::stored_hashes_for_record_hash(self.len, leaf.into(), self);
+        self.hashes.extend(filled.expect("reading hashes never fails").into_iter().map(Hash::from));
+        self.len += 1;
     }
 
     /// How many leaves.
     pub fn len(&self) -> u64 {
-        self.levels.first().map_or(0, Level::len)
+        self.len
     }
 
     /// Whether there are no leaves.
     pub fn is_empty(&self) -> bool {
-        self.levels.is_empty()
+        self.len == 0
     }
 
     /// The root over all leaves.
@@ -95,92 +64,47 @@ impl Tree {
 
     /// The root that the tree had with `size` leaves.
     pub fn root_at(&self, size: u64) -> Hash {
-        if size == 0 { Hash::EMPTY } else { self.subtree(0, size) }
+        tlog_tiles::tree_hash(size, self).expect("reading hashes never fails").into()
     }
 
     /// Proves that leaf `index`, counted from 0, is in the tree of `size` leaves.
     pub fn inclusion(&self, index: u64, size: u64) -> Vec<Hash> {
-        self.siblings(index, size)
-            .into_iter()
-            .map(|(Sibling::Left(hash) | Sibling::Right(hash))| hash)
-            .collect()
+        convert(&tlog_tiles::prove_record(size, index, self).expect("the leaf is in the tree"))
     }
 
     /// Leads from leaf `index` to [`Tree::root`].
     pub fn branch(&self, index: u64) -> Branch {
-        Branch(self.siblings(index, self.len()))
+        let proof = self.inclusion(index, self.len);
+        // The index's bits give the sides until the path meets that of the last leaf, which has nothing to its right.
+        let apart = u64::BITS - (index ^ (self.len - 1)).leading_zeros();
+        let sibling = |(height, hash)| {
+            if height < apart && index >> height & 1 == 0 {
+                Sibling::Right(hash)
+            } else {
+                Sibling::Left(hash)
+            }
+        };
+        Branch((0..).zip(proof).map(sibling).collect())
     }
 
     /// Proves that the tree of `new` leaves only appends to that of `old` leaves.
     pub fn consistency(&self, old: u64, new: u64) -> Vec<Hash> {
-        assert!(old <= new, "a tree cannot shrink from {old} to {new}");
         if old == 0 {
             return Vec::new();
         }
-        let (mut start, mut end, mut proof) = (0, new, Vec::new());
-        while end != old {
-            let (Sibling::Left(hash) | Sibling::Right(hash)) = self.descend(&mut start, &mut end, old - 1);
-            proof.push(hash);
-        }
-        // A subtree that starts at zero is the old tree itself, whose root the verifier has.
-        if start > 0 {
-            proof.push(self.subtree(start, end));
-        }
-        proof.reverse();
-        proof
-    }
-
-    fn siblings(&self, index: u64, size: u64) -> Vec<Sibling> {
-        assert!(index < size, "leaf {index} is outside a tree of {size}");
-        let (mut start, mut end, mut siblings) = (0, size, Vec::new());
-        while end - start > 1 {
-            siblings.push(self.descend(&mut start, &mut end, index));
-        }
-        siblings.reverse();
-        siblings
-    }
-
-    /// Narrows a subtree to its half that has leaf `index`, and returns the other half.
-    fn descend(&self, start: &mut u64, end: &mut u64, index: u64) -> Sibling {
-        let middle = *start + left_size(*end - *start);
-        if index < middle {
-            Sibling::Right(self.subtree(middle, std::mem::replace(end, middle)))
-        } else {
-            Sibling::Left(self.subtree(std::mem::replace(start, middle), middle))
-        }
-    }
-
-    fn subtree(&self, start: u64, end: u64) -> Hash {
-        let size = end - start;
-        if size.is_power_of_two() {
-            return self.levels[size.ilog2() as usize].get(start / size);
-        }
-        let middle = start + left_size(size);
-        node_hash(self.subtree(start, middle), self.subtree(middle, end))
+        convert(&tlog_tiles::prove_tree(new, old, self).expect("a tree cannot shrink"))
     }
 }
 
-/// The largest power of two below `size`, which is at least 2.
-fn left_size(size: u64) -> u64 {
-    1 << (size - 1).ilog2()
-}
-
-/// The root that `proof` leads to from leaf `index` of `size`, unless it has the wrong shape.
-fn root_from_inclusion(leaf: Hash, index: u64, size: u64, proof: &[Hash]) -> Option<Hash> {
-    let Some((&sibling, below)) = proof.split_last() else {
-        return (index == 0 && size == 1).then_some(leaf);
-    };
-    let left = (size > 1).then(|| left_size(size))?;
-    Some(if index < left {
-        node_hash(root_from_inclusion(leaf, index, left, below)?, sibling)
-    } else {
-        node_hash(sibling, root_from_inclusion(leaf, index - left, size - left, below)?)
-    })
+impl HashReader for Tree {
+    fn read_hashes(&self, indexes: &[u64]) -> Result<Vec<tlog_tiles::Hash>, tlog_tiles::Error> {
+        Ok(indexes.iter().map(|&index| self.hashes[index as usize].into()).collect())
+    }
 }
 
 /// Whether `proof` shows that `leaf` is at `index` in the tree of `size` leaves with this `root`.
 pub fn verify_inclusion(leaf: Hash, index: u64, size: u64, root: Hash, proof: &[Hash]) -> bool {
-    root_from_inclusion(leaf, index, size, proof) == Some(root)
+    tlog_tiles::check_record(&convert(proof), size, root.into(), index, leaf.into()).is_ok()
 }
 
 /// Whether `proof` shows that the new tree only appends to the old.
@@ -194,27 +118,11 @@ pub fn verify_consistency(
     if old_size == 0 {
         return proof.is_empty() && old_root == Hash::EMPTY && (new_size > 0 || new_root == Hash::EMPTY);
     }
-    old_size <= new_size
-        && both_roots(old_size, new_size, Some(old_root), proof) == Some((old_root, new_root))
+    tlog_tiles::check_tree(&convert(proof), new_size, new_root.into(), old_size, old_root.into()).is_ok()
 }
 
-/// The roots of a subtree at `old` and at `new` leaves. `known` is the first, if the proof omits it.
-fn both_roots(old: u64, new: u64, known: Option<Hash>, proof: &[Hash]) -> Option<(Hash, Hash)> {
-    if old == new {
-        return match (known, proof) {
-            (Some(root), []) | (None, &[root]) => Some((root, root)),
-            _ => None,
-        };
-    }
-    let (&sibling, below) = proof.split_last()?;
-    let left = left_size(new);
-    if old <= left {
-        let (before, after) = both_roots(old, left, known, below)?;
-        Some((before, node_hash(after, sibling)))
-    } else {
-        let (before, after) = both_roots(old - left, new - left, None, below)?;
-        Some((node_hash(sibling, before), node_hash(sibling, after)))
-    }
+fn convert<A: Copy, B: From<A>>(hashes: &[A]) -> Vec<B> {
+    hashes.iter().copied().map(B::from).collect()
 }
 
 impl FromIterator<Hash> for Tree {
@@ -227,8 +135,8 @@ impl FromIterator<Hash> for Tree {
 
 impl Serialize for Tree {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let leaves = 0..self.len() as usize;
-        serializer.collect_seq(leaves.map(|index| self.levels[0].get(index as u64)))
+        let leaf = |index| self.hashes[tlog_tiles::stored_hash_index(0, index as u64) as usize];
+        serializer.collect_seq((0..self.len as usize).map(leaf))
     }
 }
 
@@ -303,6 +211,18 @@ mod tests {
             assert!(!verify_consistency(old, leaf_hash(b"fork"), new, after, &proof));
             assert_eq!(verify_consistency(new, after, old, before, &proof), old == new);
             assert!(damaged(&proof).iter().all(|proof| !verify_consistency(old, before, new, after, proof)));
+        }
+    }
+
+    #[test]
+    fn absurd_sizes_from_a_stranger_are_refused_without_a_panic() {
+        let (hash, sizes) = (leaf_hash(b"stray"), [0, 1, 2, 1 << 63, (1 << 63) + 1, u64::MAX - 1, u64::MAX]);
+        for (first, second) in sizes.into_iter().flat_map(|first| sizes.map(|second| (first, second))) {
+            for length in 0..70 {
+                let proof = vec![hash; length];
+                assert!(!verify_inclusion(hash, first, second, Hash::EMPTY, &proof));
+                assert!(!verify_consistency(first, hash, second, Hash::EMPTY, &proof));
+            }
         }
     }
 
