@@ -83,7 +83,7 @@ fn manifest(
     name: Digest,
 ) -> Result<Option<Answer>, crate::Error> {
     let mut history = state.member(site).into_iter().flat_map(|member| member.contributions.iter());
-    let Some((position, _)) = history.rfind(|(_, seated)| *seated == Some(name)) else {
+    let Some(&(position, _)) = history.rfind(|(_, seated)| *seated == Some(name)) else {
         return Ok(None);
     };
     let read = |position| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(position)?)?);

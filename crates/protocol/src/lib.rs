@@ -34,5 +34,5 @@ pub use model::{
 pub use names::{Digest, MalformedName, MalformedSite, Millis, Position, SiteId, Token};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
 pub use receipt::{Receipt, ReceiptKey};
-pub use state::{Erasure, Erasures, List, Member, Seat, State};
+pub use state::{Erasure, Erasures, Member, Seat, State};
 pub use statement::{Attestation, Attested, Commitment, Presence, SignedHead, Signer, Work};

@@ -155,7 +155,7 @@ impl Oracle {
     }
 
     pub fn in_ledger(&self) -> Told {
-        Told::of(self.ledger.erasures().all().iter().map(|(token, erasure)| (token, erasure.stage())))
+        Told::of(self.ledger.erasures().all().iter().map(|&(token, erasure)| (token, erasure.stage())))
     }
 
     pub fn committed(&mut self, entry: &Entry, tally: &mut Tally) {

@@ -210,7 +210,7 @@ impl<'a> Overview<'a> {
     ) -> (Vec<ErasureStatus>, Option<Bookmark>) {
         let erasures = self.state.erasures();
         let index_at = |place: usize| match feed {
-            Feed::Complete => erasures.completed_indexes().get(place).map(|index| index as usize),
+            Feed::Complete => erasures.completed_indexes().get(place).map(|&index| index as usize),
             Feed::OpenFor(_) => (place < erasures.all().len()).then_some(place),
         };
         let bookmark = |place| Some(Bookmark { index: place, token: self.at(index_at(place)?).0 });
@@ -249,7 +249,7 @@ impl<'a> Overview<'a> {
     fn waits(&self) -> Vec<Period> {
         let latest = self.state.erasures().completed_indexes().iter().rev().take(RECENT_MAX);
         let recent: Vec<(u64, Millis)> = latest
-            .map(|index| {
+            .map(|&index| {
                 let (_, erasure) = self.at(index as usize);
                 let completed_ms = self.state.time_ms(erasure.completed).unwrap_or(0);
                 (completed_ms, completed_ms.saturating_sub(erasure.accepted_ms))

@@ -4,9 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use super::paged::{List, Map};
+use super::paged::Map;
 use crate::{Listing, Position, Request, Seal, SiteId, Stage, Token};
 
 /// The positions at which an erasure took each step; zero for a step not yet taken.
@@ -52,7 +53,7 @@ struct Duties {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Erasures {
     /// In order of acceptance.
-    all: List<(Token, Erasure)>,
+    all: Vector<(Token, Erasure)>,
     /// Where each is in `all`.
     indexes: Map<Token, u32>,
     /// How many of `all` have been assigned to their holders.
@@ -60,7 +61,7 @@ pub struct Erasures {
     /// The indexes in `all` of those not complete.
     open: BTreeSet<usize>,
     /// The indexes of the others, in order of completion.
-    completed: List<u32>,
+    completed: Vector<u32>,
     /// Who may hold whom, and what they last confirmed. Only an attestation ends a tenure.
     tenures: Map<(Token, SiteId), Option<Seal>>,
     /// Where each ended, by the erasure's index, which takes far less room than its token.
@@ -93,8 +94,8 @@ impl Erasures {
         }
         if reopened {
             let completed = std::mem::take(&mut self.completed);
-            let kept = completed.iter().filter(|&index| !self.open.contains(&(index as usize)));
-            kept.for_each(|index| self.completed.push(index));
+            let kept = completed.into_iter().filter(|&index| !self.open.contains(&(index as usize)));
+            kept.for_each(|index| self.completed.push_back(index));
         }
     }
 
@@ -126,7 +127,7 @@ impl Erasures {
             self.open.insert(index);
             let erasure =
                 Erasure { taken_at, accepted_ms, accepted: position, cleared: 0, fenced: 0, completed: 0 };
-            self.all.push((token, erasure));
+            self.all.push_back((token, erasure));
         }
     }
 
@@ -193,7 +194,7 @@ impl Erasures {
         let purged = self.unknown_rosters.is_empty() && self.waiting_for(token).next().is_none();
         if fenced && purged && self.open.remove(&index) {
             self.all[index].1.completed = position;
-            self.completed.push(index as u32);
+            self.completed.push_back(index as u32);
         }
     }
 
@@ -207,7 +208,7 @@ impl Erasures {
     }
 
     /// The indexes of those complete, in order of completion.
-    pub(crate) fn completed_indexes(&self) -> &List<u32> {
+    pub(crate) fn completed_indexes(&self) -> &Vector<u32> {
         &self.completed
     }
 
@@ -235,7 +236,7 @@ impl Erasures {
     }
 
     /// All of them, in order of acceptance.
-    pub fn all(&self) -> &List<(Token, Erasure)> {
+    pub fn all(&self) -> &Vector<(Token, Erasure)> {
         &self.all
     }
 

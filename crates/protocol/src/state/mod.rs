@@ -4,12 +4,13 @@ mod erasures;
 mod paged;
 mod recovery;
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ed25519_dalek::VerifyingKey;
 pub use erasures::{Erasure, Erasures};
+use imbl::Vector;
 use itertools::Itertools;
-pub use paged::List;
 use paged::Map;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Roster, Tree};
@@ -53,13 +54,13 @@ pub struct Member {
     /// Its place in the newest version.
     pub seat: Seat,
     /// Each position at which its seat changed, and the contribution in it from then on.
-    pub contributions: List<(Position, Option<Digest>)>,
+    pub contributions: Vector<(Position, Option<Digest>)>,
 }
 
 impl Member {
     /// The last change to its seat up to `position`.
     pub fn seated_at(&self, position: Position) -> Option<(Position, Option<Digest>)> {
-        self.contributions.last_passing(|&(changed, _)| changed <= position)
+        as_of(&self.contributions, position)
     }
 }
 
@@ -83,13 +84,13 @@ pub struct State {
     floor: Position,
     fenced_floor: Position,
     /// Each position at which an epoch began, and its number.
-    epochs: List<(Position, u32)>,
+    epochs: Vector<(Position, u32)>,
     /// During a halt, the sites that it still waits for.
     halt: Option<BTreeSet<SiteId>>,
     tree: Tree,
-    times_ms: List<u64>,
+    times_ms: Vector<u64>,
     /// Each position at which [`Header::rosters`] changed, and to what.
-    rosters_roots: List<(Position, Hash)>,
+    rosters_roots: Vector<(Position, Hash)>,
     header: Option<Header>,
 }
 
@@ -109,11 +110,11 @@ impl State {
             versions: Map::default(),
             floor: 0,
             fenced_floor: 0,
-            epochs: List::default(),
+            epochs: Vector::default(),
             halt: None,
             tree: Tree::default(),
-            times_ms: List::default(),
-            rosters_roots: List::default(),
+            times_ms: Vector::default(),
+            rosters_roots: Vector::default(),
             header: None,
         };
         for &key in &charter.sites {
@@ -142,9 +143,9 @@ impl State {
             epoch: self.epoch(),
         };
         self.tree.push(header.leaf());
-        self.times_ms.push(entry.time_ms);
+        self.times_ms.push_back(entry.time_ms);
         if rosters.is_none() {
-            self.rosters_roots.push((position, header.rosters));
+            self.rosters_roots.push_back((position, header.rosters));
         }
         self.header = Some(header);
         if entry.events.iter().any(|event| self.is_reconfigured_by(event)) {
@@ -216,7 +217,7 @@ impl State {
             roster,
             commitment: None,
             seat,
-            contributions: List::default(),
+            contributions: Vector::default(),
         });
         SiteId(self.members.len() as u16)
     }
@@ -225,7 +226,7 @@ impl State {
         self.versions.insert(publication.name, position);
         for &SeatChange { site, seat, .. } in &publication.changes {
             let member = self.member_mut(site);
-            member.contributions.push((position, seat.contribution));
+            member.contributions.push_back((position, seat.contribution));
             let before = std::mem::replace(&mut member.seat, seat);
             if seat.clean_through > before.clean_through {
                 self.floor = position;
@@ -352,9 +353,7 @@ impl State {
 
     /// [`Header::rosters`] of the entry at `position`.
     pub fn rosters_root_at(&self, position: Position) -> Hash {
-        self.rosters_roots
-            .last_passing(|&(changed, _)| changed <= position)
-            .map_or(Hash::EMPTY, |(_, root)| root)
+        as_of(&self.rosters_roots, position).map_or(Hash::EMPTY, |(_, root)| root)
     }
 
     /// The ledger's head.
@@ -369,7 +368,7 @@ impl State {
 
     /// The wall time of the entry at `position`; nothing for position zero.
     pub fn time_ms(&self, position: Position) -> Option<u64> {
-        self.times_ms.get(position.checked_sub(1)? as usize)
+        self.times_ms.get(position.checked_sub(1)? as usize).copied()
     }
 
     /// What a client is told of the erasure of `token`.
@@ -421,14 +420,14 @@ impl State {
     pub(crate) fn erasures_since(&self, position: Position) -> impl Iterator<Item = (Token, Erasure)> {
         let may_inherit =
             self.configured_at() >= position && self.members.iter().any(|member| member.removed);
-        let all = self.erasures.all().iter().rev();
+        let all = self.erasures.all().iter().rev().copied();
         all.take_while(move |(_, erasure)| may_inherit || erasure.accepted > position)
     }
 
     /// The requests that `site` took.
     pub(crate) fn requests_of(&self, site: SiteId) -> Vec<Request> {
         let taken = self.erasures.all().iter().filter(|(_, erasure)| erasure.taken_at == site);
-        taken.map(|(token, erasure)| Request { token, accepted_ms: erasure.accepted_ms }).collect()
+        taken.map(|&(token, erasure)| Request { token, accepted_ms: erasure.accepted_ms }).collect()
     }
 
     /// Where each token of a site's roster stands.
@@ -436,4 +435,11 @@ impl State {
         let tokens = self.member(site).into_iter().flat_map(|member| member.roster.iter());
         tokens.map(|bytes| Token(*bytes)).map(|token| (token, self.erasures.listing(site, token))).collect()
     }
+}
+
+/// The last change at or before `position`, in a history that is in order.
+fn as_of<T: Copy>(history: &Vector<(Position, T)>, position: Position) -> Option<(Position, T)> {
+    let (Ok(passed) | Err(passed)) =
+        history.binary_search_by(|(changed, _)| changed.cmp(&position).then(Ordering::Less));
+    history.get(passed.checked_sub(1)?).copied()
 }

@@ -1,73 +1,17 @@
-//! Collections for what grows with the years. Their pages are shared between clones and copied on
-//! write, so a hub can hand its whole state to another thread in a few milliseconds. They also never
-//! stop to rehash or reallocate, and waste next to no memory.
+//! A map for what grows with the years. Its pages are shared between clones and copied on write, so a
+//! hub can hand its whole state to another thread in a few milliseconds.
+//!
+//! `imbl::OrdMap` does the same in one and a half times the memory or more: see `journal/libraries-or-handwork.md`.
 
 use std::collections::BTreeMap;
-use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-const LIST_PAGE: usize = if cfg!(test) { 4 } else { 1_024 };
 /// Small enough that an insertion moves little, and large enough that a clone has few pages to count.
 const MAP_PAGE: usize = if cfg!(test) { 4 } else { 256 };
 /// A map's page grows by this many items at a time. Doubling would waste a third of it.
 const MAP_GROWTH: usize = 16;
-
-/// A list that only grows.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct List<T> {
-    /// All but the last are full.
-    pages: Vec<Arc<Vec<T>>>,
-}
-
-impl<T> Default for List<T> {
-    fn default() -> Self {
-        Self { pages: Vec::new() }
-    }
-}
-
-impl<T: Copy> List<T> {
-    pub(crate) fn push(&mut self, item: T) {
-        match self.pages.last_mut().filter(|page| page.len() < LIST_PAGE) {
-            Some(page) => Arc::make_mut(page).push(item),
-            None => self.pages.push(Arc::new(vec![item])),
-        }
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.pages.last().map_or(0, |last| (self.pages.len() - 1) * LIST_PAGE + last.len())
-    }
-
-    pub(crate) fn get(&self, index: usize) -> Option<T> {
-        self.pages.get(index / LIST_PAGE)?.get(index % LIST_PAGE).copied()
-    }
-
-    /// The items, oldest first.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = T> + Clone {
-        self.pages.iter().flat_map(|page| page.iter().copied())
-    }
-
-    /// The last item that passes `test`, in a list where all that pass come first.
-    pub(crate) fn last_passing(&self, test: impl Fn(&T) -> bool) -> Option<T> {
-        let page = self.pages[..self.pages.partition_point(|page| test(&page[0]))].last()?;
-        Some(page[page.partition_point(test) - 1])
-    }
-}
-
-impl<T> Index<usize> for List<T> {
-    type Output = T;
-
-    fn index(&self, index: usize) -> &T {
-        &self.pages[index / LIST_PAGE][index % LIST_PAGE]
-    }
-}
-
-impl<T: Copy> IndexMut<usize> for List<T> {
-    fn index_mut(&mut self, index: usize) -> &mut T {
-        &mut Arc::make_mut(&mut self.pages[index / LIST_PAGE])[index % LIST_PAGE]
-    }
-}
 
 /// An ordered map.
 #[derive(Clone, Serialize, Deserialize)]
@@ -178,26 +122,5 @@ mod tests {
             assert_eq!(map.get(key), expected.get(&key).copied());
             assert!(map.starting_at(key).eq(expected.range(key..).map(|(&key, &value)| (key, value))));
         }
-    }
-
-    #[test]
-    fn a_list_is_indexed_and_searched_across_pages_and_leaves_its_clones_alone() {
-        let mut list = List::default();
-        for length in 1..=20 {
-            list.push(2 * length);
-            assert_eq!(
-                (list.len(), list.get(length - 1), list.get(length)),
-                (length, Some(2 * length), None)
-            );
-            for limit in 0..45 {
-                assert_eq!(
-                    list.last_passing(|&item| item <= limit),
-                    list.iter().rfind(|&item| item <= limit)
-                );
-            }
-        }
-        let clone = list.clone();
-        list[9] = 0;
-        assert_eq!((list[9], clone[9]), (0, 20));
     }
 }

@@ -6,13 +6,13 @@
 
 use std::collections::BTreeSet;
 
-use super::State;
+use super::{State, as_of};
 use crate::{Configuration, Decree, Event, Position, Removal, SiteId};
 
 impl State {
     pub(super) fn halt(&mut self, position: Position, epoch: u32) {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
-        self.epochs.push((position, epoch));
+        self.epochs.push_back((position, epoch));
         self.halt = Some(BTreeSet::new());
         // A site that was removed before the lost entries enrolled nobody in them.
         let members: Vec<SiteId> =
@@ -115,7 +115,7 @@ impl State {
 
     /// The epoch after the entry at `position`.
     pub fn epoch_at(&self, position: Position) -> u32 {
-        self.epochs.last_passing(|&(began, _)| began <= position).map_or(0, |(_, epoch)| epoch)
+        as_of(&self.epochs, position).map_or(0, |(_, epoch)| epoch)
     }
 
     /// Whether the ledger was found rolled back and is not yet recovered.
