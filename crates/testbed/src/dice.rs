@@ -1,21 +1,26 @@
 //! Random numbers that cost a nanosecond, and are the same on every machine and in every release.
+//!
+//! Only the raw bits come from a library. `rand` turns them into other floats and indexes than these, and may do so
+//! differently in its next release, while a seed must always give the same records.
 
-/// SplitMix64 (Steele, Lea and Flood, 2014). Not for secrets.
+use rand_xoshiro::SplitMix64;
+use rand_xoshiro::rand_core::{RngCore, SeedableRng};
+
+/// Not for secrets.
 #[derive(Clone, Debug)]
-pub struct Dice(u64);
+pub struct Dice(SplitMix64);
 
 impl Dice {
     /// A stream of its own for each `path`, such as a seed and then a patient's number.
     pub fn new(path: &[u64]) -> Self {
-        path.iter().fold(Self(0), |mut dice, step| Self(dice.bits() ^ Self(*step).bits().rotate_left(17)))
+        let first = |seed| SplitMix64::seed_from_u64(seed).next_u64();
+        let seed = path.iter().fold(0, |seed, &step| first(seed) ^ first(step).rotate_left(17));
+        Self(SplitMix64::seed_from_u64(seed))
     }
 
     /// 64 random bits.
     pub fn bits(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let z = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let z = (z ^ (z >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        z ^ (z >> 31)
+        self.0.next_u64()
     }
 
     /// Uniform in `0..bound`.
