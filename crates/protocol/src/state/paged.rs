@@ -1,32 +1,126 @@
-//! An ordered map whose clones share their memory.
+//! A map for what grows with the years. Its pages are shared between clones and copied on write, so a
+//! hub can hand its whole state to another thread in a few milliseconds.
+//!
+//! `imbl::OrdMap` does the same in one and a half times the memory or more: see `journal/libraries-or-handwork.md`.
 
-use imbl::OrdMap;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Map<K: Ord + Clone, V: Clone>(OrdMap<K, V>);
+/// Small enough that an insertion moves little, and large enough that a clone has few pages to count.
+const MAP_PAGE: usize = if cfg!(test) { 4 } else { 256 };
+/// A map's page grows by this many items at a time. Doubling would waste a third of it.
+const MAP_GROWTH: usize = 16;
 
-impl<K: Ord + Clone, V: Clone> Default for Map<K, V> {
+/// An ordered map.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Map<K: Ord, V> {
+    /// By the least key that each may hold, which for the first is none.
+    pages: BTreeMap<Option<K>, Arc<Page<K, V>>>,
+}
+
+/// Keys and values lie apart, so that no padding is needed between them.
+#[derive(Clone, Serialize, Deserialize)]
+struct Page<K, V> {
+    keys: Vec<K>,
+    values: Vec<V>,
+}
+
+impl<K: Ord, V> Default for Map<K, V> {
     fn default() -> Self {
-        Self(OrdMap::new())
+        Self { pages: [(None, Arc::new(Page { keys: Vec::new(), values: Vec::new() }))].into() }
     }
 }
 
 impl<K: Ord + Copy, V: Copy> Map<K, V> {
     pub(crate) fn get(&self, key: K) -> Option<V> {
-        self.0.get(&key).copied()
+        let (_, page) = self.page(key);
+        page.keys.binary_search(&key).ok().map(|at| page.values[at])
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) {
-        self.0.insert(key, value);
+        let (_, page) = self.page_mut(key);
+        let Page { keys, values } = Arc::make_mut(page);
+        let at = match keys.binary_search(&key) {
+            Ok(at) => return values[at] = value,
+            Err(at) => at,
+        };
+        insert_tightly(keys, at, key);
+        insert_tightly(values, at, value);
+        if keys.len() == MAP_PAGE {
+            let upper = Page { keys: upper_half(keys), values: upper_half(values) };
+            self.pages.insert(Some(upper.keys[0]), Arc::new(upper));
+        }
     }
 
     pub(crate) fn remove(&mut self, key: K) {
-        self.0.remove(&key);
+        let (&least, page) = self.page_mut(key);
+        let Ok(at) = page.keys.binary_search(&key) else { return };
+        let Page { keys, values } = Arc::make_mut(page);
+        remove_tightly(keys, at);
+        remove_tightly(values, at);
+        if keys.is_empty() && least.is_some() {
+            self.pages.remove(&least);
+        }
     }
 
     /// The entries from `least` on, in order.
     pub(crate) fn starting_at(&self, least: K) -> impl Iterator<Item = (K, V)> {
-        self.0.range(least..).map(|(&key, &value)| (key, value))
+        self.pages.range(self.page(least).0..).flat_map(move |(_, page)| {
+            let start = page.keys.partition_point(|key| *key < least);
+            page.keys[start..].iter().copied().zip(page.values[start..].iter().copied())
+        })
+    }
+
+    fn page(&self, key: K) -> (&Option<K>, &Arc<Page<K, V>>) {
+        self.pages.range(..=Some(key)).next_back().expect("no key is below the first page")
+    }
+
+    fn page_mut(&mut self, key: K) -> (&Option<K>, &mut Arc<Page<K, V>>) {
+        self.pages.range_mut(..=Some(key)).next_back().expect("no key is below the first page")
+    }
+}
+
+fn remove_tightly<T>(items: &mut Vec<T>, at: usize) {
+    items.remove(at);
+    if items.capacity() - items.len() >= 2 * MAP_GROWTH {
+        items.shrink_to(items.len() + MAP_GROWTH);
+    }
+}
+
+fn insert_tightly<T>(items: &mut Vec<T>, at: usize, item: T) {
+    if items.len() == items.capacity() {
+        items.reserve_exact(MAP_GROWTH);
+    }
+    items.insert(at, item);
+}
+
+fn upper_half<T>(items: &mut Vec<T>) -> Vec<T> {
+    let upper = items.split_off(MAP_PAGE / 2);
+    items.shrink_to_fit();
+    upper
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_map_and_all_its_clones_agree_with_the_standard_one() {
+        let (mut map, mut expected, mut clones) = (Map::default(), BTreeMap::new(), Vec::new());
+        for step in 0..200_u32 {
+            map.insert(step * 37 % 101, step);
+            expected.insert(step * 37 % 101, step);
+            if step % 100 > 50 {
+                map.remove(step % 100);
+                expected.remove(&(step % 100));
+            }
+            clones.push((map.clone(), expected.clone()));
+        }
+        for ((map, expected), key) in clones.iter().flat_map(|pair| (0..103).map(move |key| (pair, key))) {
+            assert_eq!(map.get(key), expected.get(&key).copied());
+            assert!(map.starting_at(key).eq(expected.range(key..).map(|(&key, &value)| (key, value))));
+        }
     }
 }
