@@ -35,6 +35,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.
 - [Rot and rollbacks at the hubs](rot-and-rollbacks.md): mend in place, seal the end, and ask the peers.
 - [Years of requests](years-of-requests.md): a hub's memory and restart at five million.
+- [Libraries or handwork](libraries-or-handwork.md): what we gave up to libraries, and why a map and the etcd messages stay ours.
 
 ## Proof and security
 

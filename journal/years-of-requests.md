@@ -26,6 +26,7 @@ The 178 s ran at the highest load, and I did not repeat it.
 The first row's pause is most of the second after which another hub takes over, and its clone doubles the memory. Forking the process, as Redis
 does, would have left the types alone, but is unsound with threads; a second state kept only for snapshots doubles the memory for good.
 Pages behind `Arc` (`protocol/src/state/paged.rs`) make a clone cost one count for each page. I expected them to bring memory under 1 GB by themselves, and they missed by 6%.
+(The lists have since become `imbl`'s; [the maps are still ours](libraries-or-handwork.md).)
 
 A snapshot is due when the entries since the last took a second to apply. That bounds the replay directly, where a count of entries or bytes
 would not: an enrolment costs far more than a manifest of the same size. It is used only if the ledger's hash chain at its position matches, and only by the release that

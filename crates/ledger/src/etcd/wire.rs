@@ -1,5 +1,5 @@
 //! The few messages and fields of etcd's v3 gRPC API (`rpc.proto`) that the ledger uses. They are
-//! declared by hand so that building needs no `protoc`.
+//! declared by hand so that building needs no `protoc`, as it would with the `etcd-client` crate.
 
 use bytes::Bytes;
 use prost::{Message, Oneof};
