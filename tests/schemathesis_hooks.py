@@ -7,7 +7,7 @@ from federation import ROOT
 
 
 def writer_into(folder):
-    seeds = [path.read_bytes() for path in sorted((ROOT / "crates/fuzz/seeds" / folder).iterdir())]
+    seeds = [path.read_bytes() for path in sorted((ROOT / "tools/fuzz/seeds" / folder).iterdir())]
 
     def write(context, value):
         text = str(value).encode(errors="replace")

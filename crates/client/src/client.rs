@@ -9,7 +9,7 @@ use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tamsin_node::{Directory, Listing, NodeRole};
+use tamsin_founding::{Directory, Listing, NodeRole};
 use tamsin_protocol::{Digest, SiteId, Token};
 use tamsin_records::{Format, PatientId, Row, Stay, to_csv, to_question};
 

@@ -2,6 +2,7 @@
 
 mod client;
 mod error;
+mod eventually;
 mod export;
 mod model;
 mod overview;
@@ -10,4 +11,5 @@ mod timestamp;
 
 pub use client::Client;
 pub use error::{Error, retry};
+pub use eventually::eventually;
 pub use reqwest::Method;

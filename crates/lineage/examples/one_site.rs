@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use tamsin_lineage::{Course, Keep, Patient, Report, Settings, Workshop};
 use tamsin_protocol::{Digest, Layout, SiteId, Token};
-use tamsin_testbed::synth::{self, Population};
+use tamsin_synth::{self as synth, Population};
 
 /// A fortieth of 12M records, and of a storm of 5,000 patients who are at 1.3 hospitals each.
 const RECORDS: u64 = 300_000;

@@ -138,7 +138,7 @@ impl SiteConfig {
         // A site that joined later is in the ledger, not in the file, and the hubs check its key.
         let founder = trust.sites.get(usize::from(id.0) - 1);
         founded(files::IDENTITY_KEY, founder.is_none_or(|key| *key == signing_key.verifying_key()))?;
-        founded(files::TOKEN_KEY, trust.has_token_key(&token_key))?;
+        founded(files::TOKEN_KEY, trust.has_token_key(token_key.check_value()))?;
         founded(files::SITE_SETTINGS, settings.lease == trust.terms.lease)?;
 
         let default_threads = || available_parallelism().map_or(1, usize::from).min(DEFAULT_MAX_THREADS);

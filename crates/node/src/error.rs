@@ -51,6 +51,16 @@ pub enum Error {
     Tls(#[from] rustls::Error),
 }
 
+impl From<tamsin_founding::Error> for Error {
+    fn from(error: tamsin_founding::Error) -> Self {
+        match error {
+            tamsin_founding::Error::NoFederation(_) => Self::Refused(error.to_string()),
+            tamsin_founding::Error::File { path, cause } => Self::File { path, cause },
+            tamsin_founding::Error::Invalid { path, problem } => Self::Invalid { path, problem },
+        }
+    }
+}
+
 impl Error {
     pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::File { path: path.into(), cause }

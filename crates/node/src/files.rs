@@ -1,14 +1,14 @@
 //! The files of a node's folder, and how they are read and written.
 
-use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tamsin_founding::files::check_format;
+pub use tamsin_founding::files::{DIRECTORY, FORMAT};
 
 use crate::Error;
 use crate::error::require;
@@ -19,7 +19,6 @@ pub const FEATURES: &str = "features.toml";
 pub const LEARNER_SETTINGS: &str = "learner.toml";
 pub const TRUST: &str = "trust.json";
 pub const CHECKSUMS: &str = "checksums.json";
-pub const DIRECTORY: &str = "cluster.json";
 pub const IDENTITY_KEY: &str = "identity.key";
 pub const RECEIPT_KEY: &str = "receipt.key";
 pub const TOKEN_KEY: &str = "token.key";
@@ -33,9 +32,6 @@ pub const ETCD_CA: &str = "etcd-ca.pem";
 pub const ETCD_CERTIFICATE: &str = "etcd.pem";
 pub const ETCD_KEY: &str = "etcd.key";
 pub const DATA: &str = "data";
-
-/// The version of every settings file that this release reads and writes.
-pub const FORMAT: u32 = 1;
 
 pub fn read(path: &Path) -> Result<String, Error> {
     fs::read_to_string(path).map_err(Error::file(path))
@@ -52,33 +48,11 @@ pub fn read_private(path: &Path) -> Result<String, Error> {
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let text = read(path)?;
-    check_format(path, toml::from_str(&text), || toml::from_str(&text))
+    Ok(check_format(path, toml::from_str(&text), || toml::from_str(&text))?)
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
-    let text = read(path)?;
-    check_format(path, serde_json::from_str(&text), || serde_json::from_str(&text))
-}
-
-#[derive(Deserialize)]
-struct Versioned {
-    format: u32,
-}
-
-/// Looks at the version alone first, so that a newer file is refused for being newer, not for a new field.
-fn check_format<T, E: Display>(
-    path: &Path,
-    versioned: Result<Versioned, E>,
-    parse: impl FnOnce() -> Result<T, E>,
-) -> Result<T, Error> {
-    let invalid = |problem: E| Error::invalid(path, problem.to_string().trim_end());
-    match versioned.map_err(invalid)?.format {
-        FORMAT => parse().map_err(invalid),
-        other => Err(Error::invalid(
-            path,
-            format_args!("it has format {other}, and this release reads format {FORMAT}"),
-        )),
-    }
+    Ok(tamsin_founding::files::read_json(path)?)
 }
 
 /// Durably replaces a private file, so that a reader sees all of the old one or all of the new.

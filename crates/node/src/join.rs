@@ -115,7 +115,7 @@ pub async fn join(
 
     let token_key = TokenKey(ticket.mask(admitted.masked_token_key));
     require(
-        invitation.trust.has_token_key(&token_key),
+        invitation.trust.has_token_key(token_key.check_value()),
         format_args!(
             "the invitation led to a token key that is not the federation's; have {} removed, and ask for a new invitation",
             admitted.site

@@ -3,7 +3,7 @@
 //! [`init`] makes a folder for each node and [`Node::open`] reads one. Settings and keys lie directly in the
 //! folder and only an operator's commands change them. All that a running node writes lies under `data/`.
 //!
-//! A node takes none of it on faith: `trust` pins what the federation shares, `checksums` the node's own keys,
+//! A node takes none of it on faith: [`Trust`] pins what the federation shares, `checksums` the node's own keys,
 //! and `owner` its data.
 
 pub mod access;
@@ -11,7 +11,6 @@ mod checksums;
 pub mod clock;
 mod config;
 pub mod crowd;
-mod directory;
 mod error;
 mod files;
 mod host;
@@ -23,15 +22,13 @@ mod mirror;
 mod owner;
 mod settings;
 pub mod tls;
-mod trust;
 pub mod wire;
 
 pub use config::{HubConfig, Node, SiteConfig};
-pub use directory::{Directory, Listing, NodeRole};
 pub use error::Error;
 pub use host::Host;
 pub use init::{Plan, init};
 pub use join::{InvitationFile, join};
 pub use keys::TokenKey;
 pub use settings::Webhook;
-pub use trust::{Terms, Trust};
+pub use tamsin_founding::{Directory, Listing, NodeRole, Terms, Trust};

@@ -16,6 +16,7 @@ struct Case {
 }
 
 #[test]
+#[ignore = "needs the Python environment that scripts/test makes"]
 fn scores_agree_with_onnxruntime_and_pytorch() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let output = Command::new(root.join("target/venv/bin/python"))

@@ -4,7 +4,7 @@ use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tamsin_node::Trust;
+use tamsin_founding::Trust;
 use tamsin_protocol::{Admission, SiteId};
 
 use crate::audit::Report;

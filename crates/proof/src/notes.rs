@@ -3,7 +3,7 @@
 //! Hubs sign under the federation's name, and sites under `NAME/site-N`.
 
 use ed25519_dalek::VerifyingKey;
-use tamsin_node::Trust;
+use tamsin_founding::Trust;
 use tamsin_protocol::hub::Roll;
 use tamsin_protocol::{Header, SiteId};
 use tamsin_transparency::{NoteKey, signed_note, tlog_proof};

@@ -2,7 +2,7 @@
 
 use ed25519_dalek::SigningKey;
 use serde_json::Value;
-use tamsin_node::Trust;
+use tamsin_founding::Trust;
 use tamsin_protocol::hub::{Called, Roll};
 use tamsin_protocol::{
     Attestation, Attested, Charter, Commitment, Course, Departure, Digest, Entry, Event, Layout, Manifest,

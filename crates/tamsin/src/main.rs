@@ -2,78 +2,24 @@
 
 mod commands;
 mod course;
-mod exit;
 mod ids;
-mod interrupt;
-mod progress;
 mod target;
 
-use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
-use clap::{Parser, ValueEnum};
-use tracing_subscriber::EnvFilter;
+use clap::Parser;
+use tamsin_terminal::{Logging, exit, interrupt, progress};
 
 #[derive(Parser)]
 #[command(version, about, after_help = exit::HELP, max_term_width = 110)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
-    /// How to write logs to standard error. Set TAMSIN_LOG (for example to `debug`) to choose how much
-    #[arg(long, global = true, env = "TAMSIN_LOG_FORMAT", default_value = "text", help_heading = "Logging")]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
+    #[command(flatten)]
+    logging: Logging,
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    start_logging(cli.log_format);
-    abort_on_panic();
-    forbid_core_dumps();
-    match cli.command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            exit::code(&error)
-        }
-    }
-}
-
-fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("TAMSIN_LOG").unwrap_or_else(|_| EnvFilter::new("warn,tamsin=info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
-    match format {
-        LogFormat::Text => logs.with_ansi(stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
-    }
-}
-
-/// A dump would put records and keys in a file that no erasure knows of.
-fn forbid_core_dumps() {
-    use rustix::process::{Resource, Rlimit, setrlimit};
-    _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
-}
-
-/// A node that has broken one of its own rules stops; restarting is always safe. This is a hook, and not
-/// `panic = "abort"`, so that a damaged Parquet file can cost its sender a refusal and nobody a hospital.
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        // `println!` panics when its reader has gone, as `head` does. Shells expect a quiet 128 + SIGPIPE.
-        if panic
-            .payload_as_str()
-            .is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
-        {
-            std::process::exit(141);
-        }
-        if !tamsin_records::panic_is_contained() {
-            report(panic);
-            std::process::abort();
-        }
-    }));
+    tamsin_terminal::run(cli.logging, || cli.command.run())
 }

@@ -51,6 +51,7 @@ fn referee(cases: &[Value]) -> Vec<String> {
 }
 
 #[test]
+#[ignore = "needs Go, which scripts/test installs"]
 fn go_accepts_our_proofs_and_signatures() {
     let tree: Tree = (0..2_500).map(|index| leaf_hash(&leaf(index))).collect();
     let places = (1..=33).chain([2_500]).flat_map(|size| (0..size).map(move |index| (index, size)));
@@ -59,6 +60,7 @@ fn go_accepts_our_proofs_and_signatures() {
 }
 
 #[test]
+#[ignore = "needs Go, which scripts/test installs"]
 fn go_refuses_a_moved_leaf_a_changed_head_and_a_fork() {
     let tree: Tree = (0..20).map(|index| leaf_hash(&leaf(index))).collect();
     let fork: Tree = (1..21).map(|index| leaf_hash(&leaf(index))).collect();

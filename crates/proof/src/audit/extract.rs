@@ -2,7 +2,7 @@
 
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
-use tamsin_node::Trust;
+use tamsin_founding::Trust;
 use tamsin_protocol::{
     Admission, Digest, Entry, Listing, Manifest, Position, Recipe, ShardHead, SiteId, State, Token,
 };

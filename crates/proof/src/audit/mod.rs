@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 pub(crate) use extract::Draft;
 pub use extract::{Annex, Extract, SignedExtract};
 use serde::{Deserialize, Serialize};
-use tamsin_node::Trust;
+use tamsin_founding::Trust;
 use tamsin_protocol::{Admission, Digest, Layout, ShardHead, SiteId, Token};
 
 use crate::explanation::{counted, timestamp};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Mutex, PoisonError};
 
 use serde::Serialize;
-use tamsin_node::Trust;
+use tamsin_founding::Trust;
 use tamsin_protocol::{Attestation, Digest, Fact, Header, Request, SiteId, Work};
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 

@@ -16,7 +16,7 @@ use ed25519_dalek::Signature;
 pub(crate) use gather::Docket;
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Serialize};
-use tamsin_node::Trust;
+use tamsin_founding::Trust;
 use tamsin_protocol::{
     Admission, Commitment, Departure, Digest, Header, Position, Retirement, SignedHead, SiteId, Token,
 };

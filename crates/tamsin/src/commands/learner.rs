@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tamsin_learn::features::{DEFAULT_FEATURES, Features};
 use tamsin_node::SiteConfig;
-use tamsin_testbed::synth::{Population, Settings};
+use tamsin_synth::{Population, Settings};
 use tamsin_worker::{Identity, Launch};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);

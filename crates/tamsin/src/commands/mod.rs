@@ -2,8 +2,6 @@
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their work.
 
 mod audit;
-mod bench;
-mod chaos;
 mod completions;
 mod demo;
 mod erase;
@@ -21,7 +19,6 @@ mod predict;
 mod recover;
 mod remove;
 mod run;
-mod simulate;
 mod status;
 mod synth;
 mod taste_parquet;
@@ -71,29 +68,18 @@ commands! {
     Remove => remove,
     Recover => recover,
     Synth => synth,
-    Bench => bench,
-    Chaos => chaos,
-    Simulate => simulate,
     TasteParquet => taste_parquet,
     Completions => completions,
 }
 
 #[cfg(test)]
 mod tests {
-    use clap::{Command, CommandFactory};
+    use clap::CommandFactory;
+    use tamsin_terminal::reference::describe;
 
     const PREFACE: &str = "# Commands\n\nThis page is each command's `--help`. A test keeps it so; \
-        `UPDATE_EXPECT=1 cargo test --bin tamsin` rewrites it.\n";
-
-    fn describe(command: Command, name: &str, page: &mut String) {
-        let command = command.bin_name(name).term_width(110).disable_help_subcommand(true);
-        let help = command.clone().mut_args(|flag| flag.hide_env_values(true)).render_long_help().to_string();
-        let lines: Vec<_> = help.lines().map(str::trim_end).collect();
-        *page += &format!("\n## {name}\n\n```text\n{}\n```\n", lines.join("\n"));
-        for inner in command.get_subcommands().filter(|inner| !inner.is_hide_set()) {
-            describe(inner.clone(), &format!("{name} {}", inner.get_name()), page);
-        }
-    }
+        `UPDATE_EXPECT=1 cargo test --bin tamsin` rewrites it.\n\
+        The benchmark, the fault injector and the simulator are in a second program, [`tamsin-lab`](lab.md).\n";
 
     #[test]
     fn the_reference_is_the_help() {

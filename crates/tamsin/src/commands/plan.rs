@@ -8,8 +8,8 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tamsin_lineage::{Forecast, Scenario};
 use tamsin_protocol::Layout;
+use tamsin_terminal::flags::{count, within};
 
-use super::synth::{count, within};
 use crate::progress;
 
 /// The accuracy promise: AUROC stays within this many points of the same learner on all records pooled.

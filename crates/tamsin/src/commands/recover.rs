@@ -5,9 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tamsin_client::shapes::{Network, Presence, Recovery};
-use tamsin_client::{Client, Method, retry};
+use tamsin_client::{Client, Method, eventually, retry};
 use tamsin_protocol::SiteId;
-use tamsin_testbed::eventually;
 
 use crate::exit::Exit;
 use crate::target::{PATIENCE, Target};

@@ -8,7 +8,8 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use rayon::prelude::*;
 use tamsin_records::{CsvWriter, ParquetWriter, Record, Stay};
-use tamsin_testbed::synth::{Population, Settings};
+use tamsin_synth::Population;
+use tamsin_terminal::flags::PopulationArgs;
 
 use crate::progress;
 
@@ -31,52 +32,10 @@ pub struct Args {
     json: bool,
 }
 
-/// The flags that describe a synthetic population.
-#[derive(clap::Args)]
-pub struct PopulationArgs {
-    /// How many hospitals
-    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..))]
-    sites: u16,
-    /// How many hourly records in all, such as 50k or 12M
-    #[arg(long, default_value = "12M", value_parser = count)]
-    records: u64,
-    /// How many times larger the largest hospital is than the smallest
-    #[arg(long, default_value_t = Settings::new(1, 0).skew, value_parser = within::<1, 1000>)]
-    skew: f32,
-    /// The share of patients who are seen at two to six hospitals
-    #[arg(long, default_value_t = Settings::new(1, 0).shared, value_parser = within::<0, 1>)]
-    shared: f32,
-    /// The same seed gives the same records
-    #[arg(long, default_value_t = Settings::new(1, 0).seed)]
-    seed: u64,
-}
-
-impl PopulationArgs {
-    pub fn settings(&self) -> Settings {
-        let Self { sites, records, skew, shared, seed } = *self;
-        Settings { seed, hospitals: sites.into(), records, skew, shared }
-    }
-}
-
 #[derive(Clone, Copy, ValueEnum)]
 enum Format {
     Parquet,
     Csv,
-}
-
-pub fn count(text: &str) -> Result<u64, &'static str> {
-    let (digits, scale) = [("k", 1e3), ("M", 1e6)]
-        .into_iter()
-        .find_map(|(suffix, scale)| Some((text.strip_suffix(suffix)?, scale)))
-        .unwrap_or((text, 1.0));
-    let count =
-        digits.parse::<f64>().ok().map(|number| number * scale).filter(|count| (0.0..1e11).contains(count));
-    count.map(|count| count.round() as u64).ok_or("expected a count such as 5000, 50k or 12M")
-}
-
-pub fn within<const LOW: u16, const HIGH: u16>(text: &str) -> Result<f32, String> {
-    let number = text.parse().ok().filter(|number| (f32::from(LOW)..=f32::from(HIGH)).contains(number));
-    number.ok_or_else(|| format!("expected a number from {LOW} to {HIGH}"))
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

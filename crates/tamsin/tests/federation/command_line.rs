@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use serde_json::{Value, json};
+use serde_json::json;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 
 use crate::TAMSIN;
@@ -115,33 +115,6 @@ fn the_getting_started_guide_works_as_written() -> Result<()> {
 #[test]
 fn the_demonstration_tells_the_whole_story() {
     assert!(tamsin(Path::new("."), "demo").succeeds().contains("All of that took"));
-}
-
-#[test]
-fn the_benchmark_runs_every_scenario_and_sees_no_promise_broken() {
-    let sizes =
-        "--sites 3 --hubs 3 --records 45k --storm 50 --singles 3 --over 200ms --rate 100 --held-out 50";
-    let report = tamsin(Path::new("."), &format!("bench {sizes} --lease 3s")).json();
-    let scenarios = report["scenarios"].as_object().unwrap();
-    assert_eq!(scenarios.len(), 7);
-    for outcome in scenarios.values() {
-        assert_eq!(outcome["violations"], json!({}));
-        assert!(outcome["wait_ms"]["p99"].is_f64() && outcome["rows_trained"] != 0, "{outcome}");
-    }
-    assert_ne!(scenarios["hospital-down"]["held_up"], 0);
-    assert_eq!(report["full_retrain"]["same_version"], true);
-}
-
-#[tokio::test]
-async fn the_benchmark_runs_twice_against_a_federation_that_it_did_not_start() -> Result<()> {
-    let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
-    let line = "bench --cluster . --records 20k --storm 100 --scenarios storm --rate 100 --held-out 0";
-    let first = tamsin(cluster.dir(), line).json();
-    let second = tamsin(cluster.dir(), &format!("{line} --loaded")).json();
-    assert_eq!((&first["setting"]["records"], &first["full_retrain"]), (&json!(20_000), &Value::Null));
-    assert_eq!(second["scenarios"]["storm"]["erasures"], 100);
-    assert_eq!(cluster.site(1).get::<Value>("/v1/network").await?["backlog"]["complete"], 200);
-    Ok(())
 }
 
 #[test]

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use crate::certificates::{erased, federation, text};
 
 #[tokio::test]
+#[ignore = "needs Go, which scripts/test installs"]
 async fn go_verifies_the_heads_and_proofs_that_sites_serve() -> Result<()> {
     let (cluster, stays) = federation(Spec::new(3)).await?;
     let keys = text(cluster.site(1), "/v1/ledger/keys").await?;

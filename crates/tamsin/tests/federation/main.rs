@@ -4,7 +4,6 @@
 mod audits;
 mod certificates;
 mod changeover;
-mod chaos;
 mod command_line;
 mod erasure;
 mod exactness;

@@ -79,6 +79,7 @@ async fn erase_through_trouble(
 }
 
 #[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
 async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> {
     let flaky = Flaky::new()?;
     let cluster = Region::launch_larger(flaky.spec(1)).await?;
@@ -111,6 +112,7 @@ async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> 
 }
 
 #[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
 async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -> Result<()> {
     let flaky = Flaky::new()?;
     let cluster = Region::launch_larger(flaky.spec(1)).await?;
@@ -125,6 +127,7 @@ async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -
 }
 
 #[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
 async fn a_site_refuses_other_pretrained_weights_even_from_a_worker_that_is_running() -> Result<()> {
     let flaky = Flaky::new()?;
     let pretrain = |weight| fs::write(flaky.file("pretrained.txt"), weight);
@@ -138,6 +141,7 @@ async fn a_site_refuses_other_pretrained_weights_even_from_a_worker_that_is_runn
 }
 
 #[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
 async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Result<()> {
     let flaky = Flaky::new()?;
     let cluster = Region::launch_larger(Spec::new(2)).await?;
@@ -169,6 +173,7 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
 }
 
 #[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
 async fn a_hanging_candidate_holds_up_no_erasure_and_its_workers_end_with_it_or_with_the_site() -> Result<()>
 {
     let flaky = Flaky::new()?;

@@ -6,8 +6,8 @@ mod story;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tamsin_testbed::synth::{Population, Settings};
-use tamsin_testbed::{Cluster, Spec};
+use tamsin_launcher::{LocalFederation, Spec};
+use tamsin_synth::{Population, Settings};
 
 use crate::interrupt::unless_interrupted;
 
@@ -28,7 +28,7 @@ pub struct Args {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> Result<()> {
     let cluster =
-        Cluster::init(std::env::current_exe()?, Spec { print_logs: false, ..Spec::new(HOSPITALS) })?;
+        LocalFederation::init(std::env::current_exe()?, Spec { print_logs: false, ..Spec::new(HOSPITALS) })?;
     let population = Arc::new(Population::new(Settings::new(HOSPITALS, RECORDS)));
     unless_interrupted(story::tell(&cluster, &population)).await?;
     if args.serve {

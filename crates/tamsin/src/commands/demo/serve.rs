@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tamsin_client::shapes::State;
-use tamsin_testbed::synth::Population;
-use tamsin_testbed::{Cluster, Dice};
+use tamsin_launcher::LocalFederation;
+use tamsin_synth::{Dice, Population};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::interrupt::interrupted;
@@ -16,7 +16,7 @@ const TICKS_AN_ARRIVAL: u32 = 5;
 const TICKS_AN_ERASURE: u32 = 20;
 const TICKS_A_STORM: u32 = 600;
 
-pub async fn serve(cluster: &Cluster, population: &Population) -> Result<()> {
+pub async fn serve(cluster: &LocalFederation, population: &Population) -> Result<()> {
     let (site, dir) = (cluster.site(1), cluster.dir());
     let token = std::fs::read_to_string(dir.join(site.name()).join("admin.token"))?;
     let patients: Vec<_> = (1000..1003).map(|patient| population.id(patient).expose().to_owned()).collect();
@@ -34,7 +34,7 @@ pub async fn serve(cluster: &Cluster, population: &Population) -> Result<()> {
 
 /// Erases only those whom it has admitted, so it can go on for ever. It ignores failures, because the user is
 /// welcome to kill a hospital and see what happens.
-async fn bustle(cluster: &Cluster, population: &Population) {
+async fn bustle(cluster: &LocalFederation, population: &Population) {
     let (mut dice, mut admitted, mut ticks) = (Dice::new(&[]), VecDeque::new(), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for tick in 1..u32::MAX {

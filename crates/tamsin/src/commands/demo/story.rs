@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tamsin_client::retry;
 use tamsin_client::shapes::State;
+use tamsin_launcher::{LocalFederation, PATIENCE, complete, erase, load, load_population};
 use tamsin_protocol::{Digest, Token};
 use tamsin_records::{PatientId, Stay};
-use tamsin_testbed::synth::Population;
-use tamsin_testbed::{Cluster, PATIENCE, complete, erase, load, load_population};
+use tamsin_synth::Population;
 
 use super::{HOSPITALS, RECORDS};
 
@@ -20,12 +20,12 @@ const HELD_OUT: u32 = 500;
 const STORM: u32 = 300;
 
 struct Story<'a> {
-    cluster: &'a Cluster,
+    cluster: &'a LocalFederation,
     population: &'a Arc<Population>,
     held_out: Vec<Stay>,
 }
 
-pub async fn tell(cluster: &Cluster, population: &Arc<Population>) -> Result<()> {
+pub async fn tell(cluster: &LocalFederation, population: &Arc<Population>) -> Result<()> {
     let held_out = (0..HELD_OUT).map(|number| population.held_out(number)).collect();
     let story = Story { cluster, population, held_out };
     let started = Instant::now();
@@ -52,10 +52,11 @@ fn short(version: Digest) -> String {
 impl Story<'_> {
     async fn train(&self) -> Result<()> {
         let started = chapter("1. Hospitals train one model, and no record leaves any of them");
-        self.cluster.start_all().await?;
+        self.cluster.start_stopped()?;
+        self.cluster.ready_among(self.cluster.sites()).await?;
         println!("   Started {HOSPITALS} hospitals and a hub, each its own process.");
         load_population(self.cluster.sites(), self.population, |_| ()).await?;
-        let version = short(self.cluster.settle().await?);
+        let version = short(self.settle().await?);
         let (records, patients) = (HumanCount(RECORDS), HumanCount(self.population.patients().into()));
         println!(
             "   Loaded and trained on {records} hourly records of {patients} synthetic patients in {:.1?}.",
@@ -107,7 +108,7 @@ impl Story<'_> {
             self.population.stays_at(holders[0]).filter(|stay| stay.patient == patient).collect();
         let resent = load(&self.cluster.sites()[holders[0]], &stays).await?;
         ensure!(resent.stored == 0 && resent.suppressed > 0, "the erased patient's records were taken back");
-        let version = short(self.cluster.settle().await?);
+        let version = short(self.settle().await?);
         println!(
             "   All serve version {version}. Their {} records were sent again, and kept out.",
             resent.suppressed
@@ -129,7 +130,7 @@ impl Story<'_> {
             (1..=STORM).map(|back| self.population.id(self.population.patients() - back)).collect();
         complete(self.cluster.site(2), &erase(self.cluster.site(2), &patients).await?).await?;
         println!("   {STORM} erasures were complete after {:.0?}.", started.elapsed());
-        self.cluster.settle().await?;
+        self.settle().await?;
         println!("   AUROC is now {:.3}.", self.auroc().await?);
         Ok(())
     }
@@ -152,12 +153,16 @@ impl Story<'_> {
         self.cluster.start(away)?;
         complete(site, &[id]).await?;
         println!("   Started {away} again. It caught up, and the erasure is complete.");
-        self.cluster.settle().await.map(drop)
+        self.settle().await.map(drop)
     }
 
     async fn audit(&self) -> Result<()> {
         chapter("7. Erasure is exact: retraining from nothing gives the same bits: tamsin audit");
         self.show(&["audit".as_ref(), self.cluster.dir().join(self.cluster.site(HOSPITALS).name()).as_ref()])
+    }
+
+    async fn settle(&self) -> Result<Digest> {
+        self.cluster.settle_among(self.cluster.sites()).await
     }
 
     /// The first patient whose hospitals are as `wanted`, and those hospitals.

@@ -1,0 +1,123 @@
+//! `trust.json`: the public keys and terms from which everything else about a federation can be checked.
+//!
+//! A federation's name is a hash of the rest of this file. The name is in the ledger's first entry and under
+//! every signature, so nodes that differ in any of it can neither accept each other's word nor give their own.
+
+use std::path::Path;
+use std::time::Duration;
+
+use ed25519_dalek::VerifyingKey;
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::{Digest, Layout, Recipe};
+
+use crate::{Error, files};
+
+/// The founding keys of a federation. A site admitted later is vouched for by an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Stored", into = "Stored")]
+pub struct Trust {
+    /// Names the federation and its log, in everything that is signed.
+    pub origin: String,
+    /// The keys of `hub-1` onwards.
+    pub hubs: Vec<VerifyingKey>,
+    /// The keys of `site-1` onwards.
+    pub sites: Vec<VerifyingKey>,
+    /// What else its nodes must agree on.
+    pub terms: Terms,
+}
+
+/// What a federation was founded with: a digest for each file that could come to differ.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// The check value of the key that tokens are made with.
+    pub token_key: Digest,
+    /// How long leases last.
+    #[serde(with = "humantime_serde")]
+    pub lease: Duration,
+    /// Of the `[founding]` table of `hub.toml`.
+    pub founding: Digest,
+    /// Of `features.toml`.
+    pub features: Digest,
+    /// Of `learner.toml`.
+    pub learner_settings: Digest,
+}
+
+impl Terms {
+    /// The terms of a federation that starts with this recipe and layout.
+    pub fn new(token_key: Digest, lease: Duration, recipe: &Recipe, layout: Layout) -> Self {
+        Self {
+            token_key,
+            lease,
+            founding: digest(&(&recipe.learner, recipe.seed, layout)),
+            features: digest(&recipe.features),
+            learner_settings: digest(&recipe.settings),
+        }
+    }
+}
+
+impl Trust {
+    /// Names the federation that has these keys and terms.
+    pub fn new(hubs: Vec<VerifyingKey>, sites: Vec<VerifyingKey>, terms: Terms) -> Self {
+        let origin = format!("tamsin/{}", hex::encode(&digest(&(&hubs, &sites, &terms)).0[..16]));
+        Self { origin, hubs, sites, terms }
+    }
+
+    /// Reads a `trust.json`.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        files::read_json(path)
+    }
+
+    /// The text of its `trust.json`.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("strings always serialize") + "\n"
+    }
+
+    /// Whether this is the check value of the key that the federation's tokens are made with.
+    pub fn has_token_key(&self, check_value: Digest) -> bool {
+        self.terms.token_key == check_value
+    }
+}
+
+fn digest(value: &impl Serialize) -> Digest {
+    let bytes = postcard::to_stdvec(value).expect("no sequence here has an unknown length");
+    Digest::of("tamsin founding terms 1", &[&bytes])
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Stored {
+    format: u32,
+    origin: String,
+    hubs: Vec<String>,
+    sites: Vec<String>,
+    terms: Terms,
+}
+
+impl From<Trust> for Stored {
+    fn from(Trust { origin, hubs, sites, terms }: Trust) -> Self {
+        let encode = |keys: Vec<VerifyingKey>| keys.iter().map(hex::encode).collect();
+        Self { format: files::FORMAT, origin, hubs: encode(hubs), sites: encode(sites), terms }
+    }
+}
+
+impl TryFrom<Stored> for Trust {
+    type Error = String;
+
+    fn try_from(Stored { origin, hubs, sites, terms, .. }: Stored) -> Result<Self, String> {
+        if hubs.is_empty() || sites.is_empty() {
+            return Err("a federation has at least one hub and one site".into());
+        }
+        let key = |text: &String| {
+            let key =
+                hex::FromHex::from_hex(text).ok().and_then(|bytes| VerifyingKey::from_bytes(&bytes).ok());
+            key.filter(|key| !key.is_weak()).ok_or_else(|| format!("{text:?} is not an Ed25519 public key"))
+        };
+        let decode = |texts: Vec<String>| texts.iter().map(key).collect::<Result<_, _>>();
+        let trust = Self::new(decode(hubs)?, decode(sites)?, terms);
+        if trust.origin != origin {
+            return Err("its keys and terms are not those of the federation that it names".into());
+        }
+        Ok(Self { origin, ..trust })
+    }
+}

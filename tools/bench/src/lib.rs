@@ -1,0 +1,166 @@
+//! The benchmark: erase patients from a live federation while it serves and learns, and check its answers.
+//!
+//! It sees only what any client sees. Load is offered on a schedule that does not slow down when the system
+//! does, and every time is counted from when a request was due to when this process saw the result.
+
+mod background;
+mod census;
+mod checks;
+mod erasures;
+mod machines;
+mod report;
+mod scenario;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use tamsin_client::shapes::{Shards, Status};
+use tamsin_client::{Client, retry};
+use tamsin_testbed::Cluster;
+use tamsin_testbed::synth::{self, Population};
+
+use self::background::Exam;
+use self::census::Census;
+pub use self::report::Report;
+pub use self::scenario::Scenario;
+use self::traffic::Questions;
+
+/// What to measure, and under what load.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The records to load.
+    pub population: synth::Settings,
+    /// Whether an earlier run has loaded them already.
+    pub loaded: bool,
+    /// Run in this order.
+    pub scenarios: Vec<Scenario>,
+    /// How many erasures to send one after the other.
+    pub singles: usize,
+    /// How many erasures make a storm or a trickle.
+    pub storm: usize,
+    /// How long the trickle takes.
+    pub trickle: Duration,
+    /// Across all sites, outside bursts.
+    pub predictions_a_second: u32,
+    /// New stays, across all sites.
+    pub arrivals_a_second: u32,
+    /// How many patients to measure accuracy on.
+    pub held_out: u32,
+    /// How long any one step may take.
+    pub patience: Duration,
+}
+
+/// The federation under test.
+#[derive(Clone, Copy)]
+pub enum Subject<'a> {
+    /// Our own processes, which we can also kill and weigh.
+    Local(&'a Cluster),
+    /// Whatever the `cluster.json` in this folder describes.
+    Remote(&'a std::path::Path),
+}
+
+/// Hears what the benchmark is doing.
+pub trait Observer {
+    /// A step has begun or ended.
+    fn say(&self, news: &str);
+    /// This many more records are loaded.
+    fn loaded(&self, rows: u64);
+}
+
+/// What every scenario needs.
+struct Bench<'a> {
+    settings: &'a Settings,
+    cluster: Option<&'a Cluster>,
+    dir: PathBuf,
+    sites: Vec<Client>,
+    population: Arc<Population>,
+    questions: Arc<Questions>,
+    exam: Exam,
+}
+
+/// Loads the federation, runs the scenarios, and then times a full retrain.
+pub async fn run(subject: Subject<'_>, settings: &Settings, observer: &dyn Observer) -> Result<Report> {
+    let (cluster, dir) = match subject {
+        Subject::Local(cluster) => (Some(cluster), cluster.dir()),
+        Subject::Remote(dir) => (None, dir),
+    };
+    let sites = Client::sites(dir)?;
+    for scenario in &settings.scenarios {
+        if let Some(need) = scenario.unmet_need(subject) {
+            anyhow::bail!("the scenario {scenario} needs {need}");
+        }
+    }
+    let population =
+        Arc::new(Population::new(synth::Settings { hospitals: sites.len(), ..settings.population }));
+    let (questions, exam) =
+        (Arc::new(Questions::new(&population)), Exam::new(&population, settings.held_out));
+    let bench = Bench { settings, cluster, dir: dir.to_owned(), sites, population, questions, exam };
+    match cluster {
+        Some(cluster) => cluster.watching(bench.run(observer)).await,
+        None => bench.run(observer).await,
+    }
+}
+
+impl Bench<'_> {
+    async fn run(&self, observer: &dyn Observer) -> Result<Report> {
+        let started = Instant::now();
+        if !self.settings.loaded {
+            tamsin_testbed::load_population(&self.sites, &self.population, |rows| observer.loaded(rows))
+                .await?;
+        }
+        let stored_s = started.elapsed().as_secs_f64();
+        let statuses = self.settle().await?;
+        let records = total(&statuses, |status| status.records);
+        ensure!(records > 0, "the sites hold no records");
+        let load = report::Load {
+            stored_s,
+            settled_s: started.elapsed().as_secs_f64(),
+            rows_trained: total(&statuses, |status| status.rows_trained),
+            memory: self.memory(),
+        };
+        observer.say(&format!("{records} records loaded and trained in {:.1} s", load.settled_s));
+
+        let mut census = Census::take(&self.sites, &self.population).await?;
+        let (mut scenarios, mut serving) = (BTreeMap::new(), None);
+        for &scenario in &self.settings.scenarios {
+            if scenario == Scenario::Serving {
+                observer.say(&serving.insert(self.serving().await?).to_string());
+            } else {
+                let outcome = self.play(scenario, &mut census).await?;
+                observer.say(&format!("{scenario}: {outcome}"));
+                scenarios.insert(scenario, outcome);
+            }
+        }
+        let (memory, statuses) = (self.memory(), self.settle().await?);
+        let disk = self.disk(&statuses);
+        let full_retrain = self.full_retrain().await?;
+        let setting = report::Setting::new(self, records, census.shards());
+        Ok(Report { setting, load, scenarios, serving, full_retrain, memory, disk })
+    }
+
+    /// How many times each shard of each site has been replayed.
+    async fn replays(&self) -> Result<Vec<u32>> {
+        let asked = self.sites.iter().map(|site| site.get::<Shards>("/v1/shards"));
+        let sites = futures_util::future::try_join_all(asked).await?;
+        Ok(sites.iter().flat_map(|site| &site.shards).map(|shard| shard.replays).collect())
+    }
+
+    async fn statuses(&self) -> Result<Vec<Status>> {
+        Ok(try_join_all(self.sites.iter().map(|site| retry(tamsin_testbed::PATIENCE, || site.status())))
+            .await?)
+    }
+
+    async fn settle(&self) -> Result<Vec<Status>> {
+        tamsin_testbed::settle(&self.sites, self.settings.patience).await?;
+        self.statuses().await
+    }
+}
+
+fn total(statuses: &[Status], field: impl Fn(&Status) -> u64) -> u64 {
+    statuses.iter().map(field).sum()
+}

@@ -1,0 +1,40 @@
+//! The protocol keeps its promises, and the simulator would notice if it did not.
+
+use tamsin_simulator::{Fault, Scenario, Violation, run, sweep};
+
+#[test]
+fn ten_thousand_seeds_keep_every_promise() {
+    let (tally, failures) = sweep(0..10_000, || ());
+    if let Some(first) = failures.first() {
+        panic!(
+            "{} seeds failed. {first}\nSee it with `tamsin-lab simulate --seed {}`",
+            failures.len(),
+            first.seed
+        );
+    }
+    assert!(tally.erasures > 50_000 && tally.takeovers > 20_000 && tally.recoveries > 1_000, "{tally:?}");
+    assert!(tally.excuses > 500 && tally.admissions > 500 && tally.intrusions > 1_000, "{tally:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let trace = |seed| {
+        let mut lines = Vec::new();
+        let _ = run(Scenario::of(seed), Some(&mut |line| lines.push(line)));
+        lines
+    };
+    for seed in 0..10 {
+        assert_eq!(trace(seed), trace(seed));
+        assert_ne!(trace(seed), trace(seed + 1));
+    }
+}
+
+#[test]
+fn clocks_that_drift_more_than_is_allowed_for_are_caught_serving_the_fenced() {
+    let caught = (0..2_000).any(|seed| {
+        let faults = vec![Fault::PartitionSite, Fault::PauseSite];
+        let scenario = Scenario { drift_permille: 150, faults, always_serving: false, ..Scenario::of(seed) };
+        run(scenario, None).is_err_and(|failure| matches!(failure.violation, Violation::ServesFenced(..)))
+    });
+    assert!(caught);
+}

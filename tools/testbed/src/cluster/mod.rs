@@ -1,0 +1,138 @@
+//! A federation of real processes on this machine, and the faults that can befall it.
+
+mod disk;
+mod operate;
+mod usage;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use anyhow::{Result, anyhow};
+use rustix::process::Signal;
+use tamsin_client::{Client, Method, eventually};
+use tamsin_launcher::{LocalFederation, PATIENCE, Ports, Spec};
+use tamsin_protocol::Digest;
+
+pub use self::disk::{SmallDisk, files_below};
+pub use self::usage::Usage;
+
+/// A [`LocalFederation`] whose nodes can also be frozen, measured, copied and damaged.
+pub struct Cluster {
+    // First, so that the nodes end before the newcomers' ports are given up.
+    federation: LocalFederation,
+    paused: Mutex<BTreeSet<String>>,
+    /// By each node's runs that were killed.
+    used: Mutex<BTreeMap<String, Usage>>,
+    /// The hospitals that joined after the founding.
+    newcomers: Mutex<Vec<(String, Ports)>>,
+}
+
+/// A test that has panicked must still be able to kill its nodes.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Deref for Cluster {
+    type Target = LocalFederation;
+
+    fn deref(&self) -> &LocalFederation {
+        &self.federation
+    }
+}
+
+impl Cluster {
+    fn of(federation: LocalFederation) -> Self {
+        Self { federation, paused: Mutex::default(), used: Mutex::default(), newcomers: Mutex::default() }
+    }
+
+    /// Runs `tamsin init` with the binary at `program`. Nothing runs yet.
+    pub fn init(program: impl Into<PathBuf>, spec: Spec) -> Result<Self> {
+        LocalFederation::init(program, spec).map(Self::of)
+    }
+
+    /// Founds a federation and [starts all](Self::start_all) its nodes.
+    pub async fn launch(program: impl Into<PathBuf>, spec: Spec) -> Result<Self> {
+        let cluster = Self::init(program, spec)?;
+        cluster.start_all().await?;
+        Ok(cluster)
+    }
+
+    /// What a running node has used over all its runs, where the system tells.
+    pub fn usage(&self, node: &str) -> Option<Usage> {
+        let now = Usage::of_family(self.pid(node)?)?;
+        Some(lock(&self.used).get(node).map_or(now, |earlier| earlier.then(now)))
+    }
+
+    /// Starts every node that is not running, and waits until they are [ready](Self::ready).
+    pub async fn start_all(&self) -> Result<()> {
+        self.start_stopped()?;
+        self.ready().await
+    }
+
+    /// `kill -9` of a node's process group.
+    pub fn kill(&self, node: &str) {
+        if let Some(usage) = self.usage(node) {
+            lock(&self.used).insert(node.into(), usage);
+        }
+        self.federation.kill(node);
+        lock(&self.paused).remove(node);
+    }
+
+    /// `kill -9` of every node at the same moment.
+    pub fn kill_all(&self) {
+        self.federation.kill_all();
+        lock(&self.paused).clear();
+    }
+
+    /// Freezes a node's process group, as a suspended machine is frozen.
+    pub fn pause(&self, node: &str) {
+        let mut paused = lock(&self.paused);
+        if self.signal(node, Signal::STOP) {
+            paused.insert(node.into());
+        }
+    }
+
+    /// Wakes a paused node.
+    pub fn resume(&self, node: &str) {
+        let mut paused = lock(&self.paused);
+        self.signal(node, Signal::CONT);
+        paused.remove(node);
+    }
+
+    /// The clients of the sites that are running and not paused.
+    pub fn awake(&self) -> Vec<Client> {
+        self.sites().iter().filter(|site| self.is_awake(site.name())).cloned().collect()
+    }
+
+    fn is_awake(&self, node: &str) -> bool {
+        let is_paused = lock(&self.paused).contains(node);
+        !is_paused && self.pid(node).is_some()
+    }
+
+    /// Waits until every site that is awake answers and hears from a hub.
+    pub async fn ready(&self) -> Result<()> {
+        self.ready_among(&self.awake()).await
+    }
+
+    /// Waits until every site that is awake is settled on one version, and returns it.
+    pub async fn settle(&self) -> Result<Digest> {
+        self.settle_among(&self.awake()).await
+    }
+
+    /// Waits for a hub that is awake and says that it leads, and returns its name.
+    pub async fn leader(&self) -> Result<String> {
+        eventually("a hub to lead", PATIENCE, || async {
+            for name in self.nodes().into_iter().skip(self.spec().sites).filter(|name| self.is_awake(name)) {
+                let hub = Client::named(self.dir(), &name)?;
+                let metrics = hub.send(hub.request(Method::GET, "/metrics")).await.unwrap_or_default();
+                if String::from_utf8_lossy(&metrics).lines().any(|line| line == "tamsin_leading 1") {
+                    return Ok(name);
+                }
+            }
+            Err(anyhow!("none says so"))
+        })
+        .await
+    }
+}

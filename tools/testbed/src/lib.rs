@@ -1,0 +1,8 @@
+//! Clusters of real processes to break and to measure, and all that a test of one needs, under one name.
+
+mod cluster;
+
+pub use cluster::{Cluster, SmallDisk, Usage, files_below};
+pub use tamsin_client::eventually;
+pub use tamsin_launcher::{PATIENCE, Spec, complete, erase, load, load_population, settle};
+pub use tamsin_synth::{self as synth, Dice};
