@@ -58,5 +58,6 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [Judging from outside](judging-from-outside.md): telling what a version owes to whom from what clients see.
 - [The chaos test gets an operator](chaos-with-an-operator.md): recoveries, removals and damaged keys, judged from outside.
 - [The suite on two cores](two-cores.md): four failures after twenty green runs.
+- [Two programs](two-programs.md): keeping the tools out of what hospitals run.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.
 - [Synthetic hospitals](synthetic-hospitals.md): 120M records from a seed, and what they are no evidence of.
