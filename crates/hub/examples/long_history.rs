@@ -39,7 +39,8 @@ async fn main() -> Result<()> {
         lease_ms: first.lease.as_millis() as u64,
     };
     let mut writer = Writer { ledger: &*ledgers[0], position: 0, appends: Vec::new() };
-    writer.write(vec![Event::Found(charter.clone())]).await?;
+    let vouches = (1..=charter.sites.len() as u16).map(|site| Event::Vouch { site: SiteId(site) });
+    writer.write([Event::Found(charter.clone())].into_iter().chain(vouches).collect()).await?;
     for start in (0..requests).step_by(batch as usize) {
         for events in life(&charter, start..requests.min(start + batch), writer.position) {
             writer.write(events).await?;
