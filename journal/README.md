@@ -42,7 +42,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [Checkpoints that know whom they saw](checkpoints-that-know-whom-they-saw.md): the end of the checkpoint too many.
 - [A disk that is not mounted](a-disk-that-is-not-mounted.md): its files seem to be gone, and are not.
 - [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
-- [Certificates and the roll call](certificates-and-the-roll-call.md): proving who did not hold the patient.
+- [Certificates and the roster snapshot](certificates-and-the-roll-call.md): proving who did not hold the patient.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.

@@ -17,7 +17,7 @@ Weighed on paper; only the last was built.
 
 | option | why not |
 |---|---|
-| Every site keeps the whole ledger, and hubs copy it back | Nothing is rewritten. But sites hold the key to tokens, so it must be sealed from them; it sends every entry 40 times; and a site saves lazily, so the tail still needs a recovery of this kind. |
+| Every site keeps the whole ledger, and hubs copy it back | Nothing is rewritten. But sites hold the key to pseudonyms, so it must be sealed from them; it sends every entry 40 times; and a site saves lazily, so the tail still needs a recovery of this kind. |
 | No recovery: found a new federation | The smallest, and it drops acknowledged requests. |
 | No `--without` | One burnt-down hospital stops every bedside prediction for good. |
 | After any cold start, complete nothing until every site is heard | Closes the last window, but a bystander that is down during a restart of a lone hub would hold up all erasures. Kept for the case where the hub knows that its folder is a copy. |
@@ -68,5 +68,5 @@ Requests are now kept as receipts that a hub has signed, and `forgive` no longer
   seed 3503 then lost an acknowledged request with every disk sound: the removal was saved before the requests were.
 - I first meant to ignore whatever a removed hospital shows. That loses a witness, and needs a second rule for a removal that is itself lost. Epochs made its evidence harmless instead.
 - A halt stopped all serving, so I took the leader's version for gone. It was still in memory, and was handed out again when the halt ended, though the lost entries had fenced a patient in it.
-- A head travels ahead of the duty that it announces. A holder whose link broke between the two never got its copy of the request, so every welcome now repeats what is still owed.
+- A head travels ahead of the pending erasure that it announces. A holder whose link broke between the two never got its copy of the request, so every welcome now repeats what is still owed.
 - I took `records_missing` to be no part of this. It lived only in the ledger, so a site that had been wiped last week forgot that too.

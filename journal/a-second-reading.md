@@ -1,6 +1,6 @@
 # A second reading of what the simulator leaves out
 
-**The problem.** The simulator runs the protocol, but not the daemons around it, the real workshop or a real disk.
+**The problem.** The simulator runs the protocol, but not the daemons around it, the real engine or a real disk.
 So those were read again, with fresh eyes, looking for lost data, wrong answers and erasures that never end.
 Figures are from release builds on a 32-core VM that was busy with other work (load average 60 to 130).
 
@@ -21,7 +21,7 @@ changes part of it, so one wipe failed for ever, and every later purge waited be
 
 The obvious cure, to count a failed read as damage, is a trap. Damaged frames are wiped, so a cable that was loose for
 a second would cost every record read in that second. A block is therefore given up only after three failures, with a
-probe written, synced and read back after each (`lineage/src/salvage.rs`, 4bde1ae). It is then overwritten whole, which
+probe written, synced and read back after each (`unlearn/src/salvage.rs`, 4bde1ae). It is then overwritten whole, which
 makes a disk use a spare. This was tested on a disk in memory, not on a failing device.
 
 ## A long batch held up erasures
@@ -55,7 +55,7 @@ The first run with thresholds looked like the cure, and was luck. No test guards
 ## Found, and left
 
 - A hub never forgets an entry or a version. By the sizes of its types that is 72 bytes an entry, 40 a version and 48
-  for each seat that changes. One small load a second would add about 7 GB a year. The cure is to page these from disk.
+  for each slot that changes. One small load a second would add about 7 GB a year. The cure is to page these from disk.
 - The mirror has no copy of the site's requests. The ledger refills them, so they are lost only together with the ledger.
 - Nothing reads records just to check them, so rot in either copy waits for a load, an erasure, a replay or a restart.
 - A batch gives way only between stays, and not while its thread has turned to another table. One lease is still the bound.

@@ -6,7 +6,7 @@ An audit must catch a site that lies, and must not accuse one whose records mere
 
 ## Who retrains
 
-The first version (669879a) was a method of the site's workshop, meant to be called through a route. It was simple, and
+The first version (669879a) was a method of the site's engine, meant to be called through a route. It was simple, and
 proved little: a site that attests without retraining can also answer "all agrees". Restarting the site with an honest
 binary is no better, since an honest site purges on start and so destroys the evidence.
 

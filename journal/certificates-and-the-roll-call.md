@@ -7,7 +7,7 @@ who assembles the proof, the hub, is the one who could have skipped a hospital.
 
 ## A wrong first idea
 
-The plan was that a roster covers every token ever enrolled, that none can be enrolled after its erasure, and that
+The plan was that a roster covers every pseudonym ever enrolled, that none can be enrolled after its erasure, and that
 absence from a site's *current* signed roster therefore proves it never held the patient. That is true, but a signature
 does not say that it is current. Working out the test of a cheating hub showed the hole: take the roster that the
 holder signed before it enrolled the patient, put its root in a new entry, and have the others cosign. They will, since
@@ -17,7 +17,7 @@ they cannot see each other's rosters. Every signature in that certificate is gen
 |---|---|
 | Sites sign their roster root with every fence | On paper only. It doubles the signatures on every erasure's path and in the ledger, and proves nothing for a patient whom the hub says nobody holds, since that has no fence. |
 | Sites check their own root in each head before cosigning | On paper only. The proof would need each roster as it was at that head, so the hub would keep every past roster. |
-| **A roll call when somebody wants proof** | Built (ce4ea7e). Each live site signs the current head together with its own roster root. Erasures pay nothing, and one roll serves every erasure complete by then. |
+| **A roster snapshot when somebody wants proof** | Built (ce4ea7e). Each live site signs the current head together with its own roster root. Erasures pay nothing, and one roll serves every erasure complete by then. |
 
 One hole stays, and we believe no format can close it: the hub can call a holder unreachable, which looks the same as a
 hospital that is down. Certificates must verify while a bystander is down, so `verify` names such sites, and
@@ -30,10 +30,10 @@ else covers. So there are two mutation tests (92e2e3c): over 1,500 small changes
 issuer signs afresh. The second is why proofs inside an entry are a list of left and right siblings (294c624): an RFC 9162
 proof states a tree size that nobody signs there, and several sizes fit one path.
 
-Rosters are a binary trie on the token's bits rather than a sorted Merkle list, where one insertion moves every later
+Rosters are a binary trie on the pseudonym's bits rather than a sorted Merkle list, where one insertion moves every later
 leaf. Nodes are shared between copies, so a roll snapshots all rosters for nothing. A proof touches a few other patients'
-hashes, which someone with the token key can test guesses against. A verifiable random function would stop that, at a
-curve operation for each token at both the site and the hub; we did not build it, and [docs/proof.md](../docs/proof.md) says so.
+hashes, which someone with the pseudonym key can test guesses against. A verifiable random function would stop that, at a
+curve operation for each pseudonym at both the site and the hub; we did not build it, and [docs/proof.md](../docs/proof.md) says so.
 
 ## Cost
 

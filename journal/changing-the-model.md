@@ -1,6 +1,6 @@
 # Changing the model on a live network
 
-**Problem.** The ledger can name a candidate and the workshop can train one, but an operator must know when every site is
+**Problem.** The ledger can name a candidate and the engine can train one, but an operator must know when every site is
 ready, and a proposal made at one hospital must not be able to hurt the others.
 
 **Readiness** could be a ledger entry from each site. That is durable, which is the wrong property: a site that loses its disk would
@@ -11,7 +11,7 @@ hospital why another cannot train. I built only this one (16f955c).
 The check for readiness is made by the site that takes the order, just before it, and not by the ledger's compare-and-swap. If another
 admin abandons and proposes in those milliseconds, the switch goes to a candidate that is still training. That is safe but poor.
 
-**The command stays home.** A recipe holds a Python learner's fingerprint and nothing that can be run. I first put the
+**The command stays home.** A model spec holds a Python learner's fingerprint and nothing that can be run. I first put the
 commands in `site.toml`, but adding a learner would then take a restart of every site. They are in `workers.toml`, which is read
 whenever a worker starts, under a name with a hash, so that two versions of one file can run side by side.
 

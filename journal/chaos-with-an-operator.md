@@ -39,7 +39,7 @@ with other work. A run's time includes the loading, the twin, and 25 s of patien
 
 | bug | `--faults` | broken | runs | faults it took, and a run's time |
 |---|---|---|---|---|
-| A flipped `token.key` erases nobody | `damage-keys` | `gone`, `fenced`, `twin` | 3 of 4 | one, 10 s |
+| A flipped `pseudonym.key` erases nobody | `damage-keys` | `gone`, `fenced`, `twin` | 3 of 4 | one, 10 s |
 | Complete without a left-out holder | `recover-without-site` | `never-early` | 4 of 4 | one, 19 s |
 | A recovery rewrites certificates and brings back the old model | `switch-then-recover` | `certified`, `in-force`, `twin` | 3 of 4 | one, 16 s |
 | Rows lost silently | `wipe-then-restore-site` | `records-kept` | 4 of 4 | one, 16 s |

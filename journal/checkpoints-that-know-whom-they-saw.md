@@ -8,15 +8,15 @@ all of them *inferred* whom a checkpoint had seen from the patient's slice and f
 
 - *Infer better,* from a sequence number for each patient and a watermark for each slice of each checkpoint. It breaks when
   damaged records are dropped and sent again, and when the records and the checkpoints are restored from different backups.
-- *Write it down.* Each checkpoint has a label with the tokens of the records that were fed to the learner. It costs 16 bytes
+- *Write it down.* Each checkpoint has a label with the pseudonyms of the records that were fed to the learner. It costs 16 bytes
   for each patient of the shard so far in each file. In memory, a checkpoint shares its set with the one before (`imbl`).
 
-I built only the second. The rule is now one filter in `lineage/src/retirement.rs`: an erasure retires the checkpoints whose
+I built only the second. The rule is now one filter in `unlearn/src/retirement.rs`: an erasure retires the checkpoints whose
 label lists the patient. The slots' history, the sets of untrained and uncontributed patients and `may_have_seen` are gone.
 The label is in the file, so a checkpoint that a restart or a restore finds out of date is named too, before it is deleted.
 
 **How we know.** `tests/retirement.rs` plays random loads, corrections, resends, erasures, single stages of jobs, changes of
-recipe and layout, rot, kills, power losses and restores against a model that never reads a label. It knows whom a
+model spec and layout, rot, kills, power losses and restores against a model that never reads a label. It knows whom a
 checkpoint saw from the marks that the toy learner leaves in its bytes.
 
 **Wrong guesses.**
@@ -28,4 +28,4 @@ checkpoint saw from the marks that the toy learner leaves in its bytes.
   was then subtracted from a head that never had them. The property test found that at once. The label now decides that too.
 
 **What cannot be named.** A checkpoint that was contributed, and that a crash or a lost disk took before the erasure came.
-Nothing at the site remembers whom it saw. It is fenced like any other, since the fence goes by ledger position.
+Nothing at the site remembers whom it saw. It is fenced like any other, since the fence goes by log index.

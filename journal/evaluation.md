@@ -7,7 +7,7 @@ records never leave their sites, and erased patients must be left out.
 
 1. Start a twin federation and load it. It would write every record to a second set of folders that no erasure reaches. Not built.
 2. Take the files that were loaded, ask each site whom it still holds, and retrain in memory (16f955c). It worked, but the user
-   had to keep those files, name them by site and have made no corrections, and it repeated the workshop's order of training.
+   had to keep those files, name them by site and have made no corrections, and it repeated the engine's order of training.
 3. Read the sites' own files the way an audit does. **Chosen**: one flag, no second copy of the training order, and
    it sees exactly what the sites hold. Like option 2 it needs every site's keys, so it is only for test federations.
 

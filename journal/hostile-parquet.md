@@ -17,7 +17,7 @@ Sent to a real site, our test bodies killed it. Any token with the `predict` rol
 Only the last was built (7401cd9). The child gets 512 MiB, 60 s and a quarter of the site's stack. Decoding is deterministic,
 so what it survives, the site survives.
 
-**What it costs.** Median of 15 requests, alternating between a site with the taster and one without. A 32-core Xeon VM at a
+**What it costs.** Median of 15 requests, alternating between a site with the Parquet sandbox and one without. A 32-core Xeon VM at a
 load average of about 30; development build of 4de9a0f. The loads were resends, so nothing was written or trained, which makes the
 share as large as it can be.
 
@@ -34,7 +34,7 @@ pass through it. If large Parquet loads come to matter, piping the rows back is 
 ## What else the fuzzers found
 
 libFuzzer ran twice on the same busy machine: two minutes a target at 7ea2856 (14 million inputs), and three minutes for each of 26
-targets at 4de9a0f (42 million). The second run found nothing but Parquet files that exhaust memory, which are the taster's to stop.
+targets at 4de9a0f (42 million). The second run found nothing but Parquet files that exhaust memory, which are the Parquet sandbox's to stop.
 
 - A damaged name in `issuer.pem` panicked the certificate library when a node started. Nodes no longer parse that name (0040f78).
 - The test that sends planted ids to every route found one quoted back, as the name of an unknown column. A lost line
@@ -44,4 +44,4 @@ targets at 4de9a0f (42 million). The second run found nothing but Parquet files 
   tables in that run, for a fault in our hook that is fixed since.
 
 We expected the hand-written parsers to be the weak ones: the prediction body, ONNX, the wire. Nothing was found in them.
-Minutes are not much, though. A `curvature` contribution takes about 10 ms to try, so that target saw the fewest inputs.
+Minutes are not much, though. A `ridge` contribution takes about 10 ms to try, so that target saw the fewest inputs.

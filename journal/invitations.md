@@ -1,14 +1,14 @@
-# Letting a hospital in, when hubs may neither vouch for it nor hold the token key
+# Letting a hospital in, when hubs may neither vouch for it nor hold the pseudonym key
 
-**The problem.** A newcomer makes its own keys. It needs the token key, which only sites have. Sites only dial out, so it
+**The problem.** A newcomer makes its own keys. It needs the pseudonym key, which only sites have. Sites only dial out, so it
 cannot call its inviter. And an auditor with yesterday's `trust.json` must be able to check its signatures.
 
 | option | verdict |
 |---|---|
 | The newcomer sends its public key, and the inviter signs it | Sound, but two exchanges between people instead of one. |
 | A password that the hub checks | The hub could invent sites, and those could countersign its history. |
-| A one-time key pair signed by the inviter, with the token key in the file | One exchange. But the file stays in a mailbox for years, and the token key never changes. |
-| **The same, with the token key masked in the ledger and only the mask in the file** | A used file is worthless, and so is the hub's copy. It takes both. |
+| A one-time key pair signed by the inviter, with the pseudonym key in the file | One exchange. But the file stays in a mailbox for years, and the pseudonym key never changes. |
+| **The same, with the pseudonym key masked in the ledger and only the mask in the file** | A used file is worthless, and so is the hub's copy. It takes both. |
 
 Only the last was built (056d227, 6ee1c1c, 7401cd9). Inviter signs ticket, ticket signs newcomer, and certificates carry
 that chain. The hub's whole part is to let each ticket be used once. Asking again with the same key gives the same number,

@@ -19,7 +19,7 @@ Weighed on paper. The last three were built, and work together.
 | Retrain every served checkpoint in the judge | Everything | It would use the code under test as its own oracle, and must guess which of the erasures in flight each checkpoint had applied. |
 | Plant a patient who visibly moves a risk | Gross failures | One patient in 12M records moves a risk less than the noise that a site adds. |
 | **Believe the certificate's retired checkpoints** | A retired checkpoint that serves again | It is the system's own word, and only a sample of certificates is fetched. |
-| **A checkpoint served before the request was sent saw the patient** | A skipped lease wait, a stale seat, a restored backup | It misses a retrain that ends *after* the request and still holds the patient. |
+| **A checkpoint served before the request was sent saw the patient** | A skipped lease wait, a stale slot, a restored backup | It misses a retrain that ends *after* the request and still holds the patient. |
 | **Two checkpoints that should be of the same records must be equal** | That stale retrain, since the right one follows it | It needs to know the records exactly. |
 
 The last rule works like this. A checkpoint cannot lack anyone whose erasure was first sent after it was first served,

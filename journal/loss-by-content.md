@@ -33,7 +33,7 @@ wrong hint fails to find the rows, and only a 128-bit match, by chance once in 2
 A holding has the checksum of what is held, and up to three of what was lost. Every load that changes anything writes
 one, so rows that come during a loss are protected like any others. A fourth loss is added to the third, which works if
 they share no row and otherwise waits for an operator. A seal takes 51 bytes in an entry (it took about 24), and 28 more
-for each loss. Hubs learn when a token's records change, as before, and now also that some are missing.
+for each loss. Hubs learn when a pseudonym's records change, as before, and now also that some are missing.
 
 The rule is `protocol/src/holding/`. Its property tests set it against a model that remembers every acknowledged row.
 

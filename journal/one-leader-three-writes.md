@@ -14,7 +14,7 @@ These were weighed on paper, before any code; only the chosen one was built.
 |---|---|
 | Every hub serves some sites, and all write to the ledger | Contributions live in memory only, so each would have to be sent to every hub, or between hubs. Writers would also lose compare-and-swaps to each other exactly when load is highest. |
 | One key for each request in etcd | A storm of 5,000 is 40 transactions at etcd's limit of 128 operations, there is no single order to sign, and the embedded ledger would need a second design. |
-| Every site follows the whole log | A site would see the other hospitals' tokens, and work for an erasure would grow with the number of sites twice over. |
+| Every site follows the whole log | A site would see the other hospitals' pseudonyms, and work for an erasure would grow with the number of sites twice over. |
 | **One leader, one write in flight, each write a batch** | Chosen. |
 
 ## What was chosen
@@ -27,10 +27,10 @@ many more.
 
 Three details turned out to matter.
 
-- **Seat a contribution that is behind.** The starting design seated one only if no later erasure named
+- **Slot a contribution that is behind.** The starting design included one only if no later erasure named
   its site. Under a steady trickle into one site, every contribution would arrive just too late. Instead each
-  seat records the position that it is clean through, which only rises. An erasure is cleared when all its
-  holders' seats have passed it, so a slow site holds up only its own patients.
+  slot records the position that it is clean through, which only rises. An erasure is cleared when all its
+  holders' slots have passed it, so a slow site holds up only its own patients.
 - **A busy holder is not a silent one.** Withdrawing every holder that takes over a second would, in a large
   storm, withdraw all of them and refuse every prediction. A silent holder gets one second; one that still
   asks for leases gets ten.

@@ -1,7 +1,7 @@
 # Pin a learner's effect, not a list of its files
 
 **The problem.** The fingerprint covered source files and library versions. A learner that loaded other pretrained
-weights had the same one, so a site trained on, under the same recipe and checkpoint names, and gave other bits. Its
+weights had the same one, so a site trained on, under the same model spec and checkpoint names, and gave other bits. Its
 shards no longer equalled a retrain from scratch. Data files, environment variables and modules on `PYTHONPATH` did the same.
 
 | option | why not, or why |
@@ -18,7 +18,7 @@ every slice instead.
 **What it cost.** `scripts/worker-overhead.py` with the example network and 300 rows a slice gave 119, 110 and 124 µs of
 processor time a row, against 99, 85 and 87 before: about 8 ms a slice, whatever its size. The two ran side by side on a
 32-core VM at a load of about 50, the first as a development build and the second as a release build, so the difference
-is if anything overstated. Also, hospitals whose hardware gives other bits can no longer train one recipe.
+is if anything overstated. Also, hospitals whose hardware gives other bits can no longer train one model spec.
 
 **What it does not see:** data that is in neither the state nor the export, and that only other rows than the sample's
 bring into play. `tamsin audit` finds that afterwards.

@@ -12,7 +12,7 @@ again for ever, and a version of 60 sites at 16,384 shards would have passed the
 |---|---|---|
 | attestations | Only of what the site owes, once. Batches of 1 MiB. | A rate limit, which a removed hospital would still get to use. |
 | lists of checkpoints | The signature covers a digest, so a list over 512 KiB, or over quota, is left out. | A lower limit on slices; or making erasures wait for room, which at 5,000 slices would take days. |
-| manifests | Events of their own, in as many entries as they need, before the version. | Seating fewer sites in a version, which would shrink the model after each takeover. |
+| manifests | Events of their own, in as many entries as they need, before the version. | Including fewer sites in a version, which would shrink the model after each takeover. |
 | all that a site causes | 256 MiB a day, a patient counting for what a hub keeps of one. Loads stop at three quarters. | A share of each entry alone: fair, but it fills a hub as fast. |
 | an entry | Manifests, attestations and calls get 2 MiB each, and sites take turns within each. | One budget, which attestations used first. |
 | the leader's time | One write answers 64 surveys at most, and a site that says hello again and again waits for its welcomes. | Counting a question by its own three bytes, which let one site have a thousand answered between two writes. |

@@ -1,7 +1,7 @@
 # Subtract where we can, replay where we must
 
 **Problem.** A storm of 5,000 touches nearly every shard. However well replay is coalesced, it then retrains most of the
-site, and meanwhile serves little of it. `curvature`'s checkpoint is a sum of integers, so a patient can be taken out of it
+site, and meanwhile serves little of it. `ridge`'s checkpoint is a sum of integers, so a patient can be taken out of it
 exactly. Was a second way of training worth its code, and which layout suits it?
 
 **Setting.** One site alone (the example `one_site`, commit c63010d): 300,000 synthetic records, 4 threads, a real disk;
@@ -36,6 +36,6 @@ restart with every slice kept. The shard is out of service meanwhile, and its er
 **Details that turned out to matter.**
 - A name must cover all that a slice fed the learner, but hashing every patient again for each erasure grows with the site.
   A slice's content is therefore the *sum* of its patients' keyed fingerprints, which one subtraction updates.
-- While a head is being amended it is tainted, so a steady stream of orders would never leave a moment to contribute.
+- While a head is being updated it is tainted, so a steady stream of orders would never leave a moment to contribute.
   New orders wait for the round under way, and then go together.
 - A correction needs the old records after they have been overwritten. They wait in memory, and loads wait beyond 32 MB of them.

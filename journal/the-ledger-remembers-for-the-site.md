@@ -14,7 +14,7 @@ Weighed on paper; only the last was built.
 
 | option | why not |
 |---|---|
-| Each site keeps the list of all erased tokens and a cursor into the log | Memory and catch-up time grow with all requests ever made anywhere, and an old disk has an old cursor, so it needs a second path anyway. |
+| Each site keeps the list of all erased pseudonyms and a cursor into the log | Memory and catch-up time grow with all requests ever made anywhere, and an old disk has an old cursor, so it needs a second path anyway. |
 | One digest of all that a site holds, as in the starting design | It says *that* something is missing, not whose. Every erasure changes it, and after a partial resend it can never match again. |
 | **The hub sends the whole roster at each welcome, with a sealed digest for each patient** | Chosen. |
 
@@ -26,7 +26,7 @@ the hub: a load makes one round trip to enrol its patients, and hears who is era
 patient never hear of the erasure at all.
 
 The costs: a load needs a quorum of hubs, and a welcome is about 40 bytes for each patient that the site has
-ever held. The hub learns when a token's records change, though not how many there are.
+ever held. The hub learns when a pseudonym's records change, though not how many there are.
 
 ## When lost records count as back
 

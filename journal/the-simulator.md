@@ -15,8 +15,8 @@ switches on a random half of the kinds of fault, and draws delays from several o
 
 | bug | first seen | fix |
 |---|---|---|
-| A follower took any change of pulse as proof that the ledger was not just restored, even a stale read catching up or another cold hub's canvass, and then skipped its own canvass. | 56 of 20,000 seeds, with the next | 83ac6fb |
-| The canvass ran out while the hub was paused, or could not write and so could not greet. | alone, 1 of 10,000 | 83ac6fb |
+| A follower took any change of heartbeat as proof that the ledger was not just restored, even a stale read catching up or another cold hub's survey, and then skipped its own survey. | 56 of 20,000 seeds, with the next | 83ac6fb |
+| The survey ran out while the hub was paused, or could not write and so could not greet. | alone, 1 of 10,000 | 83ac6fb |
 | A removed hospital with a patient on no roster retried the enrolment for ever, and never attested. | 1 of 40,000 | 992566b |
 | A site showed a later head and hung up before the next write. The hub forgot, and trusted the ledger. | 3 of 1,000,000 | fed399b |
 | A ledger restored to the middle of an earlier recovery still counted that recovery's vouches. | 2 of 1,000,000 | 6756c9a |
@@ -35,9 +35,9 @@ Applied one by one to 0f086d7, the fourth, fifth and sixth fixes cure exactly 3,
 
 ## Where I was wrong
 
-- I expected the check "no fenced patient is served" to catch the canvass bugs. It did not in 40,000 seeds, because too much else has to line up. They appeared
+- I expected the check "no fenced patient is served" to catch the survey bugs. It did not in 40,000 seeds, because too much else has to line up. They appeared
   at once when I checked the rule itself: no hub acts while a site that knows better can reach it.
-- Several first failures were the model's, and I corrected it each time. A rollback report came after the retrain had finished, which the workshop never does. A later lease
+- Several first failures were the model's, and I corrected it each time. A rollback report came after the retrain had finished, which the engine never does. A later lease
   revived a withdrawn version, which the daemon does not allow; the rules had not said so, and now do. A removed site, or one about to finish its recovery, was counted on as a witness. A backup from an
   abandoned history was held against the protocol before the site could purge it. That last correction went too far, and excused all of a backup
   after a rollback. Since 65d3a7f it excuses only patients whom no roster lists; the second million ran before that.
@@ -52,6 +52,6 @@ Each of these was planted by hand at f6dbcf3 and run on 2,000 seeds. A test keep
 | a new leader forgets its predecessor's leases | 21 |
 | count a lease from the grant, not the asking | 42 |
 | complete with one holder silent | 844 |
-| seat a stale retrain | 6 |
-| sign for a floor before leaving the older versions | 932 |
+| slot a stale retrain | 6 |
+| sign for a low watermark before leaving the older versions | 932 |
 | serve from a backup before purging it | 161 |

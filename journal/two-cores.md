@@ -20,7 +20,7 @@ Twenty green runs proved less than they seemed to. None of the four failures was
 2. **A restored site said that it held erased patients,** when asked for placements 85 ms after it started. It was
    about to purge them. Since a9b57a8 it answers 503 until it has.
 3. **A test's cheat was sometimes honest.** It replaced an erased patient with an exact copy under another id, and
-   expected an audit to refuse the old checkpoint. When the copy's random token fell in the same place, the old
+   expected an audit to refuse the old checkpoint. When the copy's random pseudonym fell in the same place, the old
    checkpoint was the right one: 6 runs in 150. With other labels for the copy, and an assertion that the checkpoints
    differ, 0 in 150.
 4. **A certificate named the empty checkpoint.** An emptied site was being sent its records again, and retired its last

@@ -10,7 +10,7 @@ copy on write keep old values, so the store is our own. It must also change layo
 | **segments of frames, zeroed in place** | 163 small writes, one sync for each 4 MB segment | |
 
 Only the last was built; the others lost on these counts, not on measurements. A frame holds all of one patient's records.
-Tokens are cut into ranges, so a slice is a range of the index under any layout. On a busy 32-core Xeon VM (commit c63010d),
+Pseudonyms are cut into ranges, so a slice is a range of the index under any layout. On a busy 32-core Xeon VM (commit c63010d),
 300,000 records load in 0.2 s, and a purge is reported 5 to 15 ms after its contribution. Zeroing needs no free space, so
 erasure works on a full disk. That is true of ext4 and XFS. A file system that copies on write needs room, and keeps the old
 blocks until it reuses them.

@@ -101,8 +101,8 @@ def test_schemathesis_finds_no_fault(federation, tmp_path):
     (erasure,) = net.erase("site-1", ["erased"], wait="complete")
     net.settle()
     version = net.call("site-1", "/v1/status").json()["model_version"]
-    (seat,) = net.persist("site-1", f"/v1/versions/{version}")["sites"]
-    known = {"id": erasure, "model_version": version, "contribution": seat["contribution"]}
+    (slot,) = net.persist("site-1", f"/v1/versions/{version}")["sites"]
+    known = {"id": erasure, "model_version": version, "contribution": slot["contribution"]}
     (tmp_path / "schemathesis.toml").write_text(
         "".join(f'[dictionaries.{name}]\nvalues = ["{value}"]\n' for name, value in known.items())
         + "[parameters]\n"

@@ -24,7 +24,7 @@ export function showChain(shard) {
 export function beforeAndAfter({ site, retirements }) {
   if (!retirements.length) return h("p", h("strong", `site-${site} `), "deleted its records. No checkpoint had seen them.");
   return retirements.map(({ shard, retired, replacements }) => {
-    // A lone last checkpoint was amended in place, and says nothing of the slices before it.
+    // A lone last checkpoint was updated in place, and says nothing of the slices before it.
     const kept = retired.length > 1 ? retired[0].slices - 1 : 0;
     const row = (label, tone, heads) => {
       const links = heads.map(checkpoint(tone));

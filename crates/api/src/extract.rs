@@ -18,7 +18,7 @@ use tamsin_records::{Batch, Format, Labels, PatientId, ROWS_MAX, parse_within};
 use crate::lane::{Pass, Room, SMALL_BODY_BYTES};
 use crate::pace::Pace;
 use crate::problem::{Refusal, Result};
-use crate::{pools, taster};
+use crate::{parquet_sandbox, pools};
 
 /// How much more memory a byte of Parquet typically takes than a byte of CSV, once read.
 const PARQUET_WEIGHT: usize = 6;
@@ -192,7 +192,7 @@ pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
     let Upload { bytes, mut room } = Upload::read(request, weight).await?;
     if format == Format::Parquet {
         let bytes = bytes.clone();
-        pools::bulk(move || taster::check(&bytes)).await?;
+        pools::bulk(move || parquet_sandbox::check(&bytes)).await?;
     }
     loop {
         // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.

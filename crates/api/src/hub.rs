@@ -50,7 +50,7 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
         "Whether the ledger was found rolled back and is not yet recovered",
         health.halted,
     );
-    scrape.gauge("ledger_position", "Entries of the ledger that this hub has read", health.position);
+    scrape.gauge("ledger_last_index", "Entries of the ledger that this hub has read", health.log_index);
     let integrity = health.integrity;
     scrape.gauge(
         "ledger_damaged",

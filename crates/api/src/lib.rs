@@ -10,11 +10,11 @@ mod lane;
 mod metrics;
 mod openapi;
 mod pace;
+mod parquet_sandbox;
 mod pools;
 mod problem;
 mod routes;
 mod server;
-mod taster;
 mod webhook;
 
 use std::net::SocketAddr;
@@ -26,10 +26,10 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 pub use hub::serve_hub;
+pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
 use tamsin_fhir::{Mapping, MappingError};
 use tamsin_site::Site;
-pub use taster::taste_parquet;
 use tokio::net::TcpListener;
 
 /// Why a node cannot serve HTTP.

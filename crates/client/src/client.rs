@@ -10,7 +10,7 @@ use reqwest::{Certificate, Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_founding::{Directory, Listing, NodeRole};
-use tamsin_protocol::{Digest, SiteId, Token};
+use tamsin_protocol::{Digest, Pseudonym, SiteId};
 use tamsin_records::{Format, PatientId, Row, Stay, to_csv, to_question};
 
 use crate::Error;
@@ -110,12 +110,12 @@ impl Client {
 /// The routes.
 impl Client {
     /// Stores records, and returns once they are durable.
-    pub async fn load(&self, format: Format, body: impl Into<Bytes>) -> Result<Loaded, Error> {
+    pub async fn load(&self, format: Format, body: impl Into<Bytes>) -> Result<LoadReply, Error> {
         self.post_bytes("/v1/records", format.media_type(), body.into()).await
     }
 
     /// Stores stays that fit in one request.
-    pub async fn load_stays(&self, stays: &[Stay]) -> Result<Loaded, Error> {
+    pub async fn load_stays(&self, stays: &[Stay]) -> Result<LoadReply, Error> {
         self.load(Format::Csv, to_csv(stays)).await
     }
 
@@ -155,18 +155,18 @@ impl Client {
     }
 
     /// One erasure's progress.
-    pub async fn erasure(&self, id: Token) -> Result<Erasure, Error> {
+    pub async fn erasure(&self, id: Pseudonym) -> Result<Erasure, Error> {
         self.get(&format!("/v1/erasures/{id}")).await
     }
 
     /// The progress of up to [`IDS_MAX`] erasures, in order.
-    pub async fn lookup(&self, ids: &[Token]) -> Result<Vec<Option<Erasure>>, Error> {
-        let lookup = Lookup { ids: ids.iter().map(Token::to_string).collect() };
+    pub async fn lookup(&self, ids: &[Pseudonym]) -> Result<Vec<Option<Erasure>>, Error> {
+        let lookup = Lookup { ids: ids.iter().map(Pseudonym::to_string).collect() };
         Ok(self.post::<Erasures>("/v1/erasures/lookup", &lookup).await?.erasures)
     }
 
     /// A complete erasure's certificate, as a file for `tamsin verify`.
-    pub async fn certificate(&self, id: Token) -> Result<Bytes, Error> {
+    pub async fn certificate(&self, id: Pseudonym) -> Result<Bytes, Error> {
         self.get_bytes(&format!("/v1/erasures/{id}/certificate")).await
     }
 

@@ -1,14 +1,14 @@
 //! Changing the learner, features or seed: the JSON, and the calls.
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Digest, Layout, Recipe};
+use tamsin_protocol::{Digest, Layout, ModelSpec};
 use utoipa::ToSchema;
 
 use crate::{Client, Error, Method};
 
 /// What sites train.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Course {
+pub struct TrainingPlan {
     /// The learner's name.
     pub learner: String,
     /// The root of all randomness in training.
@@ -23,38 +23,38 @@ pub struct Course {
     pub slices: u32,
 }
 
-impl From<tamsin_protocol::Course> for Course {
-    fn from(course: tamsin_protocol::Course) -> Self {
-        let (Recipe { learner, seed, features, settings }, Layout { shards, slices }) =
-            (course.recipe, course.layout);
+impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
+    fn from(plan: tamsin_protocol::TrainingPlan) -> Self {
+        let (ModelSpec { learner, seed, features, settings }, Layout { shards, slices }) =
+            (plan.spec, plan.layout);
         Self { learner, seed, features, settings, shards, slices }
     }
 }
 
-impl From<Course> for tamsin_protocol::Course {
-    fn from(Course { learner, seed, features, settings, shards, slices }: Course) -> Self {
-        Self { recipe: Recipe { learner, seed, features, settings }, layout: Layout { shards, slices } }
+impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
+    fn from(TrainingPlan { learner, seed, features, settings, shards, slices }: TrainingPlan) -> Self {
+        Self { spec: ModelSpec { learner, seed, features, settings }, layout: Layout { shards, slices } }
     }
 }
 
-/// A course and the name of its recipe.
+/// A training plan and the name of its model spec.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct NamedCourse {
+pub struct NamedPlan {
     /// A hash of the learner, seed, features and settings.
     #[schema(value_type = String)]
-    pub recipe: Digest,
+    pub spec: Digest,
     /// What it names.
     #[serde(flatten)]
-    pub course: Course,
+    pub plan: TrainingPlan,
 }
 
 /// What serves, and what may take its place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Model {
     /// What predictions come from.
-    pub serving: NamedCourse,
+    pub serving: NamedPlan,
     /// What trains beside it, under the same erasures.
-    pub candidate: Option<NamedCourse>,
+    pub candidate: Option<NamedPlan>,
     /// The sites that have not trained all of the candidate yet.
     pub waiting_for: Vec<Straggler>,
 }
@@ -73,7 +73,7 @@ pub struct Straggler {
 pub struct Switch {
     /// The name of the candidate that you mean.
     #[schema(value_type = String)]
-    pub recipe: Digest,
+    pub spec: Digest,
     /// Switch even if some sites are not ready. Each then serves what it has trained so far.
     #[serde(default)]
     pub force: bool,
@@ -86,8 +86,8 @@ impl Client {
     }
 
     /// `POST /v1/model/candidate`
-    pub async fn propose(&self, course: &Course) -> Result<Model, Error> {
-        self.post("/v1/model/candidate", course).await
+    pub async fn propose(&self, plan: &TrainingPlan) -> Result<Model, Error> {
+        self.post("/v1/model/candidate", plan).await
     }
 
     /// `DELETE /v1/model/candidate`

@@ -1,7 +1,7 @@
 //! The shapes behind the console, `tamsin status` and webhooks.
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Digest, Pseudonym};
 use utoipa::ToSchema;
 
 use crate::shapes::{Erasure, Placement, Timestamp};
@@ -29,7 +29,7 @@ pub struct Preview {
 pub struct PatientPreview {
     /// The id that the erasure has, or would have.
     #[schema(value_type = String)]
-    pub id: Token,
+    pub id: Pseudonym,
     /// The patient's records here.
     pub records: u32,
     /// Where they lie.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 pub use tamsin_protocol::overview::DEADLINE_MS;
-use tamsin_protocol::{Digest, Stage, Token};
+use tamsin_protocol::{Digest, Pseudonym, Stage};
 use utoipa::ToSchema;
 
 pub use crate::export::*;
@@ -40,7 +40,7 @@ pub struct Problem {
 
 /// What became of the rows of a load, now durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Loaded {
+pub struct LoadReply {
     /// New rows and corrections.
     pub stored: u64,
     /// Rows that the site already had.
@@ -142,7 +142,7 @@ impl fmt::Display for State {
 pub struct Receipt {
     /// The same for the same patient, at every site.
     #[schema(value_type = String)]
-    pub id: Token,
+    pub id: Pseudonym,
     /// Its state when the reply was made.
     pub state: State,
 }
@@ -159,7 +159,7 @@ pub struct Receipts {
 pub struct Erasure {
     /// The same for the same patient, at every site.
     #[schema(value_type = String)]
-    pub id: Token,
+    pub id: Pseudonym,
     /// How far it has come.
     pub state: State,
     /// The sites that it waits for, such as `site-3`.
@@ -253,12 +253,12 @@ pub struct WrittenOff {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Version {
     /// In order of site.
-    pub sites: Vec<Seat>,
+    pub sites: Vec<Slot>,
 }
 
 /// One site's part in a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Seat {
+pub struct Slot {
     /// Such as `site-3`.
     pub site: String,
     /// The name of its contribution.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Digest, Layout, Recipe};
+use tamsin_protocol::{Digest, Layout, ModelSpec};
 
 use crate::{Error, files};
 
@@ -31,7 +31,7 @@ pub struct Trust {
 #[serde(deny_unknown_fields)]
 pub struct Terms {
     /// The check value of the key that tokens are made with.
-    pub token_key: Digest,
+    pub pseudonym_key: Digest,
     /// How long leases last.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
@@ -44,14 +44,14 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// The terms of a federation that starts with this recipe and layout.
-    pub fn new(token_key: Digest, lease: Duration, recipe: &Recipe, layout: Layout) -> Self {
+    /// The terms of a federation that starts with this model spec and layout.
+    pub fn new(pseudonym_key: Digest, lease: Duration, spec: &ModelSpec, layout: Layout) -> Self {
         Self {
-            token_key,
+            pseudonym_key,
             lease,
-            founding: digest(&(&recipe.learner, recipe.seed, layout)),
-            features: digest(&recipe.features),
-            learner_settings: digest(&recipe.settings),
+            founding: digest(&(&spec.learner, spec.seed, layout)),
+            features: digest(&spec.features),
+            learner_settings: digest(&spec.settings),
         }
     }
 }
@@ -74,8 +74,8 @@ impl Trust {
     }
 
     /// Whether this is the check value of the key that the federation's tokens are made with.
-    pub fn has_token_key(&self, check_value: Digest) -> bool {
-        self.terms.token_key == check_value
+    pub fn has_pseudonym_key(&self, check_value: Digest) -> bool {
+        self.terms.pseudonym_key == check_value
     }
 }
 

@@ -11,8 +11,8 @@ use ed25519_dalek::Signature;
 use tamsin_ledger::{Error, Ledger, Outcome};
 use tamsin_node::{Node, clock};
 use tamsin_protocol::{
-    Attestation, Attested, Charter, Commitment, Course, Digest, Entry, Event, Holding, Manifest, Position,
-    Publication, Request, Seat, SeatChange, ShardHead, SiteId, Token, Work,
+    Attestation, Attested, Commitment, Digest, Entry, ErasureRequest, Event, Genesis, Holding, LogIndex,
+    Manifest, Pseudonym, Publication, ShardHead, SiteId, Slot, SlotChange, TrainingPlan, Work,
 };
 use tamsin_transparency::{Hash, Head};
 
@@ -32,22 +32,22 @@ async fn main() -> Result<()> {
     for index in 1..=first.trust.hubs.len() {
         ledgers.push(tamsin_ledger::open(hub(index)?.ledger).await?);
     }
-    let charter = Charter {
+    let genesis = Genesis {
         origin: first.trust.origin,
         sites: first.trust.sites,
-        course: Course { recipe: first.recipe, layout: first.layout },
+        plan: TrainingPlan { spec: first.spec, layout: first.layout },
         lease_ms: first.lease.as_millis() as u64,
     };
-    let mut writer = Writer { ledger: &*ledgers[0], position: 0, appends: Vec::new() };
-    let vouches = (1..=charter.sites.len() as u16).map(|site| Event::Vouch { site: SiteId(site) });
-    writer.write([Event::Found(charter.clone())].into_iter().chain(vouches).collect()).await?;
+    let mut writer = Writer { ledger: &*ledgers[0], log_index: 0, appends: Vec::new() };
+    let vouches = (1..=genesis.sites.len() as u16).map(|site| Event::Vouch { site: SiteId(site) });
+    writer.write([Event::Genesis(genesis.clone())].into_iter().chain(vouches).collect()).await?;
     for start in (0..requests).step_by(batch as usize) {
-        for events in life(&charter, start..requests.min(start + batch), writer.position) {
+        for events in life(&genesis, start..requests.min(start + batch), writer.log_index) {
             writer.write(events).await?;
         }
     }
     for ledger in &ledgers {
-        while !ledger.read(writer.position).await.is_ok_and(|page| page.length == writer.position) {
+        while !ledger.read(writer.log_index).await.is_ok_and(|page| page.length == writer.log_index) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
@@ -56,7 +56,7 @@ async fn main() -> Result<()> {
         |percent: usize| writer.appends.get(writer.appends.len() * percent / 100).context("no appends");
     println!(
         "{} entries; an append took {:?} (p50), {:?} (p99)",
-        writer.position,
+        writer.log_index,
         quantile(50)?,
         quantile(99)?
     );
@@ -65,7 +65,7 @@ async fn main() -> Result<()> {
 
 struct Writer<'a> {
     ledger: &'a dyn Ledger,
-    position: Position,
+    log_index: LogIndex,
     appends: Vec<Duration>,
 }
 
@@ -73,9 +73,9 @@ impl Writer<'_> {
     async fn write(&mut self, events: Vec<Event>) -> Result<()> {
         let entry = bytes::Bytes::from(Entry { time_ms: clock::wall_ms(), events }.to_bytes());
         let start = Instant::now();
-        self.position += 1;
+        self.log_index += 1;
         let outcome = loop {
-            match self.ledger.append(self.position, entry.clone()).await {
+            match self.ledger.append(self.log_index, entry.clone()).await {
                 Err(Error::Unavailable(_)) => tokio::time::sleep(Duration::from_millis(50)).await,
                 outcome => break outcome?,
             }
@@ -86,30 +86,35 @@ impl Writer<'_> {
     }
 }
 
-/// The four entries that take these patients from enrolment to completion, after `position`.
-fn life(charter: &Charter, patients: std::ops::Range<u64>, position: Position) -> [Vec<Event>; 4] {
+/// The four entries that take these patients from enrolment to completion, after `log_index`.
+fn life(genesis: &Genesis, patients: std::ops::Range<u64>, log_index: LogIndex) -> [Vec<Event>; 4] {
     let name = |number: u64| Digest::of("long history", &[&number.to_le_bytes()]);
-    let (mut held, mut requests) = (BTreeMap::<SiteId, Vec<Token>>::new(), Vec::new());
+    let (mut held, mut requests) = (BTreeMap::<SiteId, Vec<Pseudonym>>::new(), Vec::new());
     for patient in patients {
-        let token = Token(std::array::from_fn(|at| name(patient).0[at]));
+        let pseudonym = Pseudonym(std::array::from_fn(|at| name(patient).0[at]));
         for holder in patient..=patient + u64::from(patient % 10 < 3) {
-            held.entry(SiteId((holder % charter.sites.len() as u64) as u16 + 1)).or_default().push(token);
+            held.entry(SiteId((holder % genesis.sites.len() as u64) as u16 + 1)).or_default().push(pseudonym);
         }
-        requests.push(Request { token, accepted_ms: clock::wall_ms() });
+        requests.push(ErasureRequest { pseudonym, accepted_ms: clock::wall_ms() });
     }
-    let (erased_at, published_at) = (position + 2, position + 3);
+    let (erased_at, published_at) = (log_index + 2, log_index + 3);
     let (root, signature, version) = (Hash::EMPTY, Signature::from_bytes(&[0; 64]), name(published_at));
-    let shards = vec![ShardHead { slices: 1, checkpoint: version }; charter.course.layout.shards as usize];
-    let manifest = Manifest { recipe: charter.course.recipe.name(), shards, rows_serving: 0, rows_held: 0 };
+    let shards = vec![ShardHead { slices: 1, checkpoint: version }; genesis.plan.layout.shards as usize];
+    let manifest = Manifest { spec: genesis.plan.spec.name(), shards, rows_serving: 0, rows_held: 0 };
     let (mut loads, mut publication, mut changes) = (Vec::new(), Vec::new(), Vec::new());
-    let mut endings = vec![Event::Fence { floor: published_at, departures: Vec::new() }];
-    for (site, tokens) in held {
-        let seals = tokens.iter().map(|&token| (token, Holding::default().seal(&[0; 32]))).collect();
-        loads.push(Event::Enrol { site, tokens: tokens.clone(), commitment: Commitment { root, signature } });
+    let mut endings = vec![Event::Fence { watermark: published_at, departures: Vec::new() }];
+    for (site, pseudonyms) in held {
+        let seals =
+            pseudonyms.iter().map(|&pseudonym| (pseudonym, Holding::default().seal(&[0; 32]))).collect();
+        loads.push(Event::Enrol {
+            site,
+            pseudonyms: pseudonyms.clone(),
+            commitment: Commitment { root, signature },
+        });
         loads.push(Event::Confirm { site, seals });
         publication.push(Event::Describe { site, manifest: manifest.clone() });
-        changes.push(SeatChange::new(site, Seat::default(), erased_at, Some((version, &manifest))));
-        let (head, purges) = (Head::default(), vec![Attested { tokens, work: Work::Listed(Vec::new()) }]);
+        changes.push(SlotChange::new(site, Slot::default(), erased_at, Some((version, &manifest))));
+        let (head, purges) = (Head::default(), vec![Attested { pseudonyms, work: Work::Listed(Vec::new()) }]);
         endings.push(Event::Attest { site, attestation: Attestation { head, purges, root, signature } });
     }
     publication.push(Event::Publish(Publication { name: version, changes }));

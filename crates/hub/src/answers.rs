@@ -27,28 +27,32 @@ impl Question {
 
     /// About how much memory it takes.
     pub(crate) fn bytes(&self) -> usize {
-        let tokens =
-            if let Query::Erasures { tokens, .. } = &self.query { size_of_val(&tokens[..]) } else { 0 };
-        size_of::<Self>() + tokens
+        let pseudonyms = if let Query::Erasures { pseudonyms, .. } = &self.query {
+            size_of_val(&pseudonyms[..])
+        } else {
+            0
+        };
+        size_of::<Self>() + pseudonyms
     }
 
     /// Whether there is no reason to hold it any longer.
     pub(crate) fn is_due(&mut self, state: &State, now: Millis) -> bool {
-        let Query::Erasures { tokens, wait: Some((stage, wait_ms)) } = &self.query else { return true };
-        let has_reached =
-            |token: &&_| state.erasures().get(**token).is_none_or(|erasure| erasure.stage() >= *stage);
-        self.reached += tokens[self.reached..].iter().take_while(has_reached).count();
-        self.reached == tokens.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
+        let Query::Erasures { pseudonyms, wait: Some((stage, wait_ms)) } = &self.query else { return true };
+        let has_reached = |pseudonym: &&_| {
+            state.erasures().get(**pseudonym).is_none_or(|erasure| erasure.stage() >= *stage)
+        };
+        self.reached += pseudonyms[self.reached..].iter().take_while(has_reached).count();
+        self.reached == pseudonyms.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
     }
 
     pub(crate) fn answer(&self, rules: &Hub, ledger: &dyn Ledger, reports: &mut Reports) -> Reply {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
-            Query::Erasures { tokens, .. } => {
-                Ok(Some(Answer::Erasures(tokens.iter().map(|&token| state.status(token)).collect())))
-            }
-            Query::Proof(_) => unreachable!("the notary's desk takes these"),
+            Query::Erasures { pseudonyms, .. } => Ok(Some(Answer::Erasures(
+                pseudonyms.iter().map(|&pseudonym| state.status(pseudonym)).collect(),
+            ))),
+            Query::Proof(_) => unreachable!("the prover's queue takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),
             Query::Changeover(progress) => {
@@ -83,9 +87,9 @@ fn manifest(
     name: Digest,
 ) -> Result<Option<Answer>, crate::Error> {
     let mut history = state.member(site).into_iter().flat_map(|member| member.contributions.iter());
-    let Some(&(position, _)) = history.rfind(|(_, seated)| *seated == Some(name)) else {
+    let Some(&(log_index, _)) = history.rfind(|(_, included)| *included == Some(name)) else {
         return Ok(None);
     };
-    let read = |position| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(position)?)?);
-    Ok(Entry::manifest_at(position, site, read)?.map(Answer::Contribution))
+    let read = |log_index| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(log_index)?)?);
+    Ok(Entry::manifest_at(log_index, site, read)?.map(Answer::Contribution))
 }

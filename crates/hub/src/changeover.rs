@@ -20,13 +20,13 @@ impl Reports {
     }
 
     pub(crate) fn changeover(&self, now: Millis, state: &State) -> Changeover {
-        let courses = state.courses().clone();
-        let candidate = courses.candidate.as_ref().map(|course| course.recipe.name());
+        let plans = state.plans().clone();
+        let candidate = plans.candidate.as_ref().map(|plan| plan.spec.name());
         let progress = |site| {
             let (heard_at, progress) = self.0.get(&site)?;
             (now < heard_at + STALE_MS && Some(progress.candidate) == candidate).then(|| progress.clone())
         };
         let members = state.members().filter(|(_, member)| candidate.is_some() && !member.removed);
-        Changeover { courses, sites: members.map(|(site, _)| (site, progress(site))).collect() }
+        Changeover { plans, sites: members.map(|(site, _)| (site, progress(site))).collect() }
     }
 }

@@ -10,7 +10,9 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
-use tamsin_protocol::{Charter, Course, Entry, Part, Position, Query, Recipe, Reply, State, ToHub, ToSite};
+use tamsin_protocol::{
+    Entry, Genesis, LogIndex, ModelSpec, Part, Query, Reply, State, ToHub, ToSite, TrainingPlan,
+};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -19,10 +21,10 @@ use crate::answers::Question;
 use crate::changeover::Reports;
 use crate::learners::Learners;
 use crate::merging::{self, Job};
-use crate::notary::{Caller, Desk};
 use crate::peer::Peer;
-use crate::snapshots::{self, Keeper};
-use crate::{Error, Health, INPUTS_MAX, scribe};
+use crate::prover::{Caller, ProofQueue};
+use crate::snapshots::{self, SnapshotWriter};
+use crate::{Error, Health, INPUTS_MAX, ledger_io};
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(20);
@@ -33,11 +35,11 @@ pub(crate) enum Input {
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
     Rejected(LinkId, String),
     Restored(Option<Box<State>>),
-    Read { entries: Vec<Entry>, length: Position, pulse: u64 },
+    Read { entries: Vec<Entry>, length: LogIndex, heartbeat: u64 },
     Written,
     Overtaken,
-    Merged(Position, Vec<Part>),
-    Notarised(Caller, Box<Reply>),
+    Merged(LogIndex, Vec<Part>),
+    Proven(Caller, Box<Reply>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
     Health(oneshot::Sender<Health>),
     Failed(Error),
@@ -49,14 +51,14 @@ pub(crate) struct Driver {
     origin: String,
     ledger: Arc<dyn Ledger>,
     learners: Arc<Learners>,
-    /// The recipe that `learners` was last prepared for.
-    recipe: Option<Recipe>,
+    /// The model spec that `learners` was last prepared for.
+    spec: Option<ModelSpec>,
     merging: std::sync::mpsc::Sender<Job>,
     inputs: mpsc::Sender<Input>,
     peers: HashMap<LinkId, Peer>,
     reports: Reports,
-    desk: Desk,
-    keeper: Keeper,
+    proofs: ProofQueue,
+    snapshot_writer: SnapshotWriter,
     data_dir: PathBuf,
     /// Stamps that folder, from when a restart need no longer take it for a copy.
     stamping: JoinSet<()>,
@@ -72,18 +74,18 @@ impl Driver {
         inputs: &mpsc::Sender<Input>,
         rewound: bool,
     ) -> Result<Self, Error> {
-        let charter = Charter {
+        let genesis = Genesis {
             origin: config.trust.origin.clone(),
             sites: config.trust.sites.clone(),
-            course: Course { recipe: config.recipe.clone(), layout: config.layout },
+            plan: TrainingPlan { spec: config.spec.clone(), layout: config.layout },
             lease_ms: config.lease.as_millis() as u64,
         };
-        let state = State::new(&charter);
+        let state = State::new(&genesis);
         let settings = Settings {
             index: config.index,
             hubs: config.trust.hubs.len() as u8,
             run: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
-            charter,
+            genesis,
             restored: rewound || !tamsin_ledger::is_stamped_current(&config.data_dir),
             receipt_key: config.receipt_key,
             quota_bytes: config.quota_bytes,
@@ -91,15 +93,15 @@ impl Driver {
         };
         let ledger = tamsin_ledger::open(config.ledger.clone()).await?;
         let snapshot = snapshots::path(&config.data_dir);
-        let restoring = scribe::restore(Arc::clone(&ledger), snapshot.clone());
+        let restoring = ledger_io::restore(Arc::clone(&ledger), snapshot.clone());
         let driver = Self {
-            keeper: Keeper::new(snapshot, Arc::clone(&ledger)),
+            snapshot_writer: SnapshotWriter::new(snapshot, Arc::clone(&ledger)),
             rules: Hub::new(settings, state, clock::now()),
             origin: config.trust.origin.clone(),
-            desk: Desk::open(Arc::clone(&ledger), config.signing_key.clone(), inputs.clone())?,
+            proofs: ProofQueue::open(Arc::clone(&ledger), config.signing_key.clone(), inputs.clone())?,
             ledger,
             learners: Arc::clone(learners),
-            recipe: None,
+            spec: None,
             merging: merging::start(Arc::clone(learners), inputs.clone())?,
             inputs: inputs.clone(),
             peers: HashMap::new(),
@@ -128,7 +130,7 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) -> Result<(), Error> {
-        let (now, start, position) = (clock::now(), Instant::now(), self.rules.state().position());
+        let (now, start, log_index) = (clock::now(), Instant::now(), self.rules.state().last_index());
         match input {
             Input::Connected(link, key, outbox) => {
                 self.peers.insert(link, Peer::new(outbox));
@@ -142,9 +144,9 @@ impl Driver {
                 self.reading = false;
                 return Ok(());
             }
-            Input::Read { entries, length, pulse } => {
-                self.rules.observe(now, &entries, pulse);
-                (self.reading, self.caught_up) = (false, self.rules.state().position() >= length);
+            Input::Read { entries, length, heartbeat } => {
+                self.rules.observe(now, &entries, heartbeat);
+                (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
             }
             Input::Written => {
                 self.rules.set_hubs_voting(self.ledger.voting());
@@ -157,13 +159,13 @@ impl Driver {
                 self.caught_up = false;
             }
             Input::Merged(id, parts) => self.rules.merged(id, parts),
-            Input::Notarised((link, call), reply) => self.send(link, ToSite::Reply(call, *reply)),
+            Input::Proven((link, call), reply) => self.send(link, ToSite::Reply(call, *reply)),
             Input::Inspect(look) => look(&self.rules),
             Input::Health(reply) => _ = reply.send(self.health()),
             Input::Failed(error) => return Err(error),
         }
-        if self.rules.state().position() > position {
-            self.keeper.applied_since(start);
+        if self.rules.state().last_index() > log_index {
+            self.snapshot_writer.applied_since(start);
         }
         Ok(())
     }
@@ -183,7 +185,7 @@ impl Driver {
             halted: self.rules.state().is_halted(),
             hubs_voting: self.ledger.voting(),
             integrity: self.ledger.integrity(),
-            position: self.rules.state().position(),
+            log_index: self.rules.state().last_index(),
             backlog: self.rules.overview(clock::now(), clock::wall_ms()).backlog(),
         }
     }
@@ -191,30 +193,34 @@ impl Driver {
     fn advance(&mut self) {
         if self.caught_up
             && !self.reading
-            && let Some(write) = self.rules.draft(clock::now(), clock::wall_ms())
+            && let Some(write) = self.rules.next_write(clock::now(), clock::wall_ms())
         {
-            self.spawn(scribe::write(Arc::clone(&self.ledger), write));
+            self.spawn(ledger_io::write(Arc::clone(&self.ledger), write));
         }
         if self.rules.is_following() && !self.reading {
             self.reading = true;
-            self.spawn(scribe::read(
+            self.spawn(ledger_io::read(
                 Arc::clone(&self.ledger),
-                self.rules.state().position() + 1,
+                self.rules.state().last_index() + 1,
                 self.caught_up,
             ));
         }
         if self.caught_up {
-            self.keeper.advance(self.rules.state());
+            self.snapshot_writer.advance(self.rules.state());
         }
         if self.rules.has_witnessed() && self.stamping.is_empty() {
-            self.stamping.spawn(scribe::keep_stamping(self.data_dir.clone()));
+            self.stamping.spawn(ledger_io::keep_stamping(self.data_dir.clone()));
         }
         if self.leading != self.rules.is_leading() {
             self.leading = !self.leading;
-            tracing::info!(position = self.rules.state().position(), leading = self.leading, "changed role");
+            tracing::info!(
+                log_index = self.rules.state().last_index(),
+                leading = self.leading,
+                "changed role"
+            );
             _ = self.merging.send(Job::Forget);
         }
-        for ((link, call), refusal) in self.desk.advance(&mut self.rules, clock::now()) {
+        for ((link, call), refusal) in self.proofs.advance(&mut self.rules, clock::now()) {
             self.send(link, ToSite::Reply(call, refusal));
         }
         self.carry_out();
@@ -228,7 +234,7 @@ impl Driver {
                 Output::Close(link) => self.close(link),
                 Output::Merge(merge) => _ = self.merging.send(Job::Merge(merge)),
                 Output::Answer(link, site, call, Query::Proof(wanted)) => {
-                    let reply = self.desk.take(&self.rules, now, (link, call), site, wanted);
+                    let reply = self.proofs.take(&self.rules, now, (link, call), site, wanted);
                     reply.into_iter().for_each(|reply| self.send(link, ToSite::Reply(call, reply)));
                 }
                 Output::Answer(link, site, call, query) => {
@@ -249,14 +255,14 @@ impl Driver {
         behind.into_iter().for_each(|link| self.close(link));
     }
 
-    /// Offers are checked by the learner, so it must exist before any site hears of its recipe.
+    /// Offers are checked by the learner, so it must exist before any site hears of its model spec.
     fn prepare_learner(&mut self) {
-        let recipe = &self.rules.state().courses().serving.recipe;
-        if self.recipe.as_ref() != Some(recipe) {
-            if let Err(error) = self.learners.prepare(recipe) {
+        let spec = &self.rules.state().plans().serving.spec;
+        if self.spec.as_ref() != Some(spec) {
+            if let Err(error) = self.learners.prepare(spec) {
                 tracing::error!(%error, "this hub cannot build the federation's learner");
             }
-            self.recipe = Some(recipe.clone());
+            self.spec = Some(spec.clone());
         }
     }
 

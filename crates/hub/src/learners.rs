@@ -1,21 +1,21 @@
-//! The learners of the recipes that the ledger has named.
+//! The learners of the model specs that the ledger has named.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tamsin_learn::{Error, Learner};
-use tamsin_protocol::{Contribution, Digest, Recipe};
+use tamsin_protocol::{Contribution, Digest, ModelSpec};
 
 #[derive(Default)]
 pub(crate) struct Learners(Mutex<BTreeMap<Digest, Arc<dyn Learner>>>);
 
 impl Learners {
-    pub(crate) fn prepare(&self, recipe: &Recipe) -> Result<Arc<dyn Learner>, Error> {
-        let name = recipe.name();
+    pub(crate) fn prepare(&self, spec: &ModelSpec) -> Result<Arc<dyn Learner>, Error> {
+        let name = spec.name();
         if let Some(learner) = self.lock().get(&name) {
             return Ok(Arc::clone(learner));
         }
-        let learner = tamsin_worker::learner(recipe, None)?;
+        let learner = tamsin_worker::learner(spec, None)?;
         self.lock().insert(name, Arc::clone(&learner));
         Ok(learner)
     }
@@ -25,8 +25,10 @@ impl Learners {
         if !contribution.manifest.is_possible() {
             return Err(Error::Malformed("manifest: no site has so many shards or records".into()));
         }
-        let learner = self.lock().get(&contribution.manifest.recipe).cloned();
-        learner.ok_or_else(|| Error::Recipe("this hub cannot build its learner".into()))?.check(contribution)
+        let learner = self.lock().get(&contribution.manifest.spec).cloned();
+        learner
+            .ok_or_else(|| Error::ModelSpec("this hub cannot build its learner".into()))?
+            .check(contribution)
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<Digest, Arc<dyn Learner>>> {

@@ -1,18 +1,18 @@
 //! The hub daemon: thin I/O around [`tamsin_protocol::hub`].
 //!
-//! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `scribe` reads
-//! and writes the ledger, `merging` makes models, `notary` makes proofs and `snapshots` saves the state,
+//! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `ledger_io` reads
+//! and writes the ledger, `merging` makes models, `prover` makes proofs and `snapshots` saves the state,
 //! so that none holds up another.
 
 mod answers;
 mod changeover;
 mod driver;
 mod learners;
+mod ledger_io;
 mod links;
 mod merging;
-mod notary;
 mod peer;
-mod scribe;
+mod prover;
 mod snapshots;
 
 use std::io;
@@ -24,7 +24,7 @@ use learners::Learners;
 use tamsin_node::HubConfig;
 use tamsin_node::link::Listener;
 use tamsin_protocol::overview::Backlog;
-use tamsin_protocol::{Position, UnreadableEntry, hub as rules};
+use tamsin_protocol::{LogIndex, UnreadableEntry, hub as rules};
 use tokio::sync::{mpsc, oneshot};
 
 /// Inputs beyond this many make links wait.
@@ -48,9 +48,9 @@ pub enum Error {
     )]
     #[allow(missing_docs, reason = "the message says it")]
     ForeignLedger { found: String, own: String },
-    /// Its recipe is wrong.
+    /// Its model spec is wrong.
     #[error(transparent)]
-    Recipe(#[from] tamsin_learn::Error),
+    ModelSpec(#[from] tamsin_learn::Error),
     /// The system refused it a thread or randomness.
     #[error("cannot start: {0}")]
     System(#[from] io::Error),
@@ -70,7 +70,7 @@ pub struct Health {
     /// What the scrub has found in its copy of the ledger.
     pub integrity: tamsin_ledger::Integrity,
     /// The last entry that it has read.
-    pub position: Position,
+    pub log_index: LogIndex,
     /// Erasures, counted as far as it has read.
     pub backlog: Backlog,
 }
@@ -85,7 +85,7 @@ impl Hub {
     /// Starts a hub. The future that comes with it ends only if the hub cannot go on.
     pub async fn start(config: &HubConfig) -> Result<(Self, impl Future<Output = Error> + use<>), Error> {
         let learners = Arc::new(Learners::default());
-        learners.prepare(&config.recipe)?;
+        learners.prepare(&config.spec)?;
         let listener = Listener::bind(config.listen, &config.signing_key)
             .await
             .map_err(|error| Error::Listen(config.listen, error))?;

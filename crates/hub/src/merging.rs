@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use tamsin_learn::{Error, Merger};
 use tamsin_protocol::hub::Merge;
-use tamsin_protocol::{Part, Recipe};
+use tamsin_protocol::{ModelSpec, Part};
 
 use crate::driver::Input;
 use crate::learners::Learners;
@@ -42,14 +42,14 @@ pub(crate) fn start(
 
 fn merge(
     learners: &Learners,
-    last: &mut Option<(Recipe, Box<dyn Merger>)>,
+    last: &mut Option<(ModelSpec, Box<dyn Merger>)>,
     job: &Merge,
 ) -> Result<Vec<Part>, Error> {
-    let (recipe, mut merger) = match last.take() {
-        Some(last) if last.0 == job.recipe => last,
-        _ => (job.recipe.clone(), learners.prepare(&job.recipe)?.merger()),
+    let (spec, mut merger) = match last.take() {
+        Some(last) if last.0 == job.spec => last,
+        _ => (job.spec.clone(), learners.prepare(&job.spec)?.merger()),
     };
     let parts = merger.merge(&job.contributions)?;
-    *last = Some((recipe, merger));
+    *last = Some((spec, merger));
     Ok(parts)
 }

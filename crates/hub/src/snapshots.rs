@@ -34,7 +34,7 @@ const SCRATCH_BYTES: usize = 16 << 20;
 struct Header {
     format: u32,
     release: String,
-    /// Of the ledger, up to the state's position.
+    /// Of the ledger, up to the state's log index.
     fingerprint: Fingerprint,
 }
 
@@ -113,7 +113,7 @@ impl Write for Sink {
 }
 
 /// Decides when to take a snapshot, and writes it on a thread of its own.
-pub(crate) struct Keeper {
+pub(crate) struct SnapshotWriter {
     path: PathBuf,
     ledger: Arc<dyn Ledger>,
     /// How long the entries since the last snapshot took to apply.
@@ -123,7 +123,7 @@ pub(crate) struct Keeper {
     resting_until: Instant,
 }
 
-impl Keeper {
+impl SnapshotWriter {
     pub(crate) fn new(path: PathBuf, ledger: Arc<dyn Ledger>) -> Self {
         Self { path, ledger, replay: Duration::ZERO, writing: None, resting_until: Instant::now() }
     }
@@ -146,11 +146,11 @@ impl Keeper {
         let (state, path, ledger) = (state.clone(), self.path.clone(), Arc::clone(&self.ledger));
         let paused = start.elapsed();
         let write = move || {
-            let position = state.position();
-            let fingerprint = ledger.fingerprint(position).map_err(io::Error::other);
+            let log_index = state.last_index();
+            let fingerprint = ledger.fingerprint(log_index).map_err(io::Error::other);
             drop(ledger);
             match fingerprint.and_then(|fingerprint| Snapshot { state, fingerprint }.save(&path, FORMAT)) {
-                Ok(()) => tracing::info!(position, ?paused, took = ?start.elapsed(), "saved a snapshot"),
+                Ok(()) => tracing::info!(log_index, ?paused, took = ?start.elapsed(), "saved a snapshot"),
                 Err(error) => {
                     tracing::warn!(%error, "cannot save a snapshot, so the next restart will be slower");
                     // On a full disk, the ledger needs the room more.
@@ -167,28 +167,28 @@ impl Keeper {
 mod tests {
     use ed25519_dalek::SigningKey;
     use tamsin_ledger::{Backend, Settings};
-    use tamsin_protocol::{Charter, Course, Entry, Event, Request, SiteId, Token};
+    use tamsin_protocol::{Entry, ErasureRequest, Event, Genesis, Pseudonym, SiteId, TrainingPlan};
 
     use super::*;
-    use crate::scribe;
+    use crate::ledger_io;
 
     /// A ledger of erasures of the patients `first..=last`, and what it adds up to.
     async fn history(dir: &Path, first: u8, last: u8) -> (Arc<dyn Ledger>, State) {
         let settings = Settings { dir: dir.join(format!("{first}-{last}")), backend: Backend::Embedded };
         let ledger = tamsin_ledger::open(settings).await.unwrap();
         let learner = tamsin_learn::DEFAULT_LEARNER;
-        let recipe = tamsin_learn::default_recipe(learner, 0).unwrap();
-        let course = Course { recipe, layout: tamsin_learn::default_layout(learner) };
+        let spec = tamsin_learn::default_spec(learner, 0).unwrap();
+        let plan = TrainingPlan { spec, layout: tamsin_learn::default_layout(learner) };
         let sites = vec![SigningKey::from_bytes(&[1; 32]).verifying_key()];
-        let mut state = State::new(&Charter { origin: "test".into(), sites, course, lease_ms: 1 });
+        let mut state = State::new(&Genesis { origin: "test".into(), sites, plan, lease_ms: 1 });
         for patient in first..=last {
-            let requests = vec![Request { token: Token([patient; 16]), accepted_ms: 1 }];
+            let requests = vec![ErasureRequest { pseudonym: Pseudonym([patient; 16]), accepted_ms: 1 }];
             let entry = Entry {
                 time_ms: 1,
                 events: vec![Event::Erase { site: SiteId(1), requests, restored: false }],
             };
             state.apply(&entry);
-            ledger.append(state.position(), entry.to_bytes().into()).await.unwrap();
+            ledger.append(state.last_index(), entry.to_bytes().into()).await.unwrap();
         }
         (ledger, state)
     }
@@ -197,17 +197,17 @@ mod tests {
     async fn a_snapshot_is_used_only_with_a_ledger_that_extends_it() {
         let dir = tempfile::tempdir().unwrap();
         let (ledger, state) = history(dir.path(), 1, 5).await;
-        let mut keeper = Keeper::new(path(dir.path()), ledger);
-        keeper.advance(&state);
-        assert!(keeper.writing.is_none(), "none is due yet");
-        keeper.replay = REPLAY_MAX;
-        keeper.advance(&state);
-        keeper.writing.unwrap().join().unwrap();
+        let mut snapshot_writer = SnapshotWriter::new(path(dir.path()), ledger);
+        snapshot_writer.advance(&state);
+        assert!(snapshot_writer.writing.is_none(), "none is due yet");
+        snapshot_writer.replay = REPLAY_MAX;
+        snapshot_writer.advance(&state);
+        snapshot_writer.writing.unwrap().join().unwrap();
 
         for (first, last, used) in [(1, 8, true), (1, 4, false), (2, 9, false)] {
             let (ledger, _) = history(dir.path(), first, last).await;
-            let restored = scribe::restore(ledger, path(dir.path())).await.unwrap();
-            let seen = |state: &State| (state.head(), state.status(Token([3; 16])));
+            let restored = ledger_io::restore(ledger, path(dir.path())).await.unwrap();
+            let seen = |state: &State| (state.head(), state.status(Pseudonym([3; 16])));
             assert_eq!(restored.as_ref().map(seen), used.then(|| seen(&state)));
         }
     }

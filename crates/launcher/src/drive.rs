@@ -7,9 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tamsin_client::shapes::{Erasure, Loaded, State};
+use tamsin_client::shapes::{Erasure, LoadReply, State};
 use tamsin_client::{Client, eventually, retry};
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Format, PatientId, Stay, to_csv};
 use tamsin_synth::Population;
 use tokio::sync::mpsc;
@@ -35,11 +35,11 @@ pub async fn settle(sites: &[Client], patience: Duration) -> Result<Digest> {
 }
 
 /// Loads `stays`, trying again while the site says to.
-pub async fn load(site: &Client, stays: &[Stay]) -> Result<Loaded> {
+pub async fn load(site: &Client, stays: &[Stay]) -> Result<LoadReply> {
     load_csv(site, to_csv(stays).into()).await
 }
 
-async fn load_csv(site: &Client, body: Bytes) -> Result<Loaded> {
+async fn load_csv(site: &Client, body: Bytes) -> Result<LoadReply> {
     Ok(retry(PATIENCE, || site.load(Format::Csv, body.clone())).await?)
 }
 
@@ -72,13 +72,13 @@ pub async fn load_population(
 }
 
 /// Has `site` accept the erasure of `patients`, and returns the ids.
-pub async fn erase(site: &Client, patients: &[PatientId]) -> Result<Vec<Token>> {
+pub async fn erase(site: &Client, patients: &[PatientId]) -> Result<Vec<Pseudonym>> {
     let receipts = retry(PATIENCE, || site.erase(patients, State::Accepted)).await?;
     Ok(receipts.iter().map(|receipt| receipt.id).collect())
 }
 
 /// Waits until `site` says that all these erasures are complete.
-pub async fn complete(site: &Client, ids: &[Token]) -> Result<Vec<Erasure>> {
+pub async fn complete(site: &Client, ids: &[Pseudonym]) -> Result<Vec<Erasure>> {
     let completed = |erasure| match erasure {
         Some(erasure @ Erasure { state: State::Complete, .. }) => Ok(erasure),
         other => bail!("one is {other:?}"),

@@ -1,6 +1,6 @@
 //! The contract between a learner and the rest of Tamsin.
 //!
-//! Every method here is a function of its arguments and the recipe, bit for bit: on any processor,
+//! Every method here is a function of its arguments and the model spec, bit for bit: on any processor,
 //! on any thread, and whatever was called before.
 
 use std::sync::Arc;
@@ -16,9 +16,9 @@ pub type Seed = [u8; 32];
 /// Why a learner could not do as asked. The text never holds a measurement.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The recipe names no known learner, or its features or settings are wrong.
-    #[error("bad recipe: {0}")]
-    Recipe(String),
+    /// The model spec names no known learner, or its features or settings are wrong.
+    #[error("bad model spec: {0}")]
+    ModelSpec(String),
     /// A checkpoint, contribution or model is malformed, not finite or absurdly large.
     #[error("malformed {0}")]
     Malformed(String),
@@ -32,7 +32,7 @@ pub enum Error {
 
 /// Turns slices of records into checkpoints, checkpoints into contributions, and those into a model.
 pub trait Learner: Send + Sync {
-    /// Covers the recipe and the version of the code; the root of every checkpoint's name.
+    /// Covers the model spec and the version of the code; the root of every checkpoint's name.
     fn identity(&self) -> Digest;
 
     /// The checkpoint before any slice. `seed` differs from shard to shard.
@@ -75,7 +75,7 @@ pub trait Learner: Send + Sync {
 /// Such a checkpoint depends on the set of stays alone, not on their slices or order.
 pub trait Reversible: Send + Sync {
     /// Gives exactly the bytes that training from the start would, had `removed` been absent and `added` present.
-    fn amend(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error>;
+    fn update(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error>;
 }
 
 /// A site's running combination of one checkpoint for each shard in service.

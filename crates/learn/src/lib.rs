@@ -1,6 +1,5 @@
 //! Features, learners and merging; pure and deterministic.
 
-pub mod curvature;
 pub mod ensemble;
 pub mod features;
 #[cfg(test)]
@@ -9,8 +8,9 @@ mod learner;
 pub mod metrics;
 mod mlp;
 mod registry;
+pub mod ridge;
 mod stop;
 
 pub use learner::{Driver, Error, Learner, Merger, Model, Reversible, Seed, Tally};
-pub use registry::{DEFAULT_LEARNER, default_layout, default_recipe, learner};
+pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner};
 pub use stop::Stop;

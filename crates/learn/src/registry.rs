@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::{Layout, Recipe};
+use tamsin_protocol::{Layout, ModelSpec};
 
 use crate::features::DEFAULT_FEATURES;
-use crate::{Error, Learner, curvature, mlp};
+use crate::{Error, Learner, mlp, ridge};
 
 /// The learner that a federation gets unless it asks for another.
-pub const DEFAULT_LEARNER: &str = "curvature";
+pub const DEFAULT_LEARNER: &str = "ridge";
 
 /// For a learner that we know nothing about.
 const FALLBACK_LAYOUT: Layout = Layout { shards: 20, slices: 50 };
@@ -17,40 +17,40 @@ struct Entry {
     name: &'static str,
     settings: &'static str,
     layout: Layout,
-    build: fn(&Recipe) -> Result<Arc<dyn Learner>, Error>,
+    build: fn(&ModelSpec) -> Result<Arc<dyn Learner>, Error>,
 }
 
 const ENTRIES: &[Entry] = &[
     Entry {
-        name: "curvature",
-        settings: curvature::DEFAULT_SETTINGS,
+        name: "ridge",
+        settings: ridge::DEFAULT_SETTINGS,
         layout: Layout { shards: 4, slices: 16 },
-        build: |recipe| Ok(Arc::new(curvature::Curvature::new(recipe)?)),
+        build: |spec| Ok(Arc::new(ridge::Ridge::new(spec)?)),
     },
     Entry {
         name: "mlp",
         settings: mlp::DEFAULT_SETTINGS,
         layout: Layout { shards: 20, slices: 50 },
-        build: |recipe| Ok(Arc::new(mlp::Mlp::new(recipe)?)),
+        build: |spec| Ok(Arc::new(mlp::Mlp::new(spec)?)),
     },
 ];
 
 fn entry(name: &str) -> Result<&'static Entry, Error> {
     ENTRIES.iter().find(|entry| entry.name == name).ok_or_else(|| {
         let known: Vec<_> = ENTRIES.iter().map(|entry| entry.name).collect();
-        Error::Recipe(format!("no learner is named {name:?}; choose one of {}", known.join(", ")))
+        Error::ModelSpec(format!("no learner is named {name:?}; choose one of {}", known.join(", ")))
     })
 }
 
-/// The learner that a recipe describes.
-pub fn learner(recipe: &Recipe) -> Result<Arc<dyn Learner>, Error> {
-    (entry(&recipe.learner)?.build)(recipe)
+/// The learner that a model spec describes.
+pub fn learner(spec: &ModelSpec) -> Result<Arc<dyn Learner>, Error> {
+    (entry(&spec.learner)?.build)(spec)
 }
 
 /// The named learner with the features and settings that ship with it.
-pub fn default_recipe(learner: &str, seed: u64) -> Result<Recipe, Error> {
+pub fn default_spec(learner: &str, seed: u64) -> Result<ModelSpec, Error> {
     let settings = entry(learner)?.settings.into();
-    Ok(Recipe { learner: learner.into(), seed, features: DEFAULT_FEATURES.into(), settings })
+    Ok(ModelSpec { learner: learner.into(), seed, features: DEFAULT_FEATURES.into(), settings })
 }
 
 /// The layout that suits the named learner.

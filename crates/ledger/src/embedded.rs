@@ -45,20 +45,20 @@ impl Mender for Operator {
 
 fn lost(error: Error) -> Error {
     match error {
-        Error::Damaged { path, position } => Error::Lost { path, position },
+        Error::Damaged { path, log_index } => Error::Lost { path, log_index },
         error => error,
     }
 }
 
 #[async_trait]
 impl Ledger for Embedded {
-    async fn append(&self, position: u64, entry: Bytes) -> Result<Outcome, Error> {
+    async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error> {
         check_size(&entry)?;
         let archive = self.archive.clone();
         blocking(move || {
             let tip = archive.tip();
-            let appended = tip.length + 1 == position && archive.append(tip, &entry)?;
-            let written = appended || archive.holds(position, &entry)?;
+            let appended = tip.length + 1 == log_index && archive.append(tip, &entry)?;
+            let written = appended || archive.holds(log_index, &entry)?;
             archive.sync()?;
             Ok(if written { Outcome::Written } else { Outcome::Overtaken })
         })
@@ -78,11 +78,11 @@ impl Ledger for Embedded {
     async fn read(&self, from: u64) -> Result<Page, Error> {
         let (archive, length) = (self.archive.clone(), self.archive.tip().length);
         let entries = blocking(move || archive.page(from, length)).await.map_err(lost)?;
-        Ok(Page { entries, length, pulse: length + self.touches.load(Ordering::Relaxed) })
+        Ok(Page { entries, length, heartbeat: length + self.touches.load(Ordering::Relaxed) })
     }
 
-    fn archived(&self, position: u64) -> Result<Bytes, Error> {
-        self.archive.entry(position).map_err(lost)
+    fn archived(&self, log_index: u64) -> Result<Bytes, Error> {
+        self.archive.entry(log_index).map_err(lost)
     }
 
     fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error> {

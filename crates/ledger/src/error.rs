@@ -20,22 +20,22 @@ pub enum Error {
         bytes: usize,
     },
     /// This hub has neither appended nor read that entry.
-    #[error("ledger entry {position} is not in this hub's archive")]
+    #[error("ledger entry {log_index} is not in this hub's archive")]
     NotArchived {
-        /// The position asked for.
-        position: u64,
+        /// The log index asked for.
+        log_index: u64,
     },
     /// An entry that was once whole on disk no longer is. Other hubs' copies are being asked for.
-    #[error("ledger entry {position} in {} is damaged", path.display())]
+    #[error("ledger entry {log_index} in {} is damaged", path.display())]
     Damaged {
         /// The segment file.
         path: PathBuf,
         /// The first entry that cannot be read.
-        position: u64,
+        log_index: u64,
     },
     /// The same on a lone hub, which has nobody to ask.
     #[error(
-        "ledger entry {position} in {} is damaged, and a lone hub has no other copy. Put that file back from \
+        "ledger entry {log_index} in {} is damaged, and a lone hub has no other copy. Put that file back from \
          a backup; or restore or empty the whole data folder, then run `tamsin recover`",
         path.display()
     )]
@@ -43,7 +43,7 @@ pub enum Error {
         /// The segment file.
         path: PathBuf,
         /// The first entry that cannot be read.
-        position: u64,
+        log_index: u64,
     },
     /// The data is in a format that this release does not know.
     #[error("{what} has format {found}, which this release cannot read; run the release that wrote it")]

@@ -45,33 +45,33 @@ pub enum Outcome {
 /// A stretch of the log. It may be stale, but is never wrong.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
-    /// Committed entries from the position asked for: a few megabytes' worth at most, but at least
-    /// one if `length` reaches that position.
+    /// Committed entries from the log index asked for: a few megabytes' worth at most, but at least
+    /// one if `length` reaches that log index.
     pub entries: Vec<Bytes>,
     /// How many entries the log has.
     pub length: u64,
     /// Changes with every append and touch, which tells a follower that the leader is alive.
-    pub pulse: u64,
+    pub heartbeat: u64,
 }
 
 /// An append-only log with one order for all hubs.
 #[async_trait]
 pub trait Ledger: Send + Sync {
-    /// Adds `entry` at `position`, if the log has exactly `position - 1` entries.
+    /// Adds `entry` at `log_index`, if the log has exactly `log_index - 1` entries.
     ///
     /// After a [transient](Error::is_transient) error the outcome is unknown. Repeating the call is safe, and
-    /// says [`Outcome::Written`] if these very bytes are at that position.
-    async fn append(&self, position: u64, entry: Bytes) -> Result<Outcome, Error>;
+    /// says [`Outcome::Written`] if these very bytes are at that log index.
+    async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error>;
 
     /// Proves that the log had exactly `length` entries at some moment during the call, by a write
-    /// that adds no entry but changes the pulse.
+    /// that adds no entry but changes the heartbeat.
     async fn touch(&self, length: u64) -> Result<Outcome, Error>;
 
-    /// Reads entries from position `from` on.
+    /// Reads entries from log index `from` on.
     async fn read(&self, from: u64) -> Result<Page, Error>;
 
     /// Reads from the local disk an entry no later than the last that this hub appended or read. Blocks.
-    fn archived(&self, position: u64) -> Result<Bytes, Error>;
+    fn archived(&self, log_index: u64) -> Result<Bytes, Error>;
 
     /// Names the log's first `length` entries, which [`Ledger::archived`] must be able to read. Blocks.
     fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error>;

@@ -9,13 +9,13 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use rustls::ServerConfig;
 use tamsin_ledger::Backend;
-use tamsin_protocol::{Keep, Layout, ReceiptKey, Recipe, SiteId};
+use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId};
 
 use crate::access::Gate;
 use crate::checksums::Checksums;
 use crate::error::require_match;
 use crate::settings::{self, Webhook};
-use crate::{Error, Terms, TokenKey, Trust, files, keys, mirror, owner, tls};
+use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mirror, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
 const DEFAULT_MAX_THREADS: usize = 4;
@@ -60,8 +60,8 @@ pub struct SiteConfig {
     pub signing_key: SigningKey,
     /// The federation's founding keys.
     pub trust: Trust,
-    /// Turns patient ids into tokens.
-    pub token_key: TokenKey,
+    /// Turns patient ids into pseudonyms.
+    pub pseudonym_key: PseudonymKey,
     /// Known to this site alone; keys its digests and noise.
     pub secret: [u8; 32],
     /// Each hub's `host:port`, in the order of [`Trust::hubs`].
@@ -129,8 +129,8 @@ impl SiteConfig {
         let (folder, signing_key, trust) = identity(folder)?;
         let settings = read_site_settings(&folder, &trust)?;
         let id = SiteId(settings.site.get());
-        let token_key = TokenKey(keys::read(&folder.join(files::TOKEN_KEY))?);
-        let pinned = [files::IDENTITY_KEY, files::TOKEN_KEY, files::SITE_SECRET].into_iter();
+        let pseudonym_key = PseudonymKey(keys::read(&folder.join(files::PSEUDONYM_KEY))?);
+        let pinned = [files::IDENTITY_KEY, files::PSEUDONYM_KEY, files::SITE_SECRET].into_iter();
         let pinned = pinned.chain(https_files(&settings.https));
         Checksums::verify(&folder, &trust, (files::SITE_SETTINGS, &id.to_string()), pinned)?;
 
@@ -138,7 +138,7 @@ impl SiteConfig {
         // A site that joined later is in the ledger, not in the file, and the hubs check its key.
         let founder = trust.sites.get(usize::from(id.0) - 1);
         founded(files::IDENTITY_KEY, founder.is_none_or(|key| *key == signing_key.verifying_key()))?;
-        founded(files::TOKEN_KEY, trust.has_token_key(token_key.check_value()))?;
+        founded(files::PSEUDONYM_KEY, trust.has_pseudonym_key(pseudonym_key.check_value()))?;
         founded(files::SITE_SETTINGS, settings.lease == trust.terms.lease)?;
 
         let default_threads = || available_parallelism().map_or(1, usize::from).min(DEFAULT_MAX_THREADS);
@@ -147,7 +147,7 @@ impl SiteConfig {
             data_dir: folder.join(files::DATA),
             mirror: settings.mirror.as_ref().map(|mirror| folder.join(mirror)),
             trust,
-            token_key,
+            pseudonym_key,
             secret: keys::read(&folder.join(files::SITE_SECRET))?,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
@@ -193,7 +193,7 @@ pub struct HubConfig {
     /// How much one site may add to the ledger in a day.
     pub quota_bytes: u64,
     /// What the federation learns until the ledger says otherwise.
-    pub recipe: Recipe,
+    pub spec: ModelSpec,
     /// The layout that the sites were founded with.
     pub layout: Layout,
     /// Where it keeps the ledger.
@@ -226,13 +226,13 @@ impl HubConfig {
         )?;
 
         let layout = settings.layout();
-        let recipe = Recipe {
+        let spec = ModelSpec {
             learner: settings.founding.learner,
             seed: settings.founding.seed,
             features: files::read(&folder.join(files::FEATURES))?,
             settings: files::read(&folder.join(files::LEARNER_SETTINGS))?,
         };
-        let own = Terms::new(trust.terms.token_key, settings.lease, &recipe, layout);
+        let own = Terms::new(trust.terms.pseudonym_key, settings.lease, &spec, layout);
         let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
         let listed = trust.hubs.get(usize::from(index) - 1);
         founded(files::IDENTITY_KEY, listed == Some(&signing_key.verifying_key()))?;
@@ -251,7 +251,7 @@ impl HubConfig {
             quota_bytes: (settings.site_quota_mib)
                 .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| u64::from(mib.get()) << 20),
             layout,
-            recipe,
+            spec,
             ledger: ledger(&folder, settings.ledger),
             https_listen: settings.https.listen,
             tls: tls::server_config(&folder, &name, &settings.https)?,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::{Keep, Layout, Recipe};
+use tamsin_protocol::{Keep, Layout, ModelSpec};
 
 use crate::access::{self, Role};
 use crate::checksums::Checksums;
@@ -14,7 +14,7 @@ use crate::error::require;
 use crate::files::{self, Draft};
 use crate::settings;
 use crate::tls::authority::Authority;
-use crate::{Directory, Error, Host, Listing, NodeRole, Terms, TokenKey, Trust, keys};
+use crate::{Directory, Error, Host, Listing, NodeRole, PseudonymKey, Terms, Trust, keys};
 
 /// HTTPS comes first. A hub has links, etcd clients and etcd peers on the other three.
 const PORTS_PER_NODE: u16 = 4;
@@ -31,7 +31,7 @@ pub struct Plan {
     /// Which checkpoints the sites keep; none leaves that to the learner.
     pub checkpoints: Option<Keep>,
     /// What to learn. The caller has checked it.
-    pub recipe: Recipe,
+    pub spec: ModelSpec,
     /// How long a lease lasts.
     pub lease: Duration,
     /// The first site's port. Each node, sites before hubs, takes the next four.
@@ -40,20 +40,20 @@ pub struct Plan {
     pub hosts: Vec<(String, Host)>,
     /// The client URLs of an etcd cluster to keep the ledger in; if none, the hubs keep it themselves.
     pub etcd: Vec<String>,
-    /// A federation whose token key and sites' secrets to use, so that the same records give the same model.
+    /// A federation whose pseudonym key and sites' secrets to use, so that the same records give the same model.
     pub twin_of: Option<PathBuf>,
 }
 
 impl Plan {
     /// One hub and `sites` sites on this machine, with the usual lease and ports.
-    pub fn new(sites: u16, recipe: Recipe, layout: Layout) -> Self {
+    pub fn new(sites: u16, spec: ModelSpec, layout: Layout) -> Self {
         let (hosts, etcd, lease) = (Vec::new(), Vec::new(), Duration::from_secs(5));
         Self {
             sites,
             hubs: 1,
             layout,
             checkpoints: None,
-            recipe,
+            spec,
             lease,
             base_port: 7100,
             hosts,
@@ -142,18 +142,18 @@ impl NewNode {
 }
 
 /// What every site of a federation starts with.
-pub(crate) struct Charter {
+pub(crate) struct Genesis {
     pub trust: Trust,
-    pub token_key: TokenKey,
+    pub pseudonym_key: PseudonymKey,
     pub hubs: Vec<String>,
     pub checkpoints: Option<Keep>,
 }
 
-impl Charter {
+impl Genesis {
     pub fn site(&self, node: &NewNode, secret: [u8; 32], root: &Authority) -> Result<Draft, Error> {
         let mut draft = node.draft(&self.trust, root)?;
         draft.public(files::SITE_SETTINGS, templates::site(node, self));
-        draft.private(files::TOKEN_KEY, keys::encode(&self.token_key.0));
+        draft.private(files::PSEUDONYM_KEY, keys::encode(&self.pseudonym_key.0));
         draft.private(files::SITE_SECRET, keys::encode(&secret));
         let mut list = access::List::new(&node.identity.verifying_key());
         draft.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin])?);
@@ -178,11 +178,11 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
     let nodes = plan.nodes()?;
     let (sites, hubs) = nodes.split_at(plan.sites.into());
     let public_keys = |nodes: &[NewNode]| nodes.iter().map(|node| node.identity.verifying_key()).collect();
-    let token_key = TokenKey(plan.model_key(&sites[0], files::TOKEN_KEY)?);
-    let terms = Terms::new(token_key.check_value(), plan.lease, &plan.recipe, plan.layout);
-    let charter = Charter {
+    let pseudonym_key = PseudonymKey(plan.model_key(&sites[0], files::PSEUDONYM_KEY)?);
+    let terms = Terms::new(pseudonym_key.check_value(), plan.lease, &plan.spec, plan.layout);
+    let genesis = Genesis {
         trust: Trust::new(public_keys(hubs), public_keys(sites), terms),
-        token_key,
+        pseudonym_key,
         hubs: hubs.iter().map(|hub| hub.host.with_port(hub.port + 1)).collect(),
         checkpoints: plan.checkpoints,
     };
@@ -191,28 +191,28 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
 
     let mut draft = Draft::default();
     for site in sites {
-        draft.nest(&site.name, charter.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?);
+        draft.nest(&site.name, genesis.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?);
     }
     let receipt_key = keys::encode(&keys::random());
     for hub in hubs {
-        let mut folder = hub.draft(&charter.trust, &root)?;
+        let mut folder = hub.draft(&genesis.trust, &root)?;
         folder.public(files::HUB_SETTINGS, templates::hub(hub, hubs, plan));
         folder.private(files::RECEIPT_KEY, &receipt_key);
-        folder.public(files::FEATURES, &plan.recipe.features);
-        folder.public(files::LEARNER_SETTINGS, &plan.recipe.settings);
+        folder.public(files::FEATURES, &plan.spec.features);
+        folder.public(files::LEARNER_SETTINGS, &plan.spec.settings);
         if plan.hubs > 1 && plan.etcd.is_empty() {
             let member = etcd_root.member(&hub.host)?;
             folder.public(files::ETCD_CA, &etcd_root.certificate);
             folder.public(files::ETCD_CERTIFICATE, member.certificate);
             folder.private(files::ETCD_KEY, member.key);
         }
-        Checksums::add_to(&mut folder, &charter.trust, &hub.name);
+        Checksums::add_to(&mut folder, &genesis.trust, &hub.name);
         draft.nest(&hub.name, folder);
     }
 
     let nodes = sites.iter().map(|site| site.listing(NodeRole::Site));
     let nodes = nodes.chain(hubs.iter().map(|hub| hub.listing(NodeRole::Hub))).collect();
-    let directory = charter.publish(&mut draft, root, nodes);
+    let directory = genesis.publish(&mut draft, root, nodes);
     draft.write(dir)?;
     Ok(directory)
 }

@@ -12,10 +12,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::require;
 use crate::files::{self, Draft};
-use crate::init::{Charter, NewNode};
+use crate::init::{Genesis, NewNode};
 use crate::tls::authority::Authority;
 use crate::wire::{self, Inbox};
-use crate::{Directory, Error, Host, NodeRole, SiteConfig, TokenKey, Trust, clock, keys, link, settings};
+use crate::{Directory, Error, Host, NodeRole, PseudonymKey, SiteConfig, Trust, clock, keys, link, settings};
 
 /// Longer than a hub that has just started waits for its sites.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -46,7 +46,7 @@ impl InvitationFile {
         let invitation = Ticket(SigningKey::from_bytes(&ticket)).invitation(
             &trust.origin,
             &site.signing_key,
-            site.token_key.0,
+            site.pseudonym_key.0,
             expires_ms,
         );
         let file = Self {
@@ -113,25 +113,25 @@ pub async fn join(
         Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
     };
 
-    let token_key = TokenKey(ticket.mask(admitted.masked_token_key));
+    let pseudonym_key = PseudonymKey(ticket.mask(admitted.masked_pseudonym_key));
     require(
-        invitation.trust.has_token_key(token_key.check_value()),
+        invitation.trust.has_pseudonym_key(pseudonym_key.check_value()),
         format_args!(
-            "the invitation led to a token key that is not the federation's; have {} removed, and ask for a new invitation",
+            "the invitation led to a pseudonym key that is not the federation's; have {} removed, and ask for a new invitation",
             admitted.site
         ),
     )?;
 
     let node = NewNode { identity, ..NewNode::new("site", admitted.site.0, host, port) };
-    let charter = Charter {
+    let genesis = Genesis {
         trust: invitation.trust.clone(),
-        token_key,
+        pseudonym_key,
         hubs: invitation.hubs.clone(),
         checkpoints: None,
     };
     let mut draft = Draft::default();
-    draft.nest(&node.name, charter.site(&node, keys::random(), &root)?);
-    let directory = charter.publish(&mut draft, root, vec![node.listing(NodeRole::Site)]);
+    draft.nest(&node.name, genesis.site(&node, keys::random(), &root)?);
+    let directory = genesis.publish(&mut draft, root, vec![node.listing(NodeRole::Site)]);
     draft.add_to(dir)?;
     forget_pending()?;
     Ok(directory)

@@ -3,33 +3,33 @@
 use std::fmt;
 use std::path::Path;
 
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::PatientId;
 
 use crate::{Error, files};
 
-/// The key that turns patient ids into tokens. Every site holds it, and no hub.
+/// The key that turns patient ids into pseudonyms. Every site holds it, and no hub.
 #[derive(Clone)]
-pub struct TokenKey(pub(crate) [u8; 32]);
+pub struct PseudonymKey(pub(crate) [u8; 32]);
 
-impl TokenKey {
-    /// The token by which the whole federation knows this patient.
-    pub fn token(&self, patient: &PatientId) -> Token {
-        let mut token = Token::default();
+impl PseudonymKey {
+    /// The pseudonym by which the whole federation knows this patient.
+    pub fn pseudonym(&self, patient: &PatientId) -> Pseudonym {
+        let mut pseudonym = Pseudonym::default();
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        hasher.update(patient.expose().as_bytes()).finalize_xof().fill(&mut token.0);
-        token
+        hasher.update(patient.expose().as_bytes()).finalize_xof().fill(&mut pseudonym.0);
+        pseudonym
     }
 
     /// Tells this key from any other, and gives nothing of it away.
     pub(crate) fn check_value(&self) -> Digest {
-        Digest::of("tamsin token key check value 1", &[&self.0])
+        Digest::of("tamsin pseudonym key check value 1", &[&self.0])
     }
 }
 
-impl fmt::Debug for TokenKey {
+impl fmt::Debug for PseudonymKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("TokenKey(..)")
+        f.write_str("PseudonymKey(..)")
     }
 }
 
@@ -53,12 +53,12 @@ pub fn read(path: &Path) -> Result<[u8; 32], Error> {
 mod tests {
     use super::*;
 
-    /// Tokens are in every ledger for good, so the function may never change.
+    /// Pseudonyms are in every ledger for good, so the function may never change.
     #[test]
-    fn token_is_blake3_keyed() {
+    fn pseudonym_is_blake3_keyed() {
         let patient = PatientId::new("\0").unwrap();
-        let key = TokenKey(*b"whats the Elvish word for friend");
+        let key = PseudonymKey(*b"whats the Elvish word for friend");
         // From BLAKE3's published test vectors, for the one-byte input.
-        assert_eq!(key.token(&patient).to_string(), "6d7878dfff2f485635d39013278ae14f");
+        assert_eq!(key.pseudonym(&patient).to_string(), "6d7878dfff2f485635d39013278ae14f");
     }
 }

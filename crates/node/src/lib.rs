@@ -29,6 +29,6 @@ pub use error::Error;
 pub use host::Host;
 pub use init::{Plan, init};
 pub use join::{InvitationFile, join};
-pub use keys::TokenKey;
+pub use keys::PseudonymKey;
 pub use settings::Webhook;
 pub use tamsin_founding::{Directory, Listing, NodeRole, Terms, Trust};

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::error::Error;
 use std::sync::Arc;
 
-use tamsin_protocol::{Attestation, Entry, Event, Fact, Header, Position, SiteId, State};
+use tamsin_protocol::{Attestation, Entry, Event, Fact, Header, LogIndex, SiteId, State};
 use tamsin_transparency::{Hash, Tree};
 
 /// Opened entries are kept until they name this many patients in all: some tens of megabytes.
@@ -13,29 +13,29 @@ const OPENED_PATIENTS_MAX: usize = 250_000;
 const OPENED_ENTRIES_MAX: usize = 512;
 
 /// Reads an entry that is in the ledger.
-pub type Source = Box<dyn Fn(Position) -> Result<Entry, Box<dyn Error + Send + Sync>> + Send>;
+pub type Source = Box<dyn Fn(LogIndex) -> Result<Entry, Box<dyn Error + Send + Sync>> + Send>;
 
 /// Why a proof that ought to exist cannot be made.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Unprovable {
     #[error("entry {0} of the ledger cannot be read: {1}")]
-    Unreadable(Position, Box<dyn Error + Send + Sync>),
+    Unreadable(LogIndex, Box<dyn Error + Send + Sync>),
     #[error("entry {0} of the ledger is not what the hub's state says")]
-    Mismatch(Position),
+    Mismatch(LogIndex),
 }
 
 /// What an entry's header has that the entry itself does not.
 #[derive(Clone, Copy)]
 pub(crate) struct Stub {
-    pub position: Position,
+    pub log_index: LogIndex,
     rosters: Hash,
     epoch: u32,
 }
 
 impl Stub {
-    pub fn new(state: &State, position: Position) -> Self {
-        Self { position, rosters: state.rosters_root_at(position), epoch: state.epoch_at(position) }
+    pub fn new(state: &State, log_index: LogIndex) -> Self {
+        Self { log_index, rosters: state.rosters_root_at(log_index), epoch: state.epoch_at(log_index) }
     }
 }
 
@@ -48,7 +48,7 @@ pub(crate) struct Opened {
 }
 
 impl Opened {
-    fn new(entry: Entry, Stub { position, rosters, epoch }: Stub) -> Self {
+    fn new(entry: Entry, Stub { log_index, rosters, epoch }: Stub) -> Self {
         let facts = entry.facts();
         let tree: Tree = facts.iter().map(Fact::leaf).collect();
         let attestations = entry.events.into_iter().filter_map(|event| {
@@ -56,7 +56,7 @@ impl Opened {
             let tree = Attestation::tree(&attestation.purges);
             Some((site, attestation, tree))
         });
-        let header = Header { position, time_ms: entry.time_ms, facts: tree.root(), rosters, epoch };
+        let header = Header { log_index, time_ms: entry.time_ms, facts: tree.root(), rosters, epoch };
         Self { header, facts, tree, attestations: attestations.collect() }
     }
 
@@ -77,17 +77,17 @@ impl Archive {
         Self { source, opened: VecDeque::new() }
     }
 
-    pub fn read(&self, position: Position) -> Result<Entry, Unprovable> {
-        (self.source)(position).map_err(|cause| Unprovable::Unreadable(position, cause))
+    pub fn read(&self, log_index: LogIndex) -> Result<Entry, Unprovable> {
+        (self.source)(log_index).map_err(|cause| Unprovable::Unreadable(log_index, cause))
     }
 
     pub fn open(&mut self, stub: Stub) -> Result<Arc<Opened>, Unprovable> {
-        let known = self.opened.iter().rposition(|opened| opened.header.position == stub.position);
+        let known = self.opened.iter().rposition(|opened| opened.header.log_index == stub.log_index);
         if let Some(opened) = known.and_then(|index| self.opened.remove(index)) {
             self.opened.push_back(Arc::clone(&opened));
             return Ok(opened);
         }
-        let opened = Arc::new(Opened::new(self.read(stub.position)?, stub));
+        let opened = Arc::new(Opened::new(self.read(stub.log_index)?, stub));
         self.opened.push_back(Arc::clone(&opened));
         while self.opened.len() > OPENED_ENTRIES_MAX
             || self.opened.iter().map(|opened| opened.patients()).sum::<usize>() > OPENED_PATIENTS_MAX

@@ -1,6 +1,6 @@
 //! Every reason to refuse a document.
 
-use tamsin_protocol::{Position, SiteId};
+use tamsin_protocol::{LogIndex, SiteId};
 
 /// Why a document proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,8 +20,8 @@ pub enum Invalid {
     Signature(SiteId, &'static str),
     #[error("no hub of this federation signed its head of the ledger")]
     UnsignedHead,
-    #[error("the ledger does not have {0} at position {1}")]
-    NotInLedger(&'static str, Position),
+    #[error("the ledger does not have {0} at log index {1}")]
+    NotInLedger(&'static str, LogIndex),
     #[error("{0} signed a history that this one does not extend: the ledger was forked or rewritten")]
     Fork(SiteId),
     #[error("the rosters shown are not those in the ledger")]

@@ -3,14 +3,14 @@
 use ed25519_dalek::SigningKey;
 use serde_json::Value;
 use tamsin_founding::Trust;
-use tamsin_protocol::hub::{Called, Roll};
+use tamsin_protocol::hub::{RosterSnapshot, SiteRoster};
 use tamsin_protocol::{
-    Attestation, Attested, Charter, Commitment, Course, Departure, Digest, Entry, Event, Layout, Manifest,
-    Presence, Publication, Recipe, Request, Retirement, SeatChange, ShardHead, SignedHead, Signer, SiteId,
-    State, Token, Wanted, Work,
+    Attestation, Attested, Commitment, Departure, Digest, Entry, ErasureRequest, Event, Genesis, Layout,
+    Manifest, ModelSpec, Pseudonym, Publication, Retirement, RosterSignature, ShardHead, SignedHead, Signer,
+    SiteId, SlotChange, State, TrainingPlan, Wanted, Work,
 };
 
-use crate::{Certificate, Content, Evidence, Explanation, Invalid, Notary, Order, Signed};
+use crate::{Certificate, Content, Evidence, Explanation, Invalid, ProofTask, Prover, Signed};
 
 pub const ORIGIN: &str = "tamsin/test";
 pub const SITES: [SiteId; 4] = [SiteId(1), SiteId(2), SiteId(3), SiteId(4)];
@@ -37,9 +37,9 @@ pub fn trust() -> Trust {
     }
 }
 
-pub fn patient(number: u32) -> Token {
+pub fn patient(number: u32) -> Pseudonym {
     let hash = Digest::of("patient", &[&number.to_le_bytes()]);
-    Token(std::array::from_fn(|index| hash.0[index]))
+    Pseudonym(std::array::from_fn(|index| hash.0[index]))
 }
 
 fn digest(number: u64) -> Digest {
@@ -63,47 +63,48 @@ pub struct Story {
 
 impl Story {
     pub fn new() -> Self {
-        let recipe =
-            Recipe { learner: "mlp".into(), seed: 1, features: String::new(), settings: String::new() };
-        let course = Course { recipe, layout: LAYOUT };
-        let charter = Charter { origin: ORIGIN.into(), sites: trust().sites, course, lease_ms: 5_000 };
-        let mut story = Self { state: State::new(&charter), entries: Vec::new() };
-        story.write([Event::Found(charter)].into_iter().chain(SITES.map(|site| Event::Vouch { site })));
+        let spec =
+            ModelSpec { learner: "mlp".into(), seed: 1, features: String::new(), settings: String::new() };
+        let plan = TrainingPlan { spec, layout: LAYOUT };
+        let genesis = Genesis { origin: ORIGIN.into(), sites: trust().sites, plan, lease_ms: 5_000 };
+        let mut story = Self { state: State::new(&genesis), entries: Vec::new() };
+        story.write([Event::Genesis(genesis)].into_iter().chain(SITES.map(|site| Event::Vouch { site })));
         story
     }
 
     pub fn write(&mut self, events: impl IntoIterator<Item = Event>) {
-        let time_ms = 1_800_000_000_000 + 1_000 * self.state.position();
+        let time_ms = 1_800_000_000_000 + 1_000 * self.state.last_index();
         let entry = Entry { time_ms, events: events.into_iter().collect() };
         self.state.apply(&entry);
         self.entries.push(entry);
     }
 
     pub fn enrol(&mut self, site: SiteId, patients: impl IntoIterator<Item = u32>) {
-        let tokens: Vec<Token> = patients.into_iter().map(patient).collect();
-        let added: Vec<_> = tokens.iter().map(|token| token.0).collect();
+        let pseudonyms: Vec<Pseudonym> = patients.into_iter().map(patient).collect();
+        let added: Vec<_> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
         let root = self.state.member(site).unwrap().roster.root_with(&added);
         self.write([Event::Enrol {
             site,
-            tokens,
+            pseudonyms,
             commitment: Commitment::sign(root, site, ORIGIN, &signer(site)),
         }]);
     }
 
     pub fn request(&mut self, patients: impl IntoIterator<Item = u32>) {
         let accepted_ms = self.entries.last().unwrap().time_ms + 1_000;
-        let requests = patients.into_iter().map(|number| Request { token: patient(number), accepted_ms });
+        let requests =
+            patients.into_iter().map(|number| ErasureRequest { pseudonym: patient(number), accepted_ms });
         self.write([Event::Erase { site: SiteId(2), requests: requests.collect(), restored: false }]);
     }
 
-    /// Publishes a version in which `site` is clean of all its duties.
-    pub fn reseat(&mut self, site: SiteId) {
-        let name = digest(self.state.position());
+    /// Publishes a version in which `site` is clean of all its pending erasures.
+    pub fn publish_clean(&mut self, site: SiteId) {
+        let name = digest(self.state.last_index());
         let shards = vec![ShardHead { slices: LAYOUT.slices, checkpoint: name }; 2];
-        let manifest = Manifest { recipe: digest(0), shards, rows_serving: 9, rows_held: 9 };
-        let clean_through = self.state.erasures().last_duty(site);
-        let seat = self.state.member(site).unwrap().seat;
-        let changes = vec![SeatChange::new(site, seat, clean_through, Some((name, &manifest)))];
+        let manifest = Manifest { spec: digest(0), shards, rows_serving: 9, rows_held: 9 };
+        let clean_through = self.state.erasures().last_erasure(site);
+        let slot = self.state.member(site).unwrap().slot;
+        let changes = vec![SlotChange::new(site, slot, clean_through, Some((name, &manifest)))];
         self.write([Event::Describe { site, manifest }, Event::Publish(Publication { name, changes })]);
     }
 
@@ -113,7 +114,7 @@ impl Story {
 
     pub fn fence(&mut self, departures: impl IntoIterator<Item = Departure>) {
         self.write([Event::Fence {
-            floor: self.state.floor(),
+            watermark: self.state.watermark(),
             departures: departures.into_iter().collect(),
         }]);
     }
@@ -121,34 +122,33 @@ impl Story {
     /// Has `site` attest all that it owes, in purges of three patients.
     pub fn attest(&mut self, site: SiteId) {
         let erasures = self.state.erasures();
-        let open = erasures.open().map(|(&token, _)| token);
-        let owed: Vec<Token> =
-            open.filter(|&token| erasures.waiting_for(token).any(|by| by == site)).collect();
-        let purge = |(tokens, number): (&[Token], u64)| {
+        let open = erasures.open().map(|(&pseudonym, _)| pseudonym);
+        let owed: Vec<Pseudonym> =
+            open.filter(|&pseudonym| erasures.waiting_for(pseudonym).any(|by| by == site)).collect();
+        let purge = |(pseudonyms, number): (&[Pseudonym], u64)| {
             let heads =
                 |base| [2, 3].map(|slices| ShardHead { slices, checkpoint: digest(base + number) }).into();
             let (retired, replacements) = (heads(1 << 32), heads(2 << 32));
-            let retirement =
-                Retirement { recipe: digest(0), layout: LAYOUT, shard: 1, retired, replacements };
-            Attested { tokens: tokens.into(), work: Work::Listed(vec![retirement]) }
+            let retirement = Retirement { spec: digest(0), layout: LAYOUT, shard: 1, retired, replacements };
+            Attested { pseudonyms: pseudonyms.into(), work: Work::Listed(vec![retirement]) }
         };
         let purges = owed.chunks(3).zip(0..).map(purge).collect();
         let attestation = Attestation::sign(purges, self.state.head(), site, ORIGIN, &signer(site));
         self.write([Event::Attest { site, attestation }]);
     }
 
-    /// A roll that the `present` sites answer.
-    pub fn roll(&self, present: &[SiteId]) -> Roll {
+    /// A snapshot that the `present` sites answer.
+    pub fn roster_snapshot(&self, present: &[SiteId]) -> RosterSnapshot {
         let head = self.state.head();
-        let sites = self.state.members().map(|(site, member)| Called {
+        let sites = self.state.members().map(|(site, member)| SiteRoster {
             key: member.key,
             admission: member.admission,
             roster: member.roster.clone(),
             commitment: member.commitment,
-            presence: (present.contains(&site))
-                .then(|| Presence::sign(head, member.roster.root(), site, ORIGIN, &signer(site))),
+            roster_signature: (present.contains(&site))
+                .then(|| RosterSignature::sign(head, member.roster.root(), site, ORIGIN, &signer(site))),
         });
-        Roll {
+        RosterSnapshot {
             head: SignedHead::sign(head, ORIGIN, &signer(HUB)),
             tree: self.state.tree().clone(),
             header: self.state.header().unwrap(),
@@ -156,15 +156,20 @@ impl Story {
         }
     }
 
-    pub fn prove<T: serde::de::DeserializeOwned>(&self, wanted: Wanted, roll: &Roll) -> T {
+    pub fn prove<T: serde::de::DeserializeOwned>(
+        &self,
+        wanted: Wanted,
+        roster_snapshot: &RosterSnapshot,
+    ) -> T {
         let entries = self.entries.clone();
-        let source = move |position| Ok(entries[position as usize - 1].clone());
-        let (order, _) = Order::new(&self.state, ISSUER, wanted).unwrap();
-        crate::decode(&Notary::new(Box::new(source), key(HUB)).fulfil(order, roll).unwrap()).unwrap()
+        let source = move |log_index| Ok(entries[log_index as usize - 1].clone());
+        let (proof_task, _) = ProofTask::new(&self.state, ISSUER, wanted).unwrap();
+        crate::decode(&Prover::new(Box::new(source), key(HUB)).fulfil(proof_task, roster_snapshot).unwrap())
+            .unwrap()
     }
 
-    pub fn evidence(&self, number: u32, roll: &Roll) -> Evidence {
-        self.prove(Wanted::Certificate(patient(number)), roll)
+    pub fn evidence(&self, number: u32, roster_snapshot: &RosterSnapshot) -> Evidence {
+        self.prove(Wanted::Certificate(patient(number)), roster_snapshot)
     }
 }
 

@@ -18,12 +18,12 @@ impl Ticket {
         &self,
         origin: &str,
         inviter: &SigningKey,
-        token_key: [u8; 32],
+        pseudonym_key: [u8; 32],
         expires_ms: u64,
     ) -> Invitation {
         let ticket = self.0.verifying_key().to_bytes();
         let signature = inviter.sign(&statement(INVITING, origin, &ticket));
-        Invitation { ticket, signature, expires_ms, masked_token_key: self.mask(token_key) }
+        Invitation { ticket, signature, expires_ms, masked_pseudonym_key: self.mask(pseudonym_key) }
     }
 
     /// Asks that `key` be admitted.
@@ -32,11 +32,11 @@ impl Ticket {
         Application { ticket: self.0.verifying_key().to_bytes(), signature }
     }
 
-    /// Hides the token key, or uncovers it again. Hubs hold only the masked key and an invitation file only
+    /// Hides the pseudonym key, or uncovers it again. Hubs hold only the masked key and an invitation file only
     /// the mask, so neither a hub nor whoever finds a used invitation learns it.
-    pub fn mask(&self, token_key: [u8; 32]) -> [u8; 32] {
-        let mask = Digest::of("tamsin token key mask 1", &[self.0.as_bytes()]).0;
-        std::array::from_fn(|index| token_key[index] ^ mask[index])
+    pub fn mask(&self, pseudonym_key: [u8; 32]) -> [u8; 32] {
+        let mask = Digest::of("tamsin pseudonym key mask 1", &[self.0.as_bytes()]).0;
+        std::array::from_fn(|index| pseudonym_key[index] ^ mask[index])
     }
 }
 
@@ -49,7 +49,7 @@ pub struct Invitation {
     /// By the hub's wall clock, since 1970.
     pub expires_ms: u64,
     /// For the newcomer; see [`Ticket::mask`].
-    pub masked_token_key: [u8; 32],
+    pub masked_pseudonym_key: [u8; 32],
 }
 
 impl Invitation {
@@ -133,7 +133,7 @@ pub struct Admitted {
     /// Its number.
     pub site: SiteId,
     /// From its invitation.
-    pub masked_token_key: [u8; 32],
+    pub masked_pseudonym_key: [u8; 32],
 }
 
 /// Why an applicant is not admitted.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head};
 
 use crate::entry::encode;
-use crate::{Admission, Courses, Signer};
+use crate::{Admission, Signer, TrainingPlans};
 
 /// All that operators have changed since the founding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Configuration {
     /// Those that have been removed.
     pub removals: Vec<Removal>,
     /// What is trained.
-    pub courses: Courses,
+    pub plans: TrainingPlans,
     /// When that last changed.
     pub revision: Revision,
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::{
-    Admission, Attestation, Commitment, Configuration, Course, Digest, Invitation, Manifest, Millis,
-    Position, Seal, Seat, SignedHead, SiteId, Token,
+    Admission, Attestation, Commitment, Configuration, Digest, Invitation, LogIndex, Manifest, Millis,
+    Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
@@ -64,18 +64,22 @@ impl Entry {
         for event in &self.events {
             match event {
                 &Event::Erase { site, ref requests, restored } => {
-                    facts.extend(requests.iter().map(|&request| Fact::Request { site, request, restored }));
+                    facts.extend(requests.iter().map(|&request| Fact::ErasureRequest {
+                        site,
+                        request,
+                        restored,
+                    }));
                 }
                 Event::Publish(publication) => {
                     facts.push(Fact::Version { name: publication.name });
-                    facts.extend(publication.changes.iter().map(|change| Fact::Seat {
+                    facts.extend(publication.changes.iter().map(|change| Fact::Slot {
                         site: change.site,
-                        clean_through: change.seat.clean_through,
-                        contribution: change.seat.contribution.zip(change.manifest),
+                        clean_through: change.slot.clean_through,
+                        contribution: change.slot.contribution.zip(change.manifest),
                     }));
                 }
-                Event::Fence { floor, departures } => {
-                    facts.push(Fact::Fence { floor: *floor, departures: departures.clone() });
+                Event::Fence { watermark, departures } => {
+                    facts.push(Fact::Fence { watermark: *watermark, departures: departures.clone() });
                 }
                 Event::Attest { site, attestation } => {
                     let Attestation { root, signature, .. } = *attestation;
@@ -87,14 +91,14 @@ impl Entry {
         facts
     }
 
-    /// The manifest of the contribution that was put in the seat of `site` at `position`.
+    /// The manifest of the contribution that was put in the slot of `site` at `log_index`.
     pub fn manifest_at<E>(
-        position: Position,
+        log_index: LogIndex,
         site: SiteId,
-        read: impl Fn(Position) -> Result<Self, E>,
+        read: impl Fn(LogIndex) -> Result<Self, E>,
     ) -> Result<Option<Manifest>, E> {
-        for position in (1..=position).rev() {
-            for event in read(position)?.events {
+        for log_index in (1..=log_index).rev() {
+            for event in read(log_index)?.events {
                 if let Event::Describe { site: described, manifest } = event
                     && described == site
                 {
@@ -120,31 +124,31 @@ fn digest(value: &impl Serialize) -> Digest {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Event {
     /// The first event of all.
-    Found(Charter),
+    Genesis(Genesis),
     /// A hub takes over. Every write is a compare-and-swap, so its predecessor can write no more.
     /// A hub that starts cold repeats it until it has heard the sites.
     Lead { hub: u8, run: u64 },
     /// A site's process may be granted leases, and must be waited for.
-    Join(Lessee),
+    Join(Incarnation),
     /// Its last lease has run out, and no later hub need wait for it.
-    Lapse(Lessee),
-    /// Tokens enter a site's roster.
-    Enrol { site: SiteId, tokens: Vec<Token>, commitment: Commitment },
+    Lapse(Incarnation),
+    /// Pseudonyms enter a site's roster.
+    Enrol { site: SiteId, pseudonyms: Vec<Pseudonym>, commitment: Commitment },
     /// What a site now holds of some patients.
-    Confirm { site: SiteId, seals: Vec<(Token, Seal)> },
+    Confirm { site: SiteId, seals: Vec<(Pseudonym, Seal)> },
     /// Requests that `site` took are *accepted*; or accepted again, if it has `restored` them to a ledger that
     /// lost them.
-    Erase { site: SiteId, requests: Vec<Request>, restored: bool },
+    Erase { site: SiteId, requests: Vec<ErasureRequest>, restored: bool },
     /// What the next version will have of `site`. A version's manifests may be too large for one entry.
     Describe { site: SiteId, manifest: Manifest },
     /// A new version.
     Publish(Publication),
-    /// No site serves a version from before `floor`: each signed so, or its lease ran out.
-    Fence { floor: Position, departures: Vec<Departure> },
+    /// No site serves a version from before `watermark`: each signed so, or its lease ran out.
+    Fence { watermark: LogIndex, departures: Vec<Departure> },
     /// A holder has purged some patients.
     Attest { site: SiteId, attestation: Attestation },
     /// An operator's order, given at `site`.
-    Govern { site: SiteId, decree: Decree },
+    Reconfigure { site: SiteId, change: ConfigChange },
     /// Somebody has shown a signed head that is not in this log. A new epoch begins, in which no member's roster
     /// is known, and all stops.
     Halt { epoch: u32 },
@@ -164,20 +168,20 @@ pub enum Event {
 
 /// The terms on which a federation starts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct Genesis {
     /// The federation's name, which every signature covers.
     pub origin: String,
     /// The founding sites' keys, in order.
     pub sites: Vec<VerifyingKey>,
     /// What they train.
-    pub course: Course,
+    pub plan: TrainingPlan,
     /// The length of a lease. It lives here so that no two hubs can disagree on it.
     pub lease_ms: Millis,
 }
 
 /// One run of one site's process. A second copy of a site cannot speak for the first one's lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Lessee {
+pub struct Incarnation {
     /// The site.
     pub site: SiteId,
     /// Drawn at random when the process starts.
@@ -186,9 +190,9 @@ pub struct Lessee {
 
 /// A request to erase one patient.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Request {
+pub struct ErasureRequest {
     /// The patient.
-    pub token: Token,
+    pub pseudonym: Pseudonym,
     /// When it was first accepted, since 1970.
     pub accepted_ms: u64,
 }
@@ -198,44 +202,44 @@ pub struct Request {
 pub struct Publication {
     /// The hash of the contributions in it.
     pub name: Digest,
-    /// The seats that differ.
-    pub changes: Vec<SeatChange>,
+    /// The slots that differ.
+    pub changes: Vec<SlotChange>,
 }
 
 /// A site's new place in a version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SeatChange {
-    /// Whose seat.
+pub struct SlotChange {
+    /// Whose slot.
     pub site: SiteId,
     /// What it becomes.
-    pub seat: Seat,
+    pub slot: Slot,
     /// The hash of the site's last [`Event::Describe`], unless its contribution is withdrawn.
     pub manifest: Option<Digest>,
 }
 
-impl SeatChange {
-    /// Replaces `seat` with the contribution of this name and manifest, or with none.
+impl SlotChange {
+    /// Replaces `slot` with the contribution of this name and manifest, or with none.
     pub fn new(
         site: SiteId,
-        seat: Seat,
-        clean_through: Position,
+        slot: Slot,
+        clean_through: LogIndex,
         contribution: Option<(Digest, &Manifest)>,
     ) -> Self {
-        let seat = match contribution {
-            None => Seat { contribution: None, clean_through, coverage: seat.coverage.withdrawn(), ..seat },
-            Some((name, manifest)) => Seat {
+        let slot = match contribution {
+            None => Slot { contribution: None, clean_through, coverage: slot.coverage.withdrawn(), ..slot },
+            Some((name, manifest)) => Slot {
                 contribution: Some(name),
                 clean_through,
                 shards: manifest.shards.len() as u32,
                 rows_held: manifest.rows_held,
-                coverage: seat.coverage.after(manifest),
+                coverage: slot.coverage.after(manifest),
             },
         };
-        Self { site, seat, manifest: contribution.map(|(_, manifest)| digest(manifest)) }
+        Self { site, slot, manifest: contribution.map(|(_, manifest)| digest(manifest)) }
     }
 }
 
-/// A site's signature on a head, by which it has left every version before that head's floor.
+/// A site's signature on a head, by which it has left every version before that head's low watermark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
     /// Who signed.
@@ -246,11 +250,11 @@ pub struct Departure {
 
 /// What an operator can order for the whole federation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Decree {
+pub enum ConfigChange {
     /// Withdraws a hospital for good. It may still attest, and its erasures stay open until it does.
     Remove(SiteId),
     /// Starts to train a candidate.
-    Propose(Course),
+    Propose(TrainingPlan),
     /// Drops the candidate.
     Abandon,
     /// Serves the candidate, and drops what served before.
@@ -263,10 +267,10 @@ pub enum Decree {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant mirrors an event")]
 pub enum Fact {
-    Request { site: SiteId, request: Request, restored: bool },
+    ErasureRequest { site: SiteId, request: ErasureRequest, restored: bool },
     Version { name: Digest },
-    Seat { site: SiteId, clean_through: Position, contribution: Option<(Digest, Digest)> },
-    Fence { floor: Position, departures: Vec<Departure> },
+    Slot { site: SiteId, clean_through: LogIndex, contribution: Option<(Digest, Digest)> },
+    Fence { watermark: LogIndex, departures: Vec<Departure> },
     Attestation { site: SiteId, root: Hash, signature: Signature },
     Other(Digest),
 }
@@ -281,8 +285,8 @@ impl Fact {
 /// A leaf of the ledger's Merkle tree: one for each entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
-    /// The entry's position.
-    pub position: Position,
+    /// The entry's log index.
+    pub log_index: LogIndex,
     /// The entry's time.
     pub time_ms: u64,
     /// The root of the entry's facts.

@@ -23,16 +23,17 @@ mod statement;
 pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
 pub use configuration::{Configuration, Removal, Revision, SignedConfiguration};
 pub use entry::{
-    Charter, Decree, Departure, Entry, Event, Fact, Header, Lessee, Publication, Request, SeatChange,
-    UnreadableEntry, encoded_bytes,
+    ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, Publication,
+    SlotChange, UnreadableEntry, encoded_bytes,
 };
 pub use holding::{Holding, Seal};
-pub use message::{Call, CallId, Hello, Listing, Reply, ToHub, ToSite, Version, Welcome};
+pub use message::{Call, CallId, Hello, Reply, RosterStatus, ToHub, ToSite, Version, Welcome};
 pub use model::{
-    Contribution, Course, Courses, Keep, Layout, Manifest, Part, Purge, Recipe, Retirement, ShardHead,
+    Contribution, Keep, Layout, Manifest, ModelSpec, Part, Purge, Retirement, ShardHead, TrainingPlan,
+    TrainingPlans,
 };
-pub use names::{Digest, MalformedName, MalformedSite, Millis, Position, SiteId, Token};
+pub use names::{Digest, LogIndex, MalformedName, MalformedSite, Millis, Pseudonym, SiteId};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
 pub use receipt::{Receipt, ReceiptKey};
-pub use state::{Erasure, Erasures, Member, Seat, State};
-pub use statement::{Attestation, Attested, Commitment, Presence, SignedHead, Signer, Work};
+pub use state::{Erasure, Erasures, Member, Slot, State};
+pub use statement::{Attestation, Attested, Commitment, RosterSignature, SignedHead, Signer, Work};

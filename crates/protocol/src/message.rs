@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
 use crate::{
-    Admitted, Answer, Application, Attestation, Commitment, Contribution, Decree, Denial, Digest,
-    ErasureStatus, Lessee, Millis, Part, Position, Presence, Query, Receipt, Seal, SignedConfiguration,
-    SignedHead, SiteId, Token,
+    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Contribution, Denial, Digest,
+    ErasureStatus, Incarnation, LogIndex, Millis, Part, Pseudonym, Query, Receipt, RosterSignature, Seal,
+    SignedConfiguration, SignedHead, SiteId,
 };
 
 /// Matches a reply to its call.
@@ -25,13 +25,13 @@ pub enum ToHub {
     Ping,
     /// Asks for a lease, at this time on the site's clock.
     Ask { asked_at: Millis },
-    /// A contribution that owes nothing to the site's duties up to `applied`.
-    Offer { applied: Position, contribution: Arc<Contribution> },
-    /// The site has checked this head, and left every version before its floor.
+    /// A contribution that owes nothing to the site's pending erasures up to `applied`.
+    Offer { applied: LogIndex, contribution: Arc<Contribution> },
+    /// The site has checked this head, and left every version before its low watermark.
     Cosign(SignedHead),
-    /// Answers [`ToSite::Roll`].
-    Present(Presence),
-    /// Duties done.
+    /// Answers [`ToSite::SignRoster`].
+    RosterSignature(RosterSignature),
+    /// Pending erasures done.
     Attest(Attestation),
     /// Something that wants a [`Reply`].
     Call(CallId, Call),
@@ -51,12 +51,14 @@ impl ToHub {
         match self {
             Self::Hello(hello) => hello.is_authentic(hubs, origin),
             Self::Cosign(head) => head.is_by(key, origin),
-            Self::Present(presence) => presence.is_by(site, key, origin),
+            Self::RosterSignature(roster_signature) => roster_signature.is_by(site, key, origin),
             Self::Attest(attestation) => attestation.is_by(site, key, origin),
             Self::Call(_, Call::Enrol { commitment, .. } | Call::RestoreRoster { commitment, .. }) => {
                 commitment.is_by(site, key, origin)
             }
-            Self::Call(_, Call::Govern(Decree::Invite(invitation))) => invitation.is_by(key, origin),
+            Self::Call(_, Call::Reconfigure(ConfigChange::Invite(invitation))) => {
+                invitation.is_by(key, origin)
+            }
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Offer { .. } | Self::Call(..) => true,
@@ -68,7 +70,7 @@ impl ToHub {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
     /// Who it is.
-    pub lessee: Lessee,
+    pub incarnation: Incarnation,
     /// The newest head that it remembers. If the ledger lacks that head, the ledger was rolled back.
     pub head: Option<SignedHead>,
     /// The newest configuration that it remembers.
@@ -90,19 +92,19 @@ impl Hello {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Call {
     /// Accepts requests.
-    Erase(Vec<Token>),
-    /// Adds all of `tokens` to the roster, whose root then is the committed one, or adds none.
-    Enrol { tokens: Vec<Token>, commitment: Commitment },
+    Erase(Vec<Pseudonym>),
+    /// Adds all of `pseudonyms` to the roster, whose root then is the committed one, or adds none.
+    Enrol { pseudonyms: Vec<Pseudonym>, commitment: Commitment },
     /// Records what the site holds.
-    Confirm(Vec<(Token, Seal)>),
+    Confirm(Vec<(Pseudonym, Seal)>),
     /// Asks a question.
     Query(Query),
     /// Gives an operator's order.
-    Govern(Decree),
+    Reconfigure(ConfigChange),
     /// Puts back requests that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them wait for it anew.
-    RestoreRoster { tokens: Vec<Token>, commitment: Commitment },
+    RestoreRoster { pseudonyms: Vec<Pseudonym>, commitment: Commitment },
     /// Says that the ledger has all that the site remembers, and lets a halt end without the `excused` sites.
     Vouch { excused: Vec<SiteId> },
 }
@@ -115,7 +117,7 @@ pub enum Reply {
     /// The requests are in the ledger, in the order asked.
     Accepted(Vec<ErasureStatus>),
     /// Nothing was enrolled, because these patients are erased.
-    Erased(Vec<Token>),
+    Erased(Vec<Pseudonym>),
     /// The answer to a query.
     Answer(Answer),
     /// It may or may not be done, for this reason, and is safe to try again.
@@ -138,26 +140,26 @@ pub enum ToSite {
     Diverged,
     /// The ledger has grown; `proof` shows that it extends the head last sent.
     Head { head: SignedHead, proof: Vec<Hash> },
-    /// Versions from `floor` on may be served for one lease, counted from the asking.
-    Grant { asked_at: Millis, floor: Position, hubs_voting: u32 },
-    /// Erasures at this position name the site as a holder.
-    Duty { position: Position, requests: Vec<Receipt> },
+    /// Versions from `watermark` on may be served for one lease, counted from the asking.
+    Grant { asked_at: Millis, watermark: LogIndex, hubs_voting: u32 },
+    /// Erasures at this log index name the site as a holder.
+    Erase { log_index: LogIndex, requests: Vec<Receipt> },
     /// Requests for the site to keep: those that it has just asked for; those of a hospital that was just removed,
     /// which may be switched off for good; or, ahead of a welcome, those that it may have missed or forgotten.
     Receipts(Vec<Receipt>),
     /// The ledger has the site's attestation for these.
-    Attested(Vec<Token>),
+    Attested(Vec<Pseudonym>),
     /// The newest version, and the name of this site's contribution to it.
     Version { version: Version, yours: Option<Digest> },
     /// Asks the site to sign the head last sent, together with its roster.
-    Roll,
+    SignRoster,
     /// An operator has changed the membership, or what is trained.
     Configured(Arc<SignedConfiguration>),
     /// The site's contribution was refused, for this reason.
     Rejected(String),
     /// The outcome of a call.
     Reply(CallId, Reply),
-    /// An operator has removed the site. It gets duties, and nothing else.
+    /// An operator has removed the site. It gets pending erasures, and nothing else.
     Removed,
     /// The outcome of an application, after which the link closes.
     Decision(Result<Admitted, Denial>),
@@ -194,15 +196,15 @@ pub struct Welcome {
     pub lease_ms: Millis,
     /// Who belongs, and what to train.
     pub configuration: Arc<SignedConfiguration>,
-    /// The position of the site's last duty.
-    pub last_duty: Position,
-    /// Every token that the site has ever enrolled.
-    pub roster: Vec<(Token, Listing)>,
+    /// The log index of the site's last pending erasure.
+    pub last_erasure: LogIndex,
+    /// Every pseudonym that the site has ever enrolled.
+    pub roster: Vec<(Pseudonym, RosterStatus)>,
 }
 
-/// Where one token of a roster stands.
+/// Where one pseudonym of a roster stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Listing {
+pub enum RosterStatus {
     /// The site may hold the patient, and last confirmed this.
     Held(Option<Seal>),
     /// The patient is erased, and the site has yet to attest.
@@ -214,12 +216,12 @@ pub enum Listing {
 /// A merged model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Version {
-    /// Where it was published. Names can recur, so only positions are ever compared.
-    pub position: Position,
+    /// Where it was published. Names can recur, so only log indexes are ever compared.
+    pub log_index: LogIndex,
     /// The hash of the contributions in it.
     pub name: Digest,
-    /// The name of their recipe.
-    pub recipe: Digest,
+    /// The name of their model spec.
+    pub spec: Digest,
     /// Shards in service.
     pub shards_serving: u32,
     /// Shards of all sites, withdrawn ones too.

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, SiteId, Token};
+use crate::{Digest, Pseudonym, SiteId};
 
 /// Everything, besides records, that decides what a federation learns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recipe {
+pub struct ModelSpec {
     /// The learner's name.
     pub learner: String,
     /// The root of all randomness in training.
@@ -18,8 +18,8 @@ pub struct Recipe {
     pub settings: String,
 }
 
-impl Recipe {
-    /// Names the recipe by its content.
+impl ModelSpec {
+    /// Names the model spec by its content.
     pub fn name(&self) -> Digest {
         let Self { learner, seed, features, settings } = self;
         let fields = [learner.as_bytes(), &seed.to_le_bytes(), features.as_bytes(), settings.as_bytes()];
@@ -50,22 +50,22 @@ impl Layout {
     }
 }
 
-/// A recipe that the federation trains.
+/// A model spec that the federation trains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Course {
+pub struct TrainingPlan {
     /// What to learn.
-    pub recipe: Recipe,
+    pub spec: ModelSpec,
     /// The layout for sites that have not chosen their own.
     pub layout: Layout,
 }
 
 /// What every site trains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Courses {
+pub struct TrainingPlans {
     /// The one whose contributions are merged and served.
-    pub serving: Course,
+    pub serving: TrainingPlan,
     /// One that trains beside it, under the same erasures, until an operator switches to it.
-    pub candidate: Option<Course>,
+    pub candidate: Option<TrainingPlan>,
 }
 
 /// Which of a shard's checkpoints are kept. Either way the last one has the same name and bytes.
@@ -115,8 +115,8 @@ pub struct ShardHead {
 /// The public description of a contribution.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The name of the recipe that trained it.
-    pub recipe: Digest,
+    /// The name of the model spec that trained it.
+    pub spec: Digest,
     /// One head for each of the site's shards, in order.
     pub shards: Vec<ShardHead>,
     /// Records behind those heads.
@@ -155,15 +155,15 @@ impl Contribution {
             heads.extend(head.checkpoint.0);
         }
         let parts: Vec<u8> = self.parts.iter().flat_map(|part| part.digest.0).collect();
-        Digest::of("tamsin contribution 1", &[&site.0.to_le_bytes(), &self.manifest.recipe.0, &heads, &parts])
+        Digest::of("tamsin contribution 1", &[&site.0.to_le_bytes(), &self.manifest.spec.0, &heads, &parts])
     }
 }
 
 /// The checkpoints that an erasure cost one shard of one lineage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retirement {
-    /// The name of the lineage's recipe.
-    pub recipe: Digest,
+    /// The name of the lineage's model spec.
+    pub spec: Digest,
     /// The lineage's layout.
     pub layout: Layout,
     /// Which shard.
@@ -178,7 +178,7 @@ pub struct Retirement {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
     /// The patients, who shared the work below.
-    pub tokens: Vec<Token>,
+    pub pseudonyms: Vec<Pseudonym>,
     /// One for each lineage that had seen them.
     pub retirements: Vec<Retirement>,
 }

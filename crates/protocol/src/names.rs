@@ -65,7 +65,7 @@ macro_rules! hex_name {
 
 hex_name! {
     /// A keyed hash of a patient id, and the id of that patient's erasure. Only sites hold the key.
-    Token, 16
+    Pseudonym, 16
 }
 
 hex_name! {
@@ -108,7 +108,7 @@ impl FromStr for SiteId {
 }
 
 /// An entry's place in the ledger, counted from 1. Zero comes before everything.
-pub type Position = u64;
+pub type LogIndex = u64;
 
 /// A reading of a node's own steady clock. Readings of different nodes are never compared.
 pub type Millis = u64;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
-use crate::{Courses, Digest, Manifest, Millis, Position, SiteId, Token};
+use crate::{Digest, LogIndex, Manifest, Millis, Pseudonym, SiteId, TrainingPlans};
 
 /// How far an erasure has come. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub enum Stage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErasureStatus {
     /// The patient, and the erasure's id.
-    pub token: Token,
+    pub pseudonym: Pseudonym,
     /// How far it has come.
     pub stage: Stage,
     /// The sites that may hold the patient, and have not attested.
@@ -43,7 +43,7 @@ pub struct ErasureStatus {
 /// How far a site has come with a candidate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The name of the candidate's recipe.
+    /// The name of the candidate's model spec.
     pub candidate: Digest,
     /// Whether every shard has been trained to the end.
     pub ready: bool,
@@ -55,7 +55,7 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changeover {
     /// What serves, and the candidate.
-    pub courses: Courses,
+    pub plans: TrainingPlans,
     /// While there is a candidate, each site and what it has lately said of it.
     pub sites: Vec<(SiteId, Option<Progress>)>,
 }
@@ -66,7 +66,7 @@ pub enum Query {
     /// The status of some erasures.
     Erasures {
         /// Which ones.
-        tokens: Vec<Token>,
+        pseudonyms: Vec<Pseudonym>,
         /// Holds the answer until all have reached this stage, or for this long.
         wait: Option<(Stage, Millis)>,
     },
@@ -112,11 +112,11 @@ pub enum Query {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Wanted {
     /// The evidence that an erasure is complete.
-    Certificate(Token),
+    Certificate(Pseudonym),
     /// Text: the cosigned head, with the proof that it extends the head of size `since`.
     Head { since: Option<u64> },
     /// Text: the proof that this entry's header is under the cosigned head.
-    Entry(Position),
+    Entry(LogIndex),
     /// Text: the keys with which sites cosign.
     Keys,
     /// The signed extract of what the asking site has committed to, and its annex.
@@ -126,7 +126,7 @@ pub enum Wanted {
 /// The answer to the [`Query`] of the same name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
-    /// In the order asked; nothing for a token that nobody asked to erase.
+    /// In the order asked; nothing for a pseudonym that nobody asked to erase.
     Erasures(Vec<Option<ErasureStatus>>),
     /// In order of site.
     Version(Vec<(SiteId, Digest)>),

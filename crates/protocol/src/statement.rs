@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
 
 use crate::entry::{encode, encoded_bytes};
-use crate::{Digest, Purge, Retirement, SiteId, Token};
+use crate::{Digest, Pseudonym, Purge, Retirement, SiteId};
 
 /// A node's identity key.
 pub type Signer = Box<dyn ed25519_dalek::Signer<Signature> + Send + Sync>;
@@ -32,7 +32,7 @@ impl SignedHead {
     }
 }
 
-/// A site's word on every token that it has ever enrolled.
+/// A site's word on every pseudonym that it has ever enrolled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commitment {
     /// The root of its roster.
@@ -63,21 +63,21 @@ impl Commitment {
     }
 
     fn renewal(root: Hash, head: Head, site: SiteId, origin: &str) -> Vec<u8> {
-        encode(&("tamsin presence 1", origin, site, head, root))
+        encode(&("tamsin roster_signature 1", origin, site, head, root))
     }
 }
 
-/// A site's answer to a roll call.
+/// A site's answer to a roster snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Presence {
+pub struct RosterSignature {
     /// The head that was called.
     pub cosigned: SignedHead,
     /// The site's roster, renewed for that head.
     pub roster: Commitment,
 }
 
-impl Presence {
-    /// Answers the roll call at `head`, for the roster with this root.
+impl RosterSignature {
+    /// Answers the roster snapshot at `head`, for the roster with this root.
     pub fn sign(head: Head, root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
         let signature = signer.sign(&Commitment::renewal(root, head, site, origin));
         Self { cosigned: SignedHead::sign(head, origin, signer), roster: Commitment { root, signature } }
@@ -107,7 +107,7 @@ pub struct Attestation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attested {
     /// The patients.
-    pub tokens: Vec<Token>,
+    pub pseudonyms: Vec<Pseudonym>,
     /// What was done.
     pub work: Work,
 }
@@ -144,15 +144,15 @@ impl Attestation {
     pub fn batches(purges: Vec<Purge>) -> Vec<Vec<Attested>> {
         // A purge's list and its patients each get a share, so that any purge fits a batch.
         const LIST_BYTES_MAX: usize = Attestation::BYTES_MAX / 2;
-        const TOKENS_MAX: usize = Attestation::BYTES_MAX / 4 / size_of::<Token>();
+        const PSEUDONYMS_MAX: usize = Attestation::BYTES_MAX / 4 / size_of::<Pseudonym>();
         let (mut batches, mut room) = (Vec::<Vec<Attested>>::new(), 0);
-        for Purge { tokens, retirements } in purges {
+        for Purge { pseudonyms, retirements } in purges {
             let mut work = Work::Listed(retirements);
             if encoded_bytes(&work) > LIST_BYTES_MAX {
                 work.abridge();
             }
-            for tokens in tokens.chunks(TOKENS_MAX) {
-                let purge = Attested { tokens: tokens.to_vec(), work: work.clone() };
+            for pseudonyms in pseudonyms.chunks(PSEUDONYMS_MAX) {
+                let purge = Attested { pseudonyms: pseudonyms.to_vec(), work: work.clone() };
                 let bytes = encoded_bytes(&purge);
                 if bytes > room {
                     batches.push(Vec::new());
@@ -180,8 +180,8 @@ impl Attestation {
     }
 
     /// The patients, in the order of the tree's leaves.
-    pub fn tokens(&self) -> impl Iterator<Item = Token> {
-        self.purges.iter().flat_map(|purge| purge.tokens.iter().copied())
+    pub fn pseudonyms(&self) -> impl Iterator<Item = Pseudonym> {
+        self.purges.iter().flat_map(|purge| purge.pseudonyms.iter().copied())
     }
 
     /// One leaf for each patient.
@@ -190,14 +190,14 @@ impl Attestation {
             .iter()
             .flat_map(|purge| {
                 let work = purge.work.digest();
-                purge.tokens.iter().map(move |&token| Self::leaf(token, work))
+                purge.pseudonyms.iter().map(move |&pseudonym| Self::leaf(pseudonym, work))
             })
             .collect()
     }
 
     /// The leaf that ties a patient to the digest of the work.
-    pub fn leaf(token: Token, work: Digest) -> Hash {
-        leaf_hash(&encode(&(token, work)))
+    pub fn leaf(pseudonym: Pseudonym, work: Digest) -> Hash {
+        leaf_hash(&encode(&(pseudonym, work)))
     }
 
     /// The bytes that the site signs.

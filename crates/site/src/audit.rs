@@ -48,7 +48,7 @@ impl Site {
         let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
         let after = self.status().await?;
         let layout =
-            after.workshop.layout.ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
+            after.engine.layout.ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
         if pause_loads {
             *pause = Some((nonce, closed));
             let gate = Arc::clone(&self.loads);

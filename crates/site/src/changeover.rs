@@ -11,7 +11,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 pub(crate) async fn report_progress(site: Site) {
     loop {
         tokio::time::sleep(REPORT_EVERY).await;
-        let status = site.workshop.status();
+        let status = site.engine.status();
         if let Some(candidate) = status.candidate {
             let progress = Progress { candidate, ready: status.candidate_ready, trouble: status.trouble };
             // A report that is lost is followed by another.

@@ -8,18 +8,18 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use tamsin_learn::Learner;
-use tamsin_lineage::{Report, Workshop};
 use tamsin_node::clock;
-use tamsin_protocol::site::{Disk, Errand, Note, Outcome, Output, Site, Trouble};
+use tamsin_protocol::site::{ClientRequest, Disk, Note, Outcome, Output, Site, Trouble};
 use tamsin_protocol::{
-    CallId, Course, Courses, Digest, Holding, Layout, Position, Receipt, Reply, SignedHead, ToHub, ToSite,
-    Token,
+    CallId, Digest, Holding, Layout, LogIndex, Pseudonym, Receipt, Reply, SignedHead, ToHub, ToSite,
+    TrainingPlan, TrainingPlans,
 };
+use tamsin_unlearn::{Engine, Report};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::journal::{self, Journal};
 use crate::links::LinkId;
+use crate::recovery_log::{self, RecoveryLog};
 use crate::serving::Installer;
 
 /// The rules hear of the passing of time at least this often.
@@ -32,32 +32,32 @@ pub(crate) enum Input {
     Greeted(LinkId, u8, mpsc::Sender<ToHub>),
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),
-    Errand(Errand, Waiter),
+    ClientRequest(ClientRequest, Waiter),
     Recalled(LinkId, Vec<Receipt>),
     Report(Report),
-    Released(Position),
+    Released(LogIndex),
     Layout(Option<Layout>),
     With(Box<dyn FnOnce(&mut Site) + Send>),
 }
 
-/// For the journal's thread, which takes them in order.
-enum Chore {
+/// For the recovery log's thread, which takes them in order.
+enum LogTask {
     Save { head: Box<SignedHead>, notes: Vec<Note>, then: Option<(Waiter, Outcome)> },
     Recall(LinkId),
 }
 
 /// What the rules read from the disk.
 struct SiteDisk {
-    workshop: Arc<Workshop>,
+    engine: Arc<Engine>,
 }
 
 impl Disk for SiteDisk {
-    fn holdings(&self) -> Vec<(Token, Holding)> {
-        self.workshop.holdings()
+    fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
+        self.engine.holdings()
     }
 
-    fn holding(&self, token: Token) -> Option<Holding> {
-        self.workshop.holding(token)
+    fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
+        self.engine.holding(pseudonym)
     }
 }
 
@@ -65,17 +65,17 @@ pub(crate) struct Driver {
     rules: Site,
     disk: SiteDisk,
     installer: Installer,
-    chores: std::sync::mpsc::Sender<Chore>,
+    log_tasks: std::sync::mpsc::Sender<LogTask>,
     data_dir: PathBuf,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
     last_leader: Arc<AtomicU8>,
     waiters: HashMap<CallId, Waiter>,
-    /// The site's own choice, which overrules that of any course.
+    /// The site's own choice, which overrules that of any training plan.
     layout: Option<Layout>,
-    courses: Option<Courses>,
+    plans: Option<TrainingPlans>,
     learners: HashMap<Digest, Arc<dyn Learner>>,
     /// Of the newest version.
-    installed_recipe: Digest,
+    installed_spec: Digest,
     /// Where the site keeps the commands that start workers.
     folder: PathBuf,
     logged_trouble: Option<Trouble>,
@@ -85,30 +85,30 @@ impl Driver {
     pub(crate) fn start(
         site: &crate::Site,
         rules: Site,
-        journal: Journal,
+        recovery_log: RecoveryLog,
         inbox: mpsc::UnboundedReceiver<Input>,
     ) -> io::Result<()> {
-        let (chores, queue) = std::sync::mpsc::channel();
+        let (log_tasks, queue) = std::sync::mpsc::channel();
         let driver = Self {
             rules,
-            disk: SiteDisk { workshop: Arc::clone(&site.workshop) },
+            disk: SiteDisk { engine: Arc::clone(&site.engine) },
             installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
-            chores,
+            log_tasks,
             data_dir: site.config.data_dir.clone(),
             leader: None,
             last_leader: Arc::clone(&site.last_leader),
             waiters: HashMap::new(),
             layout: site.config.layout,
-            courses: None,
+            plans: None,
             learners: HashMap::new(),
-            installed_recipe: Digest::default(),
+            installed_spec: Digest::default(),
             folder: site.config.folder.clone(),
             logged_trouble: None,
         };
         let inputs = site.inputs.clone();
         std::thread::Builder::new()
-            .name("journal".into())
-            .spawn(move || keep_journal(journal, &queue, &inputs))?;
+            .name("recovery_log".into())
+            .spawn(move || keep_recovery_log(recovery_log, &queue, &inputs))?;
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new()
             .name("driver".into())
@@ -147,16 +147,16 @@ impl Driver {
             Input::Disconnected(link) if Some(link) == leader => self.hang_up(),
             Input::Recalled(link, requests) if Some(link) == leader => self.rules.recalled(requests),
             Input::Message(..) | Input::Disconnected(_) | Input::Recalled(..) => {}
-            Input::Errand(errand, waiter) => {
-                _ = self.waiters.insert(self.rules.submit(clock::now(), errand), waiter)
+            Input::ClientRequest(request, waiter) => {
+                _ = self.waiters.insert(self.rules.submit(clock::now(), request), waiter)
             }
-            Input::Report(Report::Contribution { order, contribution }) => {
-                self.rules.contributed(order, contribution)
+            Input::Report(Report::Contribution { batch, contribution }) => {
+                self.rules.contributed(batch, contribution)
             }
             Input::Report(Report::CaughtUp) => self.rules.caught_up(),
             Input::Report(Report::Purged(purges)) => self.rules.purged(purges),
-            Input::Report(Report::Damaged(tokens)) => self.rules.damaged(tokens),
-            Input::Released(position) => self.rules.released(position),
+            Input::Report(Report::Damaged(pseudonyms)) => self.rules.damaged(pseudonyms),
+            Input::Released(log_index) => self.rules.released(log_index),
             Input::Layout(layout) => {
                 self.layout = layout;
                 self.follow();
@@ -179,26 +179,26 @@ impl Driver {
                 }
                 Output::Save { head, notes, then } => {
                     let then = then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
-                    _ = self.chores.send(Chore::Save { head: Box::new(head), notes, then });
+                    _ = self.log_tasks.send(LogTask::Save { head: Box::new(head), notes, then });
                 }
                 Output::Recall => {
-                    self.leader.iter().for_each(|&(link, _)| _ = self.chores.send(Chore::Recall(link)))
+                    self.leader.iter().for_each(|&(link, _)| _ = self.log_tasks.send(LogTask::Recall(link)))
                 }
-                Output::Remember(configuration) => self.remember(journal::CONFIGURATION, &configuration),
-                Output::RememberLosses(losses) => self.remember(journal::LOSSES, &losses),
-                Output::Follow(courses) => {
-                    self.courses = Some(courses);
+                Output::Remember(configuration) => self.remember(recovery_log::CONFIGURATION, &configuration),
+                Output::RememberLosses(losses) => self.remember(recovery_log::LOSSES, &losses),
+                Output::Follow(plans) => {
+                    self.plans = Some(plans);
                     self.follow();
                 }
-                Output::Erase { order, tokens } => self.disk.workshop.erase(order, tokens),
-                Output::Attested(tokens) => self.disk.workshop.attested(&tokens),
-                Output::Install { version, floor, until } => {
-                    let learner = self.learners.get(&version.recipe).cloned();
-                    self.installed_recipe = version.recipe;
+                Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
+                Output::Attested(pseudonyms) => self.disk.engine.attested(&pseudonyms),
+                Output::Install { version, watermark, until } => {
+                    let learner = self.learners.get(&version.spec).cloned();
+                    self.installed_spec = version.spec;
                     self.forget_learners();
-                    self.installer.install(version, learner, floor, until);
+                    self.installer.install(version, learner, watermark, until);
                 }
-                Output::Extend { floor, until } => self.installer.extend(floor, until),
+                Output::Extend { watermark, until } => self.installer.extend(watermark, until),
                 Output::Withdraw => self.installer.withdraw(),
             }
         }
@@ -206,8 +206,8 @@ impl Driver {
 
     /// This waits for the disk on the driver's thread, but only when an operator or a fault has changed something.
     fn remember(&self, name: &str, value: &impl serde::Serialize) {
-        if let Err(error) = journal::write_whole(&self.data_dir, name, value) {
-            tracing::error!(%error, "cannot save the journal's {name}; restart the site to try again");
+        if let Err(error) = recovery_log::write_whole(&self.data_dir, name, value) {
+            tracing::error!(%error, "cannot save the recovery log's {name}; restart the site to try again");
         }
     }
 
@@ -217,59 +217,63 @@ impl Driver {
     }
 
     fn follow(&mut self) {
-        let Some(Courses { serving, candidate }) = self.courses.clone() else { return };
+        let Some(TrainingPlans { serving, candidate }) = self.plans.clone() else { return };
         if let Some(serving) = self.prepare(serving) {
             let candidate = candidate.and_then(|candidate| self.prepare(candidate));
-            self.disk.workshop.follow(serving, candidate);
+            self.disk.engine.follow(serving, candidate);
         }
         self.forget_learners();
     }
 
-    /// Lets go of old learners, and so of their workers. The newest version may still be of an old recipe.
+    /// Lets go of old learners, and so of their workers. The newest version may still be of an old model spec.
     fn forget_learners(&mut self) {
-        let Some(Courses { serving, candidate }) = self.courses.as_ref().filter(|_| self.learners.len() > 1)
+        let Some(TrainingPlans { serving, candidate }) =
+            self.plans.as_ref().filter(|_| self.learners.len() > 1)
         else {
             return;
         };
-        let wanted: Vec<_> = candidate.iter().chain([serving]).map(|course| course.recipe.name()).collect();
-        self.learners.retain(|name, _| *name == self.installed_recipe || wanted.contains(name));
+        let wanted: Vec<_> = candidate.iter().chain([serving]).map(|plan| plan.spec.name()).collect();
+        self.learners.retain(|name, _| *name == self.installed_spec || wanted.contains(name));
     }
 
-    fn prepare(&mut self, Course { recipe, layout }: Course) -> Option<tamsin_lineage::Course> {
-        let name = recipe.name();
+    fn prepare(
+        &mut self,
+        TrainingPlan { spec, layout }: TrainingPlan,
+    ) -> Option<tamsin_unlearn::TrainingPlan> {
+        let name = spec.name();
         let learner = match self.learners.get(&name) {
             Some(learner) => Arc::clone(learner),
-            None => tamsin_worker::learner(&recipe, Some(&self.folder))
+            None => tamsin_worker::learner(&spec, Some(&self.folder))
                 .inspect_err(
                     |error| tracing::error!(%error, "this site cannot build the federation's learner"),
                 )
                 .ok()?,
         };
         self.learners.insert(name, Arc::clone(&learner));
-        Some(tamsin_lineage::Course { recipe, learner, layout: self.layout.unwrap_or(layout) })
+        Some(tamsin_unlearn::TrainingPlan { spec, learner, layout: self.layout.unwrap_or(layout) })
     }
 }
 
 /// Saves all that is waiting with one write, and only then lets the clients hear.
-fn keep_journal(
-    mut journal: Journal,
-    queue: &std::sync::mpsc::Receiver<Chore>,
+fn keep_recovery_log(
+    mut recovery_log: RecoveryLog,
+    queue: &std::sync::mpsc::Receiver<LogTask>,
     inputs: &mpsc::UnboundedSender<Input>,
 ) {
     while let Ok(first) = queue.recv() {
         let (mut newest, mut batch, mut waiters, mut recall) = (None, Vec::new(), Vec::new(), None);
-        for chore in [first].into_iter().chain(queue.try_iter()) {
-            match chore {
-                Chore::Save { head, notes, then } => {
+        for task in [first].into_iter().chain(queue.try_iter()) {
+            match task {
+                LogTask::Save { head, notes, then } => {
                     newest = Some(*head);
                     batch.extend(notes);
                     waiters.extend(then);
                 }
-                Chore::Recall(link) => recall = Some(link),
+                LogTask::Recall(link) => recall = Some(link),
             }
         }
-        let saved = newest.map_or(Ok(()), |head| journal.save(head, &batch, !waiters.is_empty()));
-        let failure = saved.err().map(|error| format!("this site cannot write its journal: {error}"));
+        let saved = newest.map_or(Ok(()), |head| recovery_log.save(head, &batch, !waiters.is_empty()));
+        let failure = saved.err().map(|error| format!("this site cannot write its recovery log: {error}"));
         failure.iter().for_each(|failure| tracing::error!("{failure}"));
         for (waiter, outcome) in waiters {
             _ = waiter
@@ -277,7 +281,8 @@ fn keep_journal(
         }
         if let Some(link) = recall {
             // To go on would be to vouch for a ledger that may lack them.
-            let requests = journal.requests().expect("a site that cannot read its journal must stop");
+            let requests =
+                recovery_log.requests().expect("a site that cannot read its recovery log must stop");
             _ = inputs.send(Input::Recalled(link, requests));
         }
     }

@@ -58,8 +58,8 @@ impl From<Answer> for Error {
     }
 }
 
-impl From<tamsin_lineage::Error> for Error {
-    fn from(error: tamsin_lineage::Error) -> Self {
+impl From<tamsin_unlearn::Error> for Error {
+    fn from(error: tamsin_unlearn::Error) -> Self {
         Self::unavailable(error.to_string())
     }
 }
@@ -69,10 +69,10 @@ impl From<tamsin_lineage::Error> for Error {
 pub enum StartError {
     /// Its records cannot be opened.
     #[error(transparent)]
-    Records(#[from] tamsin_lineage::Error),
-    /// Its journal cannot be opened.
+    Records(#[from] tamsin_unlearn::Error),
+    /// Its recovery log cannot be opened.
     #[error("cannot use {0}: {1}")]
-    Journal(PathBuf, io::Error),
+    RecoveryLog(PathBuf, io::Error),
     /// The system refused it a thread.
     #[error("cannot start a thread: {0}")]
     Thread(#[from] io::Error),

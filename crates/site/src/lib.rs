@@ -1,18 +1,18 @@
 //! The site daemon: thin I/O around [`tamsin_protocol::site`].
 //!
-//! One thread, the `driver`, owns the rules. Around it, `links` talks to the hubs, `journal` saves
-//! requests, the [`Workshop`] keeps records and trains, and `serving` holds the model. A prediction
+//! One thread, the `driver`, owns the rules. Around it, `links` talks to the hubs, `recovery_log` saves
+//! requests, the [`Engine`] keeps records and trains, and `serving` holds the model. A prediction
 //! touches only the last of these, and takes no lock.
 
 mod audit;
 mod changeover;
 mod driver;
 mod error;
-mod journal;
 mod layout;
 mod links;
 mod proofs;
 mod records;
+mod recovery_log;
 mod serving;
 mod status;
 
@@ -22,25 +22,27 @@ use std::time::Duration;
 
 use driver::{Driver, Input};
 pub use error::{Error, StartError};
-use journal::Journal;
-pub use records::Loaded;
+pub use records::LoadCounts;
+use recovery_log::RecoveryLog;
 use serving::Serving;
 pub use serving::{Impatience, Served};
 pub use status::Status;
 use tamsin_learn::Model;
-use tamsin_lineage::{Placement, Workshop};
 use tamsin_node::SiteConfig;
-use tamsin_protocol::hub::CALL_TOKENS_MAX;
-use tamsin_protocol::site::{self as rules, Errand, Outcome};
-use tamsin_protocol::{Answer, Decree, ErasureStatus, Lessee, Query, Reply, SiteId, Stage, Token};
+use tamsin_protocol::hub::CALL_PATIENTS_MAX;
+use tamsin_protocol::site::{self as rules, ClientRequest, Outcome};
+use tamsin_protocol::{
+    Answer, ConfigChange, ErasureStatus, Incarnation, Pseudonym, Query, Reply, SiteId, Stage,
+};
 use tamsin_records::PatientId;
+use tamsin_unlearn::{Engine, Placement};
 use tokio::sync::{mpsc, oneshot};
 
 /// A running site.
 #[derive(Clone)]
 pub struct Site {
     config: Arc<SiteConfig>,
-    workshop: Arc<Workshop>,
+    engine: Arc<Engine>,
     serving: Arc<Serving>,
     /// The number of the hub that last said that it leads.
     last_leader: Arc<AtomicU8>,
@@ -54,12 +56,11 @@ impl Site {
     pub fn start(config: SiteConfig) -> Result<Self, StartError> {
         let (inputs, inbox) = mpsc::unbounded_channel();
         let reports = inputs.clone();
-        let workshop = Workshop::open(workshop_settings(&config), move |report| {
-            _ = reports.send(Input::Report(report))
-        })?;
-        let (journal, memory) = Journal::open(&config.data_dir)?;
+        let engine =
+            Engine::open(engine_settings(&config), move |report| _ = reports.send(Input::Report(report)))?;
+        let (recovery_log, memory) = RecoveryLog::open(&config.data_dir)?;
         let settings = rules::Settings {
-            lessee: Lessee { site: config.id, run: getrandom::u64().map_err(StartError::Random)? },
+            incarnation: Incarnation { site: config.id, run: getrandom::u64().map_err(StartError::Random)? },
             origin: config.trust.origin.clone(),
             signer: Box::new(config.signing_key.clone()),
             secret: config.secret,
@@ -68,17 +69,17 @@ impl Site {
         let serving = Arc::new(Serving::new(config.min_serving_share));
         let site = Self {
             config: Arc::new(config),
-            workshop: Arc::new(workshop),
+            engine: Arc::new(engine),
             serving,
             last_leader: Arc::default(),
             loads: Arc::default(),
             inputs,
         };
-        Driver::start(&site, rules::Site::new(settings, memory), journal, inbox)?;
+        Driver::start(&site, rules::Site::new(settings, memory), recovery_log, inbox)?;
         links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));
-        tokio::spawn(records::scrub(Arc::clone(&site.workshop)));
+        tokio::spawn(records::scrub(Arc::clone(&site.engine)));
         Ok(site)
     }
 
@@ -88,8 +89,8 @@ impl Site {
     }
 
     /// The site's records and checkpoints.
-    pub fn workshop(&self) -> &Workshop {
-        &self.workshop
+    pub fn engine(&self) -> &Engine {
+        &self.engine
     }
 
     /// Runs `ask` on the model. It yields nothing without a live lease.
@@ -112,9 +113,11 @@ impl Site {
         ids: &[PatientId],
         wait: Option<(Stage, Duration)>,
     ) -> Result<Vec<ErasureStatus>, Error> {
-        let tokens = self.tokens(ids);
-        let accepted = match self.call(Errand::Erase(tokens.clone())).await? {
-            Reply::Accepted(statuses) if statuses.iter().map(|status| &status.token).eq(&tokens) => statuses,
+        let pseudonyms = self.pseudonyms(ids);
+        let accepted = match self.call(ClientRequest::Erase(pseudonyms.clone())).await? {
+            Reply::Accepted(statuses) if statuses.iter().map(|status| &status.pseudonym).eq(&pseudonyms) => {
+                statuses
+            }
             other => return Err(other.into()),
         };
         let Some((stage, limit)) =
@@ -123,24 +126,24 @@ impl Site {
             return Ok(accepted);
         };
         // The requests are durable whatever happens now, so a failed wait must not look like a refusal.
-        let waiting = self.statuses(tokens, Some((stage, limit.as_millis() as u64)));
+        let waiting = self.statuses(pseudonyms, Some((stage, limit.as_millis() as u64)));
         let later =
             tokio::time::timeout(limit + Duration::from_millis(500), waiting).await.ok().and_then(Result::ok);
         Ok(later.and_then(|later| later.into_iter().collect()).unwrap_or(accepted))
     }
 
     /// The status of erasures, as of some moment during the call.
-    pub async fn lookup(&self, tokens: Vec<Token>) -> Result<Vec<Option<ErasureStatus>>, Error> {
-        let mut statuses = Vec::with_capacity(tokens.len());
-        for tokens in tokens.chunks(CALL_TOKENS_MAX) {
-            statuses.extend(self.statuses(tokens.to_vec(), None).await?);
+    pub async fn lookup(&self, pseudonyms: Vec<Pseudonym>) -> Result<Vec<Option<ErasureStatus>>, Error> {
+        let mut statuses = Vec::with_capacity(pseudonyms.len());
+        for pseudonyms in pseudonyms.chunks(CALL_PATIENTS_MAX) {
+            statuses.extend(self.statuses(pseudonyms.to_vec(), None).await?);
         }
         Ok(statuses)
     }
 
     /// Asks the leading hub a question.
     pub async fn ask(&self, query: Query) -> Result<Answer, Error> {
-        match self.call(Errand::Query(query)).await? {
+        match self.call(ClientRequest::Query(query)).await? {
             Reply::Answer(Answer::NotFound) => Err(Error::NotFound),
             Reply::Answer(answer) => Ok(answer),
             other => Err(other.into()),
@@ -148,8 +151,8 @@ impl Site {
     }
 
     /// Gives an operator's order to the whole federation.
-    pub async fn govern(&self, decree: Decree) -> Result<(), Error> {
-        self.done(Errand::Govern(decree)).await
+    pub async fn reconfigure(&self, change: ConfigChange) -> Result<(), Error> {
+        self.done(ClientRequest::Reconfigure(change)).await
     }
 
     /// Consents to going on with a ledger that was rolled back, without the `excused` sites.
@@ -159,7 +162,7 @@ impl Site {
 
     /// Where patients are trained; nowhere if this site holds nothing of them.
     pub fn placements(&self, ids: &[PatientId]) -> Vec<Vec<Placement>> {
-        self.workshop.placements(&self.tokens(ids))
+        self.engine.placements(&self.pseudonyms(ids))
     }
 
     /// Refuses until the site has purged whoever was erased while it was away. Before that, its disk may be an
@@ -181,47 +184,47 @@ impl Site {
         result.await.map_err(|_| Error::stopping())
     }
 
-    /// The tokens of patients, which are also the ids of their erasures.
-    pub fn tokens(&self, ids: &[PatientId]) -> Vec<Token> {
-        ids.iter().map(|id| self.config.token_key.token(id)).collect()
+    /// The pseudonyms of patients, which are also the ids of their erasures.
+    pub fn pseudonyms(&self, ids: &[PatientId]) -> Vec<Pseudonym> {
+        ids.iter().map(|id| self.config.pseudonym_key.pseudonym(id)).collect()
     }
 
     async fn statuses(
         &self,
-        tokens: Vec<Token>,
+        pseudonyms: Vec<Pseudonym>,
         wait: Option<(Stage, u64)>,
     ) -> Result<Vec<Option<ErasureStatus>>, Error> {
-        let asked = tokens.len();
-        match self.ask(Query::Erasures { tokens, wait }).await? {
+        let asked = pseudonyms.len();
+        match self.ask(Query::Erasures { pseudonyms, wait }).await? {
             Answer::Erasures(statuses) if statuses.len() == asked => Ok(statuses),
             other => Err(other.into()),
         }
     }
 
-    async fn done(&self, errand: Errand) -> Result<(), Error> {
-        match self.call(errand).await? {
+    async fn done(&self, request: ClientRequest) -> Result<(), Error> {
+        match self.call(request).await? {
             Reply::Done => Ok(()),
             other => Err(other.into()),
         }
     }
 
-    async fn call(&self, errand: Errand) -> Result<Reply, Error> {
-        match self.run(errand).await? {
+    async fn call(&self, request: ClientRequest) -> Result<Reply, Error> {
+        match self.run(request).await? {
             Outcome::Reply(reply) => Ok(reply),
             Outcome::Enrolled(_) => unreachable!("only `store` enrols patients"),
         }
     }
 
-    async fn run(&self, errand: Errand) -> Result<Outcome, Error> {
+    async fn run(&self, request: ClientRequest) -> Result<Outcome, Error> {
         let (reply, outcome) = oneshot::channel();
-        _ = self.inputs.send(Input::Errand(errand, reply));
+        _ = self.inputs.send(Input::ClientRequest(request, reply));
         outcome.await.map_err(|_| Error::stopping())
     }
 }
 
-/// Where and how the workshop of this site works.
-pub fn workshop_settings(config: &SiteConfig) -> tamsin_lineage::Settings {
-    tamsin_lineage::Settings {
+/// Where and how the engine of this site works.
+pub fn engine_settings(config: &SiteConfig) -> tamsin_unlearn::Settings {
+    tamsin_unlearn::Settings {
         dir: config.data_dir.clone(),
         mirror: config.mirror.clone(),
         site: config.id,

@@ -2,18 +2,18 @@
 
 use serde::de::DeserializeOwned;
 use tamsin_proof::{Certificate, Evidence, Explanation, Signed};
-use tamsin_protocol::{Answer, Query, Token, Wanted};
+use tamsin_protocol::{Answer, Pseudonym, Query, Wanted};
 
 use crate::{Error, Site};
 
 impl Site {
     /// Checks the hub's evidence for the erasure `id`, and signs it. This takes a millisecond or more.
     ///
-    /// It verifies only with this site's own answer to the roll call, so its head is one that the site had
+    /// It verifies only with this site's own answer to the roster snapshot, so its head is one that the site had
     /// found to extend all the history it has seen.
     pub fn certify(
         &self,
-        id: Token,
+        id: Pseudonym,
         evidence: Evidence,
     ) -> Result<(Signed<Certificate>, Explanation), Error> {
         if evidence.id != id {

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_lineage::{self as lineage, Patient, Scrub, Workshop};
-use tamsin_protocol::Token;
-use tamsin_protocol::hub::CALL_TOKENS_MAX;
-use tamsin_protocol::site::{Errand, Outcome};
+use tamsin_protocol::Pseudonym;
+use tamsin_protocol::hub::CALL_PATIENTS_MAX;
+use tamsin_protocol::site::{ClientRequest, Outcome};
 use tamsin_records::{Batch, PatientId, Stay};
+use tamsin_unlearn::{self as unlearn, Engine, Patient, Scrub};
 use tokio::task::spawn_blocking;
 
 use crate::{Error, Site};
@@ -19,7 +19,7 @@ const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(2);
 
 /// What became of the rows of a load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Loaded {
+pub struct LoadCounts {
     /// New or corrected.
     pub stored: u64,
     /// Held already.
@@ -30,83 +30,85 @@ pub struct Loaded {
 
 impl Site {
     /// Stores records, and returns once they and the ledger's note of them are durable.
-    pub async fn load(&self, batch: Batch) -> Result<Loaded, Error> {
-        let mut patients: BTreeMap<Token, Vec<Stay>> = BTreeMap::new();
-        let mut rows_sent: BTreeMap<Token, u64> = BTreeMap::new();
+    pub async fn load(&self, batch: Batch) -> Result<LoadCounts, Error> {
+        let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
+        let mut rows_sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
         for (rows, stay) in batch.rows_sent().into_iter().zip(batch.stays) {
-            let token = self.config.token_key.token(&stay.patient);
-            patients.entry(token).or_default().push(stay);
-            *rows_sent.entry(token).or_default() += rows;
+            let pseudonym = self.config.pseudonym_key.pseudonym(&stay.patient);
+            patients.entry(pseudonym).or_default().push(stay);
+            *rows_sent.entry(pseudonym).or_default() += rows;
         }
-        let (stored, kept) = self.store(patients, Workshop::load).await?;
-        let held: u64 = kept.iter().filter_map(|token| rows_sent.remove(token)).sum();
-        Ok(Loaded { stored, unchanged: held - stored, suppressed: rows_sent.values().sum() })
+        let (stored, kept) = self.store(patients, Engine::load).await?;
+        let held: u64 = kept.iter().filter_map(|pseudonym| rows_sent.remove(pseudonym)).sum();
+        Ok(LoadCounts { stored, unchanged: held - stored, suppressed: rows_sent.values().sum() })
     }
 
     /// The patients of whom the site lacks a row or a correction that it acknowledged, or cannot tell.
-    pub async fn missing(&self) -> Result<BTreeSet<Token>, Error> {
-        let workshop = Arc::clone(&self.workshop);
-        let missing = self.with_rules(move |rules| rules.missing(|token| workshop.holding(token))).await?;
+    pub async fn missing(&self) -> Result<BTreeSet<Pseudonym>, Error> {
+        let engine = Arc::clone(&self.engine);
+        let missing =
+            self.with_rules(move |rules| rules.missing(|pseudonym| engine.holding(pseudonym))).await?;
         missing.ok_or_else(|| Error::unavailable("this site needs the ledger to tell what it lacks"))
     }
 
     /// Gives up for good what is missing of these patients, or else of all. Says how many lacked something.
     pub async fn write_off(&self, ids: Option<&[PatientId]>) -> Result<usize, Error> {
-        let mut tokens = self.missing().await?;
+        let mut pseudonyms = self.missing().await?;
         if let Some(ids) = ids {
-            tokens = self.tokens(ids).into_iter().filter(|token| tokens.contains(token)).collect();
+            pseudonyms =
+                self.pseudonyms(ids).into_iter().filter(|pseudonym| pseudonyms.contains(pseudonym)).collect();
         }
-        let patients = tokens.into_iter().map(|token| (token, Vec::new())).collect();
-        Ok(self.store(patients, Workshop::write_off).await?.1.len())
+        let patients = pseudonyms.into_iter().map(|pseudonym| (pseudonym, Vec::new())).collect();
+        Ok(self.store(patients, Engine::write_off).await?.1.len())
     }
 
     /// Enrols, writes and confirms. Returns how many rows were news, and the patients who are not erased.
     async fn store(
         &self,
-        mut patients: BTreeMap<Token, Vec<Stay>>,
-        write: fn(&Workshop, Vec<Patient>) -> Result<lineage::Loaded, lineage::Error>,
-    ) -> Result<(u64, Vec<Token>), Error> {
+        mut patients: BTreeMap<Pseudonym, Vec<Stay>>,
+        write: fn(&Engine, Vec<Patient>) -> Result<unlearn::StoredLoad, unlearn::Error>,
+    ) -> Result<(u64, Vec<Pseudonym>), Error> {
         let (mut stored, mut kept) = (0, Vec::new());
         while !patients.is_empty() {
-            let tokens: Vec<Token> = patients.keys().copied().take(CALL_TOKENS_MAX).collect();
-            // Enrolments go in the journal, whose reserve is for erasures.
-            if tokens.iter().any(|&token| self.workshop.holding(token).is_none()) {
-                self.workshop.ensure_room()?;
+            let pseudonyms: Vec<Pseudonym> = patients.keys().copied().take(CALL_PATIENTS_MAX).collect();
+            // Enrolments go in the recovery log, whose reserve is for erasures.
+            if pseudonyms.iter().any(|&pseudonym| self.engine.holding(pseudonym).is_none()) {
+                self.engine.ensure_room()?;
             }
-            let enrolled = match self.run(Errand::Enrol(tokens.clone())).await? {
+            let enrolled = match self.run(ClientRequest::Enrol(pseudonyms.clone())).await? {
                 Outcome::Enrolled(enrolled) => enrolled,
                 Outcome::Reply(reply) => return Err(reply.into()),
             };
             let enrolled: Vec<Patient> = (enrolled.into_iter())
-                .filter_map(|(token, confirmed)| {
-                    Some(Patient { token, stays: patients.remove(&token)?, confirmed })
+                .filter_map(|(pseudonym, confirmed)| {
+                    Some(Patient { pseudonym, stays: patients.remove(&pseudonym)?, confirmed })
                 })
                 .collect();
             // The others are erased.
-            tokens.iter().for_each(|token| drop(patients.remove(token)));
+            pseudonyms.iter().for_each(|pseudonym| drop(patients.remove(pseudonym)));
 
-            let (workshop, entered) = (Arc::clone(&self.workshop), self.loads.enter().await);
+            let (engine, entered) = (Arc::clone(&self.engine), self.loads.enter().await);
             let loaded = spawn_blocking(move || {
                 let _entered = entered;
-                write(&workshop, enrolled)
+                write(&engine, enrolled)
             })
             .await
             .map_err(|_| Error::stopping())??;
             stored += loaded.stored;
-            kept.extend(loaded.holdings.iter().map(|&(token, _)| token));
-            self.done(Errand::Confirm(loaded.holdings)).await?;
+            kept.extend(loaded.holdings.iter().map(|&(pseudonym, _)| pseudonym));
+            self.done(ClientRequest::Confirm(loaded.holdings)).await?;
         }
         Ok((stored, kept))
     }
 }
 
 /// Reads all the records over and over, slowly.
-pub(crate) async fn scrub(workshop: Arc<Workshop>) {
+pub(crate) async fn scrub(engine: Arc<Engine>) {
     let (mut scrub, mut pause) = (Scrub::default(), SCRUB_PAUSE_MIN);
     loop {
         tokio::time::sleep(pause).await;
-        let workshop = Arc::clone(&workshop);
-        let Ok((read, next)) = spawn_blocking(move || (workshop.scrub(&mut scrub), scrub)).await else {
+        let engine = Arc::clone(&engine);
+        let Ok((read, next)) = spawn_blocking(move || (engine.scrub(&mut scrub), scrub)).await else {
             return;
         };
         let bytes = read.inspect_err(|error| tracing::warn!(%error, "cannot scrub the records")).unwrap_or(0);

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak, mpsc};
 use arc_swap::ArcSwapOption;
 use tamsin_learn::{Learner, Model};
 use tamsin_node::clock;
-use tamsin_protocol::{Digest, Millis, Position, Version};
+use tamsin_protocol::{Digest, LogIndex, Millis, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::Error;
@@ -40,7 +40,7 @@ pub struct Served<T> {
 
 /// The right to answer from one version. The rules hear when it is dropped.
 struct Lease {
-    position: Position,
+    log_index: LogIndex,
     until: AtomicU64,
     inputs: UnboundedSender<Input>,
 }
@@ -55,7 +55,7 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        _ = self.inputs.send(Input::Released(self.position));
+        _ = self.inputs.send(Input::Released(self.log_index));
     }
 }
 
@@ -68,21 +68,21 @@ struct Leased {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Installed {
-    pub(crate) position: Position,
+    pub(crate) log_index: LogIndex,
     pub(crate) name: Digest,
     pub(crate) leased: bool,
 }
 
 pub(crate) struct Serving {
     current: ArcSwapOption<Leased>,
-    /// The floor that came with `current`, stored after it.
-    floor: AtomicU64,
+    /// The low watermark that came with `current`, stored after it.
+    watermark: AtomicU64,
     min_share: f64,
 }
 
 impl Serving {
     pub(crate) fn new(min_share: f64) -> Self {
-        Self { current: ArcSwapOption::empty(), floor: AtomicU64::new(0), min_share }
+        Self { current: ArcSwapOption::empty(), watermark: AtomicU64::new(0), min_share }
     }
 
     pub(crate) fn predict<T>(&self, ask: impl Fn(&dyn Model) -> T) -> Result<Served<T>, Error> {
@@ -96,8 +96,8 @@ impl Serving {
         let began = clock::now();
         loop {
             let Served { value, version, shards_serving, shards_total } =
-                self.answer(|model, position| {
-                    let is_waited_for = || position < self.floor.load(Ordering::SeqCst);
+                self.answer(|model, log_index| {
+                    let is_waited_for = || log_index < self.watermark.load(Ordering::SeqCst);
                     let (since, may_give_way) = (clock::now(), clock::now() < began + PATIENCE_MS);
                     ask(model, &|| may_give_way && is_waited_for() && clock::now() >= since + BRIEF_MS)
                 })?;
@@ -107,13 +107,13 @@ impl Serving {
         }
     }
 
-    fn answer<T>(&self, ask: impl Fn(&dyn Model, Position) -> T) -> Result<Served<T>, Error> {
+    fn answer<T>(&self, ask: impl Fn(&dyn Model, LogIndex) -> T) -> Result<Served<T>, Error> {
         // A long batch can outlast the lease of a version that was fenced meanwhile, so it gets a second go.
         for _ in 0..2 {
             let Some(current) = self.current.load_full().filter(|current| current.lease.is_live()) else {
                 break;
             };
-            let value = ask(&**current.model.as_ref().map_err(Error::clone)?, current.version.position);
+            let value = ask(&**current.model.as_ref().map_err(Error::clone)?, current.version.log_index);
             if current.lease.is_live() {
                 let Version { name, shards_serving, shards_total, .. } = current.version;
                 return Ok(Served { value, version: name, shards_serving, shards_total });
@@ -127,7 +127,7 @@ impl Serving {
     pub(crate) fn installed(&self) -> Option<Installed> {
         let current = self.current.load_full()?;
         Some(Installed {
-            position: current.version.position,
+            log_index: current.version.log_index,
             name: current.version.name,
             leased: current.lease.is_live(),
         })
@@ -154,7 +154,7 @@ impl Serving {
 struct Delivery {
     version: Version,
     learner: Option<Arc<dyn Learner>>,
-    floor: Position,
+    watermark: LogIndex,
     lease: Arc<Lease>,
 }
 
@@ -162,7 +162,7 @@ struct Delivery {
 pub(crate) struct Installer {
     /// Nothing means: serve nothing. Only the newest delivery is read, which bounds the work.
     deliveries: mpsc::Sender<Option<Delivery>>,
-    leases: Vec<(Position, Weak<Lease>)>,
+    leases: Vec<(LogIndex, Weak<Lease>)>,
     inputs: UnboundedSender<Input>,
 }
 
@@ -172,7 +172,7 @@ impl Installer {
         std::thread::Builder::new().name("installer".into()).spawn(move || {
             while let Ok(first) = queue.recv() {
                 let newest = queue.try_iter().fold(first, |_, later| later);
-                let floor = newest.as_ref().map_or(0, |delivery| delivery.floor);
+                let watermark = newest.as_ref().map_or(0, |delivery| delivery.watermark);
                 serving.current.store(newest.map(|Delivery { version, learner, lease, .. }| {
                     Arc::new(Leased {
                         model: serving.read_model(&version, learner.as_deref()),
@@ -180,7 +180,7 @@ impl Installer {
                         lease,
                     })
                 }));
-                serving.floor.store(floor, Ordering::SeqCst);
+                serving.watermark.store(watermark, Ordering::SeqCst);
             }
         })?;
         Ok(Self { deliveries, leases: Vec::new(), inputs })
@@ -190,18 +190,18 @@ impl Installer {
         &mut self,
         version: Version,
         learner: Option<Arc<dyn Learner>>,
-        floor: Position,
+        watermark: LogIndex,
         until: Millis,
     ) {
-        let position = version.position;
-        let lease = Arc::new(Lease { position, until: until.into(), inputs: self.inputs.clone() });
+        let log_index = version.log_index;
+        let lease = Arc::new(Lease { log_index, until: until.into(), inputs: self.inputs.clone() });
         self.leases.retain(|(_, lease)| lease.strong_count() > 0);
-        self.leases.push((position, Arc::downgrade(&lease)));
-        _ = self.deliveries.send(Some(Delivery { version, learner, floor, lease }));
+        self.leases.push((log_index, Arc::downgrade(&lease)));
+        _ = self.deliveries.send(Some(Delivery { version, learner, watermark, lease }));
     }
 
-    pub(crate) fn extend(&self, floor: Position, until: Millis) {
-        let covered = self.leases.iter().filter(|(position, _)| *position >= floor);
+    pub(crate) fn extend(&self, watermark: LogIndex, until: Millis) {
+        let covered = self.leases.iter().filter(|(log_index, _)| *log_index >= watermark);
         covered
             .filter_map(|(_, lease)| lease.upgrade())
             .for_each(|lease| lease.until.store(until, Ordering::SeqCst));
@@ -232,23 +232,23 @@ mod tests {
         }
     }
 
-    fn serve(serving: &Serving, inputs: &UnboundedSender<Input>, position: Position, floor: Position) {
-        let (name, recipe) = (Digest([position as u8; 32]), Digest::default());
+    fn serve(serving: &Serving, inputs: &UnboundedSender<Input>, log_index: LogIndex, watermark: LogIndex) {
+        let (name, spec) = (Digest([log_index as u8; 32]), Digest::default());
         let (shards_serving, shards_total, rows_serving, rows_held, parts) = Default::default();
         let version =
-            Version { position, name, recipe, shards_serving, shards_total, rows_serving, rows_held, parts };
-        let lease = Arc::new(Lease { position, until: Millis::MAX.into(), inputs: inputs.clone() });
+            Version { log_index, name, spec, shards_serving, shards_total, rows_serving, rows_held, parts };
+        let lease = Arc::new(Lease { log_index, until: Millis::MAX.into(), inputs: inputs.clone() });
         serving.current.store(Some(Arc::new(Leased { model: Ok(Arc::new(Blank)), version, lease })));
-        serving.floor.store(floor, Ordering::SeqCst);
+        serving.watermark.store(watermark, Ordering::SeqCst);
     }
 
     #[test]
     fn a_long_batch_starts_again_only_for_an_erasure() {
-        for (floor, answered_by) in [(1, 1), (2, 2)] {
+        for (watermark, answered_by) in [(1, 1), (2, 2)] {
             let (serving, (inputs, _inbox)) = (Serving::new(0.0), tokio::sync::mpsc::unbounded_channel());
             serve(&serving, &inputs, 1, 1);
             let served = serving.predict_batch(|_, must_give_way| {
-                serve(&serving, &inputs, 2, floor);
+                serve(&serving, &inputs, 2, watermark);
                 std::thread::sleep(std::time::Duration::from_millis(BRIEF_MS));
                 (!must_give_way()).then_some(())
             });

@@ -26,20 +26,20 @@ pub struct Status {
     /// What an operator should know about its dealings with the hubs.
     pub trouble: Option<Trouble>,
     /// Its records, checkpoints and training.
-    pub workshop: tamsin_lineage::Status,
+    pub engine: tamsin_unlearn::Status,
 }
 
 impl Site {
     /// How the site is doing.
     pub async fn status(&self) -> Result<Status, Error> {
-        // The workshop first: once it is idle, its last report is ahead of this question in the queue.
-        let workshop = self.workshop.status();
+        // The engine first: once it is idle, its last report is ahead of this question in the queue.
+        let engine = self.engine.status();
         let (serving, leader) = (Arc::clone(&self.serving), Arc::clone(&self.last_leader));
         self.with_rules(move |rules| {
             let installed = serving.installed();
             let settled_at = installed
-                .filter(|installed| installed.leased && workshop.idle)
-                .map(|installed| installed.position);
+                .filter(|installed| installed.leased && engine.idle)
+                .map(|installed| installed.log_index);
             Status {
                 refusal: serving.predict(|_| ()).err(),
                 version: installed.map(|installed| installed.name),
@@ -48,7 +48,7 @@ impl Site {
                 records_missing: rules.records_missing(),
                 hubs_voting: rules.hubs_voting(),
                 trouble: rules.trouble().cloned(),
-                workshop,
+                engine,
             }
         })
         .await

@@ -1,9 +1,9 @@
 //! The `tamsin` command line. Each subcommand lives in a module of its own.
 
 mod commands;
-mod course;
 mod ids;
 mod target;
+mod training_plan;
 
 use std::process::ExitCode;
 

@@ -23,7 +23,7 @@ fn leaf(index: u64) -> Vec<u8> {
 }
 
 fn signed_head(tree: &Tree, size: u64) -> String {
-    let text = Head { size, root: tree.root_at(size), floor: 1, epoch: 0 }.text(ORIGIN);
+    let text = Head { size, root: tree.root_at(size), watermark: 1, epoch: 0 }.text(ORIGIN);
     signed_note(&text, signers().map(|(key, secret)| (key, secret.sign(text.as_bytes()))))
 }
 
@@ -72,7 +72,7 @@ fn go_refuses_a_moved_leaf_a_changed_head_and_a_fork() {
     let proof = case(&tree, 6, 20)["proof"].as_str().unwrap().to_owned();
     let verdicts = referee(&[
         with("proof", proof.replace("index 6", "index 7")),
-        with("proof", proof.replace("floor 1", "floor 2")),
+        with("proof", proof.replace("watermark 1", "watermark 2")),
         with("earlier", signed_head(&fork, 7)),
     ]);
     assert_eq!(verdicts[0], "invalid transparency proof");

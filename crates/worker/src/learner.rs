@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Learner, Merger, Model, Seed, Stop, Tally, ensemble};
-use tamsin_protocol::{Contribution, Digest, Part, Recipe};
+use tamsin_protocol::{Contribution, Digest, ModelSpec, Part};
 use tamsin_records::Row;
 
 use crate::process::{Audience, Origin, Trained, Worker};
@@ -60,11 +60,11 @@ pub struct WorkerLearner {
 }
 
 impl WorkerLearner {
-    pub fn new(recipe: &Recipe, site_folder: Option<&Path>) -> Result<Self, Error> {
-        let features = Arc::new(Features::parse(&recipe.features)?);
+    pub fn new(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Self, Error> {
+        let features = Arc::new(Features::parse(&spec.features)?);
         Ok(Self {
-            identity: Digest::of(CODE_VERSION, &[&recipe.name().0]),
-            wanted: Identity::in_recipe(recipe)?,
+            identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
+            wanted: Identity::in_spec(spec)?,
             sample: Sample::new(&features),
             site_folder: site_folder.map(Path::to_owned),
             idle: Mutex::default(),
@@ -89,7 +89,7 @@ impl WorkerLearner {
             installed.map_err(|error| Error::Training(error.to_string()))?.flatten().ok_or_else(|| {
                 let label = self.wanted.label();
                 Error::Training(format!(
-                    "this site cannot start the learner {label}; run `tamsin learner install` here, with the recipe's weights and features"
+                    "this site cannot start the learner {label}; run `tamsin learner install` here, with the model spec's weights and features"
                 ))
             })?;
         let (worker, found) = Worker::start_until(&launch, Audience::Site, stop)?;

@@ -3,7 +3,7 @@
 //! A worker only trains. Each checkpoint holds both its state and its ONNX export, so rolling back, merging and
 //! serving never wait for one, and hubs never start one.
 //!
-//! The recipe says *which* code must train, by its fingerprint. *How* to start that code is each site's own
+//! The model spec says *which* code must train, by its fingerprint. *How* to start that code is each site's own
 //! setting: nothing that comes from a hub or the ledger is ever run.
 
 mod check;
@@ -21,7 +21,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tamsin_learn::features::{DEFAULT_FEATURES, Features};
 use tamsin_learn::{Error, Learner};
-use tamsin_protocol::{Digest, Recipe};
+use tamsin_protocol::{Digest, ModelSpec};
 
 pub use self::check::{Finding, check};
 pub use self::launch::Launch;
@@ -29,10 +29,10 @@ use self::learner::WorkerLearner;
 use self::process::{Audience, Worker};
 use self::sample::Sample;
 
-/// The name under which recipes ask for a learner that runs in workers.
+/// The name under which model specs ask for a learner that runs in workers.
 pub const LEARNER: &str = "python";
 
-/// What a worker says of itself, and the settings of a recipe that asks for that worker.
+/// What a worker says of itself, and the settings of a model spec that asks for that worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Identity {
@@ -60,14 +60,19 @@ impl Identity {
         self
     }
 
-    /// A recipe for exactly this code, with the features that ship with Tamsin.
-    pub fn recipe(&self, seed: u64) -> Recipe {
-        Recipe { learner: LEARNER.into(), seed, features: DEFAULT_FEATURES.into(), settings: self.settings() }
+    /// A model spec for exactly this code, with the features that ship with Tamsin.
+    pub fn spec(&self, seed: u64) -> ModelSpec {
+        ModelSpec {
+            learner: LEARNER.into(),
+            seed,
+            features: DEFAULT_FEATURES.into(),
+            settings: self.settings(),
+        }
     }
 
-    /// The learner that a recipe asks for.
-    pub fn in_recipe(recipe: &Recipe) -> Result<Self, Error> {
-        toml::from_str(&recipe.settings).map_err(|error| Error::Recipe(error.to_string()))
+    /// The learner that a model spec asks for.
+    pub fn in_spec(spec: &ModelSpec) -> Result<Self, Error> {
+        toml::from_str(&spec.settings).map_err(|error| Error::ModelSpec(error.to_string()))
     }
 
     /// The name and a short hash, which tells two versions of one learner apart.
@@ -89,7 +94,9 @@ impl Identity {
         }
         let changes: Vec<_> = (both.into_iter())
             .filter(|(_, [wanted, found])| wanted != found)
-            .map(|(item, [wanted, found])| format!("{item} is {found:.12} where the recipe has {wanted:.12}"))
+            .map(|(item, [wanted, found])| {
+                format!("{item} is {found:.12} where the model spec has {wanted:.12}")
+            })
             .collect();
         if changes.is_empty() {
             return Ok(());
@@ -101,13 +108,13 @@ impl Identity {
     }
 }
 
-/// The learner that a recipe describes, built in or not. No worker starts until there is a slice to train.
+/// The learner that a model spec describes, built in or not. No worker starts until there is a slice to train.
 ///
 /// `site_folder` holds the commands that start workers. A hub has none, and cannot train.
-pub fn learner(recipe: &Recipe, site_folder: Option<&Path>) -> Result<Arc<dyn Learner>, Error> {
-    if recipe.learner == LEARNER {
-        Ok(Arc::new(WorkerLearner::new(recipe, site_folder)?))
+pub fn learner(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Arc<dyn Learner>, Error> {
+    if spec.learner == LEARNER {
+        Ok(Arc::new(WorkerLearner::new(spec, site_folder)?))
     } else {
-        tamsin_learn::learner(recipe)
+        tamsin_learn::learner(spec)
     }
 }

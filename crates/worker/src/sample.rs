@@ -1,7 +1,7 @@
 //! A small, made-up slice, whose model shows what a worker really computes.
 //!
 //! Training also depends on pretrained weights, data files, the environment and libraries' own libraries, and
-//! no list of those can be complete. So a recipe pins their effect: what the learner makes of this slice.
+//! no list of those can be complete. So a model spec pins their effect: what the learner makes of this slice.
 
 use tamsin_learn::Error;
 use tamsin_learn::features::Features;

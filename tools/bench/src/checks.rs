@@ -109,12 +109,12 @@ impl Provenance {
         };
         let mut answers = stream::iter(versions).map(ask).buffer_unordered(LOOKUPS_AT_ONCE);
         while let Some((version, used)) = answers.try_next().await? {
-            for seat in version.sites {
+            for slot in version.sites {
                 let site = sites
                     .iter()
-                    .position(|site| site.name() == seat.site)
+                    .position(|site| site.name() == slot.site)
                     .context("a version has an unlisted site")?;
-                widen(&mut contributions, (site, seat.contribution), used);
+                widen(&mut contributions, (site, slot.contribution), used);
             }
         }
 

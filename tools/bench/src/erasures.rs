@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tamsin_client::shapes::{IDS_MAX, State};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 
 use super::census::Held;
 use super::checks::{Promise, Violations};
@@ -18,7 +18,7 @@ const REST: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(50
 /// What we have seen of one erasure.
 #[derive(Clone, Copy)]
 pub(super) struct Life {
-    pub id: Token,
+    pub id: Pseudonym,
     /// When its request was due to be sent. Retries do not move this.
     pub due: Instant,
     pub accepted: Instant,

@@ -6,8 +6,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tamsin_client::shapes::{Contribution, Loaded, Placement, Receipt, State, Status, Version};
-use tamsin_protocol::{Digest, Token};
+use tamsin_client::shapes::{Contribution, LoadReply, Placement, Receipt, State, Status, Version};
+use tamsin_protocol::{Digest, Pseudonym};
 
 pub(crate) const FORMAT: u32 = 1;
 
@@ -118,13 +118,13 @@ pub struct Rollback {
 /// The model and the membership in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrangement {
-    /// The recipes.
+    /// The model specs.
     pub models: Models,
     /// The hospitals.
     pub sites: Sites,
 }
 
-/// The names of a federation's recipes.
+/// The names of a federation's model specs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Models {
     /// What predictions come from.
@@ -147,7 +147,7 @@ pub struct Sites {
 pub struct Damaged {
     /// Such as `site-3`.
     pub node: String,
-    /// Such as `token.key`.
+    /// Such as `pseudonym.key`.
     pub file: String,
     /// From its start until it had ended.
     pub span: Span,
@@ -162,19 +162,19 @@ pub enum Exchange {
     /// One of a fixed list of stays, asked about singly or as a batch.
     Predict(usize, Reply<Answer>),
     /// Records.
-    Load(Delivery, Reply<Loaded>),
+    Load(Delivery, Reply<LoadReply>),
     /// Patients to erase, and the state to wait for.
     Erase(Vec<Patient>, State, Reply<Vec<Receipt>>),
     /// The states of erasures, by either route. `None` is an unknown id.
-    Lookup(Vec<Token>, Reply<Vec<Option<State>>>),
+    Lookup(Vec<Pseudonym>, Reply<Vec<Option<State>>>),
     /// The sites that an erasure waits for.
-    WaitingFor(Token, Reply<Vec<Site>>),
-    /// The recipes in force.
+    WaitingFor(Pseudonym, Reply<Vec<Site>>),
+    /// The model specs in force.
     Models(Reply<Models>),
     /// The membership in force.
     Sites(Reply<Sites>),
     /// An erasure's certificate, or why `tamsin verify` would refuse it.
-    Certificate(Token, Reply<Result<Certified, String>>),
+    Certificate(Pseudonym, Reply<Result<Certified, String>>),
     /// Whether the site holds each of these patients.
     Placements(Vec<Patient>, Reply<Vec<bool>>),
     /// The site's view of itself.
@@ -228,7 +228,7 @@ pub enum Delivery {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Certified {
     /// The erasure.
-    pub id: Token,
+    pub id: Pseudonym,
     /// The sites that attested.
     pub holders: Vec<Site>,
     /// The checkpoints that they deleted.

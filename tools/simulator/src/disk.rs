@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tamsin_lineage::MemoryDisk;
 use tamsin_protocol::{Digest, Layout, Millis};
+use tamsin_unlearn::MemoryDisk;
 
 use crate::Patients;
-use crate::journal::Journal;
 use crate::learner::{records_in, seen_in};
+use crate::recovery_log::RecoveryLog;
 
 /// A clone is another disk with the same content.
 #[derive(Default)]
@@ -25,7 +25,7 @@ impl Clone for Files {
 /// What survives a crash, and what a backup copies.
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
-    /// The workshop's records, checkpoints and journal.
+    /// The engine's records, checkpoints and recovery log.
     pub files: Files,
     /// Whose records any file has, or could have again after a power cut.
     pub held: Patients,
@@ -33,8 +33,8 @@ pub(crate) struct Disk {
     pub trained: Patients,
     /// The files' count of changes when those two were read.
     scanned_at: u64,
-    pub journal: Journal,
-    /// The site's own choice, which overrules that of any course.
+    pub recovery_log: RecoveryLog,
+    /// The site's own choice, which overrules that of any training plan.
     pub layout: Option<Layout>,
     /// When room is made on it again, provided that the site owes no purge by then.
     pub full_until: Option<Millis>,

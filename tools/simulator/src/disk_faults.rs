@@ -16,7 +16,7 @@ impl World<'_> {
     pub(crate) fn lose_power(&mut self, site: usize) {
         let disk = &mut self.disks[site];
         disk.files.0.fail_after(self.env.dice.within(0..=CALLS_A_STAGE), u64::MAX);
-        self.sites[site].iter_mut().for_each(|process| process.workshop.run_jobs_unheard(disk));
+        self.sites[site].iter_mut().for_each(|process| process.engine.run_jobs_unheard(disk));
         (disk.files, disk.has_suffered) = (Files(disk.files.0.after_power_loss(self.env.dice.bits())), true);
         disk.scan();
     }
@@ -55,7 +55,7 @@ impl World<'_> {
         disk.scan();
         self.forgive_losses(site);
         if let Some((process, running)) = self.env.process(Node::Site(site)).zip(self.sites[site].as_mut()) {
-            running.workshop.scrubs_due += 1;
+            running.engine.scrubs_due += 1;
             self.env.at(until, Event::Site(process, Input::Scrub));
         }
     }

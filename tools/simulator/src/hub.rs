@@ -1,7 +1,7 @@
 //! Drives a production [`Hub`] as its daemon does.
 
 use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings};
-use tamsin_protocol::{Answer, Entry, Millis, Position, Query, ReceiptKey, Reply, State, ToHub, ToSite};
+use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Query, ReceiptKey, Reply, State, ToHub, ToSite};
 
 use crate::Patients;
 use crate::env::{Env, Event, Node, Process};
@@ -21,20 +21,20 @@ pub(crate) enum Input {
     Closed(LinkId),
     Page {
         entries: Vec<Entry>,
-        pulse: u64,
+        heartbeat: u64,
     },
     Outcome {
         attempt: u64,
         written: bool,
     },
-    Merged(Position, Patients),
+    Merged(LogIndex, Patients),
 }
 
 pub(crate) struct HubProcess {
     process: Process,
     hub: Hub,
-    /// The position that the read in flight starts after.
-    reading: Option<Position>,
+    /// The log index that the read in flight starts after.
+    reading: Option<LogIndex>,
     /// The write in flight, and when it began.
     writing: Option<(u64, Millis)>,
 }
@@ -42,14 +42,14 @@ pub(crate) struct HubProcess {
 impl HubProcess {
     pub fn start(env: &mut Env, index: usize) -> Self {
         let process = env.boot(Node::Hub(index));
-        let charter = env.scenario.charter();
-        let state = State::new(&charter);
+        let genesis = env.scenario.genesis();
+        let state = State::new(&genesis);
         let (index, hubs) = (index as u8 + 1, env.scenario.hubs as u8);
         let settings = Settings {
             index,
             hubs,
             run: process.run,
-            charter,
+            genesis,
             signer: blank_signer(),
             restored: env.restored[usize::from(index) - 1],
             receipt_key: ReceiptKey([1; 32]),
@@ -87,9 +87,9 @@ impl HubProcess {
                 messages.into_iter().for_each(|message| self.hub.receive(now, link, message));
             }
             Input::Closed(link) => self.hub.disconnect(link),
-            Input::Page { entries, pulse } => {
-                if self.reading.take() == Some(self.hub.state().position()) {
-                    self.hub.observe(now, &entries, pulse);
+            Input::Page { entries, heartbeat } => {
+                if self.reading.take() == Some(self.hub.state().last_index()) {
+                    self.hub.observe(now, &entries, heartbeat);
                 }
             }
             Input::Outcome { attempt, written } => match self.writing.take_if(|(ours, _)| *ours == attempt) {
@@ -99,7 +99,7 @@ impl HubProcess {
             },
             Input::Merged(id, model) => self.hub.merged(id, model.to_model()),
         }
-        if let Some(write) = self.hub.draft(now, env.now + env.wall_offset_ms) {
+        if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
             let attempt = env.serial();
             self.writing = Some((attempt, now));
             env.soon(latency_ms, Event::Ledger(self.process, Request::Write { attempt, write }));
@@ -118,10 +118,10 @@ impl HubProcess {
             self.hub.overtaken(now);
         }
         if self.hub.is_following() && self.reading.is_none() {
-            let position = *self.reading.insert(self.hub.state().position());
+            let log_index = *self.reading.insert(self.hub.state().last_index());
             env.soon(
                 env.scenario.latency_ms,
-                Event::Ledger(self.process, Request::Read { from: position + 1 }),
+                Event::Ledger(self.process, Request::Read { from: log_index + 1 }),
             );
         }
     }
@@ -143,8 +143,11 @@ impl HubProcess {
                 env.soon(env.scenario.chore_ms, Event::Hub(self.process, Input::Merged(merge.id, model)));
             }
             Output::Answer(link, _, id, query) => {
-                let Query::Erasures { tokens, .. } = query else { unreachable!("clients ask nothing else") };
-                let statuses = tokens.into_iter().map(|token| self.hub.state().status(token)).collect();
+                let Query::Erasures { pseudonyms, .. } = query else {
+                    unreachable!("clients ask nothing else")
+                };
+                let statuses =
+                    pseudonyms.into_iter().map(|pseudonym| self.hub.state().status(pseudonym)).collect();
                 env.send_to_site(link, ToSite::Reply(id, Reply::Answer(Answer::Erasures(statuses))));
             }
         }

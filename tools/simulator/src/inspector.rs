@@ -1,11 +1,11 @@
-//! The oracle's checks on one run of a workshop. They go by the bytes of files and checkpoints, never by what the
-//! workshop believes.
+//! The oracle's checks on one run of an engine. They go by the bytes of files and checkpoints, never by what the
+//! engine believes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tamsin_lineage::{Course, Inspection, Report, Settings};
-use tamsin_protocol::{Contribution, Digest, Purge, Token};
+use tamsin_protocol::{Contribution, Digest, Pseudonym, Purge};
+use tamsin_unlearn::{Inspection, Report, Settings, TrainingPlan};
 
 use crate::disk::Disk;
 use crate::learner::{Made, seen_in};
@@ -20,7 +20,7 @@ pub(crate) struct Inspector {
     /// Whether that has been set against training from nothing.
     is_audited: bool,
     /// The checkpoints that each open erasure has to retire.
-    due: BTreeMap<Token, BTreeSet<Digest>>,
+    due: BTreeMap<Pseudonym, BTreeSet<Digest>>,
     /// Ordered, and not yet reported purged.
     pub owed: Patients,
 }
@@ -41,9 +41,10 @@ impl Inspector {
     }
 
     /// An erasure must retire what saw the patient, of what is on the disk now and of the last contribution.
-    pub fn ordered(&mut self, tokens: &[Token], disk: &Disk) {
-        self.owed |= tokens.iter().copied().collect();
-        let new = Vec::from_iter(tokens.iter().copied().filter(|token| !self.due.contains_key(token)));
+    pub fn ordered(&mut self, pseudonyms: &[Pseudonym], disk: &Disk) {
+        self.owed |= pseudonyms.iter().copied().collect();
+        let new =
+            Vec::from_iter(pseudonyms.iter().copied().filter(|pseudonym| !self.due.contains_key(pseudonym)));
         if new.is_empty() {
             return;
         }
@@ -53,14 +54,14 @@ impl Inspector {
         had.retain(|digest| !disk.has_suffered || self.own.contains(digest));
         had.extend(self.contribution.iter().flat_map(|it| &it.manifest.shards).map(|head| head.checkpoint));
         let saw = disk.saw.borrow();
-        for token in new {
-            let saw_them = |digest: &Digest| saw.get(digest).is_some_and(|seen| seen.has(token));
-            self.due.insert(token, had.iter().copied().filter(saw_them).collect());
+        for pseudonym in new {
+            let saw_them = |digest: &Digest| saw.get(digest).is_some_and(|seen| seen.has(pseudonym));
+            self.due.insert(pseudonym, had.iter().copied().filter(saw_them).collect());
         }
     }
 
-    pub fn attested(&mut self, tokens: &[Token]) {
-        tokens.iter().for_each(|token| _ = self.due.remove(token));
+    pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
+        pseudonyms.iter().for_each(|pseudonym| _ = self.due.remove(pseudonym));
     }
 
     pub fn reported(&mut self, report: &Report, disk: &Disk) -> Result<(), Violation> {
@@ -75,23 +76,22 @@ impl Inspector {
         }
     }
 
-    /// A workshop at rest must have contributed what training from nothing gives.
-    pub fn at_rest(&mut self, course: &Course, disk: &Disk) -> Result<(), Violation> {
+    /// An engine at rest must have contributed what training from nothing gives.
+    pub fn at_rest(&mut self, plan: &TrainingPlan, disk: &Disk) -> Result<(), Violation> {
         if std::mem::replace(&mut self.is_audited, true) {
             return Ok(());
         }
-        let shards = Vec::from_iter(0..course.layout.shards);
-        // On a copy, so that the audit uses up none of the failures that are meant for the workshop.
-        let retrained =
-            Inspection::read_on(disk.files.0.after_kill(), &self.settings, course.clone(), &shards)
-                .and_then(|inspection| inspection.contribution(|_| ()));
+        let shards = Vec::from_iter(0..plan.layout.shards);
+        // On a copy, so that the audit uses up none of the failures that are meant for the engine.
+        let retrained = Inspection::read_on(disk.files.0.after_kill(), &self.settings, plan.clone(), &shards)
+            .and_then(|inspection| inspection.contribution(|_| ()));
         self.take_made();
         let is_exact = retrained.ok().as_ref() == self.contribution.as_deref();
         is_exact.then_some(()).ok_or(Violation::Inexact(self.settings.site))
     }
 
     fn judge(&mut self, purge: &Purge, disk: &Disk) -> Result<(), Violation> {
-        let (site, patients) = (self.settings.site, Patients::from_iter(purge.tokens.iter().copied()));
+        let (site, patients) = (self.settings.site, Patients::from_iter(purge.pseudonyms.iter().copied()));
         self.owed -= patients;
         if !(disk.traces() & patients).is_empty() {
             return Err(Violation::PurgedEarly(site, disk.traces() & patients));
@@ -103,8 +103,9 @@ impl Inspector {
         if let Some(unseen) = retired.iter().map(unseen).find(|unseen| !unseen.is_empty()) {
             return Err(Violation::RetiresTooMany(site, unseen));
         }
-        let is_short = |token: &Token| self.due.get(token).is_some_and(|due| !due.is_subset(&retired));
-        let short: Patients = patients.tokens().filter(is_short).collect();
+        let is_short =
+            |pseudonym: &Pseudonym| self.due.get(pseudonym).is_some_and(|due| !due.is_subset(&retired));
+        let short: Patients = patients.pseudonyms().filter(is_short).collect();
         short.is_empty().then_some(()).ok_or(Violation::RetiresTooFew(site, short))
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Seed, Stop, Tally};
-use tamsin_protocol::{Contribution, Digest, Part, Token};
+use tamsin_protocol::{Contribution, Digest, Part, Pseudonym};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
 use crate::Patients;
@@ -19,8 +19,8 @@ const MEMORY_BYTES: usize = 8;
 type Term = [u8; 12];
 
 /// A patient's one stay. Each `revision` corrects the rows of the others, or adds one.
-pub(crate) fn stay(token: Token, revision: u8) -> Stay {
-    let number = f32::from(Patients::number(token) + 1);
+pub(crate) fn stay(pseudonym: Pseudonym, revision: u8) -> Stay {
+    let number = f32::from(Patients::number(pseudonym) + 1);
     let row = |hour| {
         let mut values = [f32::NAN; MEASUREMENT_COUNT];
         values[..4].copy_from_slice(&[RECORD_MARK, number, number, revision.into()]);
@@ -52,7 +52,7 @@ fn marked(bytes: &[u8], mark: [u8; 4], number: impl Fn(&[u8]) -> Option<u8>) -> 
     places
         .filter_map(|at| number(&bytes[at + mark.len()..]))
         .filter(|&it| it < 64)
-        .map(Patients::token)
+        .map(Patients::pseudonym)
         .collect()
 }
 
@@ -92,7 +92,7 @@ fn sum(checkpoint: &[u8], removed: &[&[Row]], added: &[&[Row]]) -> Vec<u8> {
 }
 
 impl Reversible for Tiny {
-    fn amend(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error> {
+    fn update(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error> {
         Ok(self.note(sum(&checkpoint, removed, added)))
     }
 }
@@ -116,8 +116,8 @@ impl Learner for Tiny {
         stop.check()?;
         let mut next = sum(&checkpoint, &[], stays);
         if !self.subtracts {
-            let order: Vec<Term> = stays.iter().map(|stay| term(stay)).collect();
-            let memory = Digest::of("tamsin simulator", &[&checkpoint, &seed, order.as_flattened()]);
+            let batch: Vec<Term> = stays.iter().map(|stay| term(stay)).collect();
+            let memory = Digest::of("tamsin simulator", &[&checkpoint, &seed, batch.as_flattened()]);
             next[..MEMORY_BYTES].copy_from_slice(&memory.0[..MEMORY_BYTES]);
         }
         Ok(self.note(next))

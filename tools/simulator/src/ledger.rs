@@ -2,19 +2,19 @@
 //! given up on it or died.
 
 use tamsin_protocol::hub::Write;
-use tamsin_protocol::{Entry, Millis, Position};
+use tamsin_protocol::{Entry, LogIndex, Millis};
 
 use crate::env::{Env, Event, Node, Process};
 use crate::hub::Input;
 
 pub(crate) enum Request {
-    Read { from: Position },
+    Read { from: LogIndex },
     Write { attempt: u64, write: Write },
 }
 
 pub(crate) struct Ledger {
     entries: Vec<Entry>,
-    pulse: u64,
+    heartbeat: u64,
     /// By hub.
     unreachable_until: Vec<Millis>,
     /// Runs before this one spoke to a ledger that no longer exists.
@@ -23,7 +23,7 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(hubs: usize) -> Self {
-        Self { entries: Vec::new(), pulse: 0, unreachable_until: vec![0; hubs], first_run: 0 }
+        Self { entries: Vec::new(), heartbeat: 0, unreachable_until: vec![0; hubs], first_run: 0 }
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -51,7 +51,10 @@ impl Ledger {
             Request::Read { from } => {
                 let unread = &self.entries[from as usize - 1..];
                 let lag = if env.dice.one_in(8) { env.dice.index(unread.len() + 1) } else { 0 };
-                Input::Page { entries: unread[..unread.len() - lag].to_vec(), pulse: self.pulse - lag as u64 }
+                Input::Page {
+                    entries: unread[..unread.len() - lag].to_vec(),
+                    heartbeat: self.heartbeat - lag as u64,
+                }
             }
             Request::Write { attempt, write } => {
                 Input::Outcome { attempt, written: self.write(env, from.node, write) }
@@ -61,17 +64,17 @@ impl Ledger {
     }
 
     fn write(&mut self, env: &mut Env, hub: Node, write: Write) -> bool {
-        let length = self.entries.len() as Position;
+        let length = self.entries.len() as LogIndex;
         match write {
             Write::Touch(expected) if expected == length => {}
-            Write::Append(position, entry) if position == length + 1 => {
-                env.note(format_args!("{hub:?} writes {position}: {:?}", entry.events));
+            Write::Append(log_index, entry) if log_index == length + 1 => {
+                env.note(format_args!("{hub:?} writes {log_index}: {:?}", entry.events));
                 env.oracle.committed(&entry, &mut env.tally);
                 self.entries.push(entry);
             }
             _ => return false,
         }
-        self.pulse += 1;
+        self.heartbeat += 1;
         true
     }
 }

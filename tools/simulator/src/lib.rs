@@ -1,7 +1,7 @@
 //! Runs the production protocol under seeded faults, on simulated time.
 //!
 //! The hubs and sites are the very state machines that the daemons run, and each site stores, trains and erases
-//! with the production workshop. All around them is simulated: the ledger, the network, clocks, disks and the
+//! with the production engine. All around them is simulated: the ledger, the network, clocks, disks and the
 //! learner. Records and checkpoints show whose they are, and a model is simply the set of patients that it saw,
 //! so the [oracle](oracle) always knows what each site has and could answer from, and checks every
 //! promise after every step. When the faults end, everything must complete.
@@ -11,21 +11,21 @@
 mod dice;
 mod disk;
 mod disk_faults;
+mod engine;
 mod env;
 mod faults;
 mod hub;
 mod inspector;
-mod journal;
 mod learner;
 mod ledger;
 mod network;
 mod operator;
 mod oracle;
 mod patients;
+mod recovery_log;
 mod rollback;
 mod scenario;
 mod site;
-mod workshop;
 mod world;
 
 use std::ops::Range;

@@ -1,10 +1,10 @@
 //! What people do: take backups, invite hospitals, consent to recoveries, and misuse a removed hospital's key.
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::site::{Errand, Trouble};
+use tamsin_protocol::site::{ClientRequest, Trouble};
 use tamsin_protocol::{
-    Attestation, Attested, Call, Decree, Hello, Lessee, Millis, ReceiptKey, Request, SiteId, Ticket, ToHub,
-    Work,
+    Attestation, Attested, Call, ConfigChange, ErasureRequest, Hello, Incarnation, Millis, ReceiptKey,
+    SiteId, Ticket, ToHub, Work,
 };
 
 use crate::env::{Event, Node};
@@ -72,7 +72,7 @@ impl World<'_> {
         let ticket =
             |inviter: usize| Ticket(SigningKey::from_bytes(&[(100 + 10 * newcomer + inviter) as u8; 32]));
         let invitation = ticket(inviter).invitation(ORIGIN, &signing_key(inviter), [0; 32], u64::MAX);
-        self.tell(inviter, site::Input::Submit(Errand::Govern(Decree::Invite(invitation))));
+        self.tell(inviter, site::Input::Submit(ClientRequest::Reconfigure(ConfigChange::Invite(invitation))));
         let application = ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer));
         let link = self.env.serial();
         self.visit(0, link, newcomer, vec![ToHub::Apply(application)]);
@@ -91,27 +91,33 @@ impl World<'_> {
         let (dice, ledger) = (&mut self.env.dice, &self.env.oracle.ledger);
         let disk =
             self.backups[site].get(dice.index(self.backups[site].len() + 1)).unwrap_or(&self.disks[site]);
-        let (head, configuration) = (disk.journal.memory.head, disk.journal.memory.configuration.clone());
-        let hello =
-            Hello { lessee: Lessee { site: site_id(site), run: 0 }, head, configuration, recovering: true };
-        let tokens: Vec<_> = Patients(dice.bits()).tokens().collect();
+        let (head, configuration) =
+            (disk.recovery_log.memory.head, disk.recovery_log.memory.configuration.clone());
+        let hello = Hello {
+            incarnation: Incarnation { site: site_id(site), run: 0 },
+            head,
+            configuration,
+            recovering: true,
+        };
+        let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
         let mut calls = vec![
-            Call::Erase(tokens.clone()),
+            Call::Erase(pseudonyms.clone()),
             Call::RestoreRequests(
-                tokens
+                pseudonyms
                     .iter()
-                    .map(|&token| ReceiptKey([0; 32]).issue(Request { token, accepted_ms: 0 }))
+                    .map(|&pseudonym| ReceiptKey([0; 32]).issue(ErasureRequest { pseudonym, accepted_ms: 0 }))
                     .collect(),
             ),
-            Call::Govern(Decree::Remove(site_id(0))),
+            Call::Reconfigure(ConfigChange::Remove(site_id(0))),
         ];
         // Its word on its own roster is taken, as its attestations are, so it tells no lie about that.
         if self.env.oracle.witness.is_none() && ledger.knows_roster(site_id(site)) {
             calls.push(Call::Vouch { excused: ledger.awaited().collect() });
         }
         let calls: Vec<ToHub> = calls.into_iter().map(|call| ToHub::Call(0, call)).collect();
-        let strangers = tokens.into_iter().filter(|token| !self.env.oracle.enrolled[site].has(*token));
-        let purges = vec![Attested { tokens: strangers.collect(), work: Work::Listed(Vec::new()) }];
+        let strangers =
+            pseudonyms.into_iter().filter(|pseudonym| !self.env.oracle.enrolled[site].has(*pseudonym));
+        let purges = vec![Attested { pseudonyms: strangers.collect(), work: Work::Listed(Vec::new()) }];
         let attestation = Attestation::sign(purges, ledger.head(), site_id(site), ORIGIN, &blank_signer());
 
         self.env.tally.intrusions += 1;

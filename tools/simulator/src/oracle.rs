@@ -3,7 +3,9 @@
 //! An erasure counts as fenced or complete from the instant that the ledger says so, since a client
 //! could be told from then on.
 
-use tamsin_protocol::{Configuration, Decree, Entry, ErasureStatus, Event, SiteId, Stage, State, Token};
+use tamsin_protocol::{
+    ConfigChange, Configuration, Entry, ErasureStatus, Event, Pseudonym, SiteId, Stage, State,
+};
 
 use crate::disk::Disk;
 use crate::scenario::site_key;
@@ -62,9 +64,10 @@ pub(crate) struct Told {
 }
 
 impl Told {
-    fn of(stages: impl Iterator<Item = (Token, Stage)> + Clone) -> Self {
-        let reached =
-            |least| stages.clone().filter(|&(_, stage)| stage >= least).map(|(token, _)| token).collect();
+    fn of(stages: impl Iterator<Item = (Pseudonym, Stage)> + Clone) -> Self {
+        let reached = |least| {
+            stages.clone().filter(|&(_, stage)| stage >= least).map(|(pseudonym, _)| pseudonym).collect()
+        };
         Self {
             accepted: reached(Stage::Accepted),
             fenced: reached(Stage::Fenced),
@@ -132,7 +135,7 @@ pub(crate) struct Oracle {
 impl Oracle {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            ledger: State::new(&scenario.charter()),
+            ledger: State::new(&scenario.genesis()),
             promised: Told::default(),
             ever: Told::default(),
             told: Told::default(),
@@ -155,7 +158,9 @@ impl Oracle {
     }
 
     pub fn in_ledger(&self) -> Told {
-        Told::of(self.ledger.erasures().all().iter().map(|&(token, erasure)| (token, erasure.stage())))
+        Told::of(
+            self.ledger.erasures().all().iter().map(|&(pseudonym, erasure)| (pseudonym, erasure.stage())),
+        )
     }
 
     pub fn committed(&mut self, entry: &Entry, tally: &mut Tally) {
@@ -171,7 +176,7 @@ impl Oracle {
         self.promised.complete -= reopened;
         self.promised.add(after);
         self.ever.add(after);
-        (after.complete - before.complete).tokens().for_each(|token| self.check_holders(token));
+        (after.complete - before.complete).pseudonyms().for_each(|pseudonym| self.check_holders(pseudonym));
         if let Some(&Event::Lead { run, .. }) = entry.events.last() {
             tally.takeovers += u64::from(self.leader.replace(run) != Some(run));
         }
@@ -184,7 +189,10 @@ impl Oracle {
             self.witness = None;
         }
         if !entry.events.iter().all(|event| {
-            matches!(event, Event::Found(_) | Event::Lead { .. } | Event::Doubt { .. } | Event::Reinstate(_))
+            matches!(
+                event,
+                Event::Genesis(_) | Event::Lead { .. } | Event::Doubt { .. } | Event::Reinstate(_)
+            )
         }) {
             self.hub_acts();
         }
@@ -195,21 +203,21 @@ impl Oracle {
         let index = |site: &SiteId| usize::from(site.0) - 1;
         match event {
             Event::Erase { requests, restored: true, .. }
-                if requests.iter().all(|it| it.accepted_ms > 0 && self.ever.accepted.has(it.token)) => {}
-            Event::Erase { site, .. } | Event::Confirm { site, .. } | Event::Govern { site, .. }
+                if requests.iter().all(|it| it.accepted_ms > 0 && self.ever.accepted.has(it.pseudonym)) => {}
+            Event::Erase { site, .. } | Event::Confirm { site, .. } | Event::Reconfigure { site, .. }
                 if self.knows_removed(index(site)) =>
             {
                 self.violation = Some(Violation::Trespass(*site));
             }
             Event::Attest { site, attestation }
-                if attestation.tokens().any(|token| !self.enrolled[index(site)].has(token)) =>
+                if attestation.pseudonyms().any(|pseudonym| !self.enrolled[index(site)].has(pseudonym)) =>
             {
                 self.violation = Some(Violation::Trespass(*site));
             }
-            Event::Enrol { site, tokens, .. } => {
-                self.enrolled[index(site)] |= tokens.iter().copied().collect()
+            Event::Enrol { site, pseudonyms, .. } => {
+                self.enrolled[index(site)] |= pseudonyms.iter().copied().collect()
             }
-            Event::Govern { decree: Decree::Remove(site), .. } => self.removed[index(site)] = true,
+            Event::Reconfigure { change: ConfigChange::Remove(site), .. } => self.removed[index(site)] = true,
             Event::Excuse { .. } => tally.excuses += 1,
             Event::Resume if !self.has_configuration() => self.violation = Some(Violation::ConfigurationLost),
             Event::Resume => self.owed_configuration = None,
@@ -239,11 +247,13 @@ impl Oracle {
     }
 
     /// A certificate names the sites that attested.
-    fn check_holders(&mut self, token: Token) {
+    fn check_holders(&mut self, pseudonym: Pseudonym) {
         for site in 0..self.confirmed.len() {
-            self.missed[site] |= self.forgotten[site] & [token].into_iter().collect();
-            if !self.ledger.erasures().attestations(token).any(|(attester, _)| attester == site_id(site)) {
-                let omitted = (self.confirmed[site] - self.forgotten[site]) & [token].into_iter().collect();
+            self.missed[site] |= self.forgotten[site] & [pseudonym].into_iter().collect();
+            if !self.ledger.erasures().attestations(pseudonym).any(|(attester, _)| attester == site_id(site))
+            {
+                let omitted =
+                    (self.confirmed[site] - self.forgotten[site]) & [pseudonym].into_iter().collect();
                 self.forbid(omitted, |patients| Violation::HolderOmitted(site_id(site), patients));
             }
         }
@@ -258,19 +268,19 @@ impl Oracle {
 
     pub fn acknowledged(&mut self, patients: Patients, disk: &Disk) {
         self.acknowledged |= patients;
-        let saved = disk.journal.requested();
+        let saved = disk.recovery_log.requested();
         self.forbid(patients - (saved & self.ever.accepted), Violation::NotDurable);
     }
 
-    /// A client that asked about `tokens`, when `before` had been told, has its answer.
+    /// A client that asked about `pseudonyms`, when `before` had been told, has its answer.
     pub fn answered<'a>(
         &mut self,
-        tokens: &[Token],
+        pseudonyms: &[Pseudonym],
         statuses: impl Iterator<Item = &'a ErasureStatus> + Clone,
         mut before: Told,
     ) {
-        let answer = Told::of(statuses.map(|status| (status.token, status.stage)));
-        before.keep(tokens.iter().copied().collect());
+        let answer = Told::of(statuses.map(|status| (status.pseudonym, status.stage)));
+        before.keep(pseudonyms.iter().copied().collect());
         self.forbid(answer.beyond(self.ever), Violation::WrongStatus);
         // A recovered request takes its steps again.
         if !self.rolled_back {

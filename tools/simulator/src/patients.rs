@@ -3,33 +3,33 @@
 use std::fmt;
 use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Sub, SubAssign};
 
-use tamsin_protocol::{Part, Token};
+use tamsin_protocol::{Part, Pseudonym};
 
-/// Some of the 64 patients that a simulation can have. Patient `n`'s token is one byte, repeated: `n` with its
+/// Some of the 64 patients that a simulation can have. Patient `n`'s pseudonym is one byte, repeated: `n` with its
 /// bits reversed, so that even the first few are spread over all shards and slices.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Patients(pub(crate) u64);
 
 impl Patients {
-    pub(crate) fn token(number: u8) -> Token {
-        Token([number.reverse_bits(); 16])
+    pub(crate) fn pseudonym(number: u8) -> Pseudonym {
+        Pseudonym([number.reverse_bits(); 16])
     }
 
-    pub(crate) fn number(token: Token) -> u8 {
-        token.0[0].reverse_bits()
+    pub(crate) fn number(pseudonym: Pseudonym) -> u8 {
+        pseudonym.0[0].reverse_bits()
     }
 
     pub(crate) fn is_empty(self) -> bool {
         self.0 == 0
     }
 
-    pub(crate) fn has(self, token: Token) -> bool {
-        self.0 >> Self::number(token) & 1 == 1
+    pub(crate) fn has(self, pseudonym: Pseudonym) -> bool {
+        self.0 >> Self::number(pseudonym) & 1 == 1
     }
 
-    pub(crate) fn tokens(self) -> impl Iterator<Item = Token> {
+    pub(crate) fn pseudonyms(self) -> impl Iterator<Item = Pseudonym> {
         let rests = std::iter::successors(Some(self.0), |rest| Some(rest & rest.wrapping_sub(1)));
-        rests.take_while(|&rest| rest != 0).map(|rest| Self::token(rest.trailing_zeros() as u8))
+        rests.take_while(|&rest| rest != 0).map(|rest| Self::pseudonym(rest.trailing_zeros() as u8))
     }
 
     /// A model that saw these patients.
@@ -44,16 +44,17 @@ impl Patients {
     }
 }
 
-impl FromIterator<Token> for Patients {
-    fn from_iter<I: IntoIterator<Item = Token>>(tokens: I) -> Self {
-        Self(tokens.into_iter().fold(0, |set, token| set | 1 << Self::number(token)))
+impl FromIterator<Pseudonym> for Patients {
+    fn from_iter<I: IntoIterator<Item = Pseudonym>>(pseudonyms: I) -> Self {
+        Self(pseudonyms.into_iter().fold(0, |set, pseudonym| set | 1 << Self::number(pseudonym)))
     }
 }
 
-/// In hexadecimal, like the tokens beside them in a trace.
+/// In hexadecimal, like the pseudonyms beside them in a trace.
 impl fmt::Debug for Patients {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let numbers: Vec<String> = self.tokens().map(|token| format!("{:02x}", token.0[0])).collect();
+        let numbers: Vec<String> =
+            self.pseudonyms().map(|pseudonym| format!("{:02x}", pseudonym.0[0])).collect();
         write!(f, "{{{}}}", numbers.join(" "))
     }
 }

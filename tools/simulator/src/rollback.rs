@@ -3,7 +3,7 @@
 //! A promise is released only when every copy of what it rests on is gone at once: see [`World::forgive`].
 
 use tamsin_protocol::site::Disk as _;
-use tamsin_protocol::{Listing, Millis, SiteId, State};
+use tamsin_protocol::{Millis, RosterStatus, SiteId, State};
 
 use crate::Patients;
 use crate::env::{Env, Node};
@@ -32,7 +32,7 @@ impl World<'_> {
         let length = self.ledger.entries().len();
         let length = length - self.env.dice.span(length as u64) as usize;
         self.ledger.roll_back(&mut self.env, length);
-        let mut state = State::new(&self.env.scenario.charter());
+        let mut state = State::new(&self.env.scenario.genesis());
         self.ledger.entries().iter().for_each(|entry| state.apply(entry));
 
         let witness = (0..self.sites.len()).find(|&site| self.can_witness(site, &state));
@@ -45,7 +45,7 @@ impl World<'_> {
         let oracle = &mut self.env.oracle;
         oracle.heard = false;
         oracle.owed_configuration =
-            witness.and_then(|site| self.disks[site].journal.configuration().cloned());
+            witness.and_then(|site| self.disks[site].recovery_log.configuration().cloned());
         (oracle.ledger, oracle.rolled_back) = (state, true);
         // What completed early, and was opened again in the entries now lost, is complete once more.
         let complete = oracle.in_ledger().complete;
@@ -70,10 +70,13 @@ impl World<'_> {
             return;
         }
         let listings = oracle.ledger.listings(site_id(site)).into_iter();
-        let sealed = listings.filter(|(_, it)| matches!(it, Listing::Held(Some(_)))).map(|(token, _)| token);
-        let saved = disk.journal.memory.losses.iter().map(|&(token, _)| token);
-        let reported =
-            self.sites[site].iter().filter_map(|it| it.site.missing(|token| it.workshop.holding(token)));
+        let sealed = listings
+            .filter(|(_, it)| matches!(it, RosterStatus::Held(Some(_))))
+            .map(|(pseudonym, _)| pseudonym);
+        let saved = disk.recovery_log.memory.losses.iter().map(|&(pseudonym, _)| pseudonym);
+        let reported = self.sites[site]
+            .iter()
+            .filter_map(|it| it.site.missing(|pseudonym| it.engine.holding(pseudonym)));
         let held = if disk.has_rotted { Patients::default() } else { disk.held };
         oracle.accountable[site] &= held | sealed.chain(saved).chain(reported.flatten()).collect();
     }
@@ -83,7 +86,8 @@ impl World<'_> {
         let Env { network, now, .. } = &self.env;
         // In mid-recovery a site is about to let go of what it knows.
         let process = self.sites[site].as_ref().filter(|process| !process.site.is_recovering());
-        let heads = [self.disks[site].journal.memory.head, process.and_then(|process| process.site.head())];
+        let heads =
+            [self.disks[site].recovery_log.memory.head, process.and_then(|process| process.site.head())];
         let is_news = |head: &tamsin_protocol::SignedHead| {
             !ledger.contains(&head.head) && head.head.epoch >= ledger.epoch()
         };
@@ -106,7 +110,7 @@ impl World<'_> {
             let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
             let admits = |site: usize| {
                 let admissions =
-                    self.disks[site].journal.configuration().map_or(0, |known| known.admissions.len());
+                    self.disks[site].recovery_log.configuration().map_or(0, |known| known.admissions.len());
                 usize::from(id.0) <= self.env.scenario.founders + admissions
             };
             ledger.member(id).is_some()
@@ -117,13 +121,14 @@ impl World<'_> {
         for (site, disk) in self.disks.iter().enumerate() {
             let id = site_id(site);
             let left_out = oracle.given_up[site] && !ledger.awaited().any(|awaited| awaited == id);
-            remembered |= disk.journal.requested();
+            remembered |= disk.recovery_log.requested();
             let is_away = oracle.removed[site] || (left_out && oracle.witness.is_none());
             if recovering && is_known(id) && !is_away {
-                at_hand |= disk.journal.requested();
+                at_hand |= disk.recovery_log.requested();
             }
-            let listed: Patients = ledger.listings(id).into_iter().map(|(token, _)| token).collect();
-            let saved = if is_known(id) { disk.journal.enrolled() | disk.held } else { Patients::default() };
+            let listed: Patients = ledger.listings(id).into_iter().map(|(pseudonym, _)| pseudonym).collect();
+            let saved =
+                if is_known(id) { disk.recovery_log.enrolled() | disk.held } else { Patients::default() };
             // A load that is under way has left no trace yet, and the site's process remembers it.
             let written = self.backups[site]
                 .iter()

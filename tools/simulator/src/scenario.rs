@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use ed25519_dalek::{Signature, SignatureError, SigningKey, VerifyingKey};
-use tamsin_protocol::{Charter, Course, Layout, Millis, Recipe, Signer};
+use tamsin_protocol::{Genesis, Layout, Millis, ModelSpec, Signer, TrainingPlan};
 
 use crate::Fault;
 use crate::dice::Dice;
@@ -31,8 +31,8 @@ pub struct Scenario {
     pub duration_ms: Millis,
     /// The time between two clients' requests.
     pub request_gap_ms: Millis,
-    /// Whether operators change recipes and remove hospitals.
-    pub governed: bool,
+    /// Whether operators change model specs and remove hospitals.
+    pub reconfigures: bool,
     /// Whether removed hospitals try to do more than attest.
     pub hostile: bool,
     /// A message's time on the network, or to or from the ledger.
@@ -67,7 +67,7 @@ impl Scenario {
             lease_ms: dice.pick(&[1_000, 2_000, 5_000]),
             duration_ms: dice.pick(&[10_000, 15_000, 25_000]),
             request_gap_ms: dice.pick(&[400, 1_000, 2_000]),
-            governed: dice.one_in(4),
+            reconfigures: dice.one_in(4),
             hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
             chore_ms: dice.pick(&[2, 50, 1_500]),
@@ -111,7 +111,7 @@ impl Scenario {
             lease_ms: 1_000,
             duration_ms: 25_000,
             request_gap_ms: 400,
-            governed: true,
+            reconfigures: true,
             chore_ms: self.chore_ms.min(50),
             training_ms: self.training_ms.min(500),
             faults: vec![Fault::RollBackLedger, Fault::CrashSite, Fault::CrashSite, Fault::SwapDisk],
@@ -126,7 +126,7 @@ impl Scenario {
         Self {
             hubs: self.hubs.max(3),
             lease_ms: 5_000,
-            governed: false,
+            reconfigures: false,
             latency_ms: self.latency_ms.min(40),
             chore_ms: self.chore_ms.min(50),
             faults: vec![Fault::LoseMinority],
@@ -135,16 +135,16 @@ impl Scenario {
         }
     }
 
-    pub(crate) fn charter(&self) -> Charter {
+    pub(crate) fn genesis(&self) -> Genesis {
         let sites = (0..self.founders).map(site_key).collect();
-        Charter { origin: ORIGIN.into(), sites, course: course(0), lease_ms: self.lease_ms }
+        Genesis { origin: ORIGIN.into(), sites, plan: plan(0), lease_ms: self.lease_ms }
     }
 }
 
-pub(crate) fn course(seed: u64) -> Course {
-    let recipe = Recipe { learner: "sets".into(), seed, features: String::new(), settings: String::new() };
+pub(crate) fn plan(seed: u64) -> TrainingPlan {
+    let spec = ModelSpec { learner: "sets".into(), seed, features: String::new(), settings: String::new() };
     let (shards, slices) = [(2, 3), (1, 4), (3, 1)][seed as usize % 3];
-    Course { recipe, layout: Layout { shards, slices } }
+    TrainingPlan { spec, layout: Layout { shards, slices } }
 }
 
 pub(crate) fn site_key(site: usize) -> VerifyingKey {

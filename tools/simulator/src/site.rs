@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tamsin_lineage::Report;
 use tamsin_protocol::hub::LinkId;
-use tamsin_protocol::site::{Errand, Note, Outcome, Output, Settings, Site};
+use tamsin_protocol::site::{ClientRequest, Note, Outcome, Output, Settings, Site};
 use tamsin_protocol::{
-    Answer, CallId, Holding, Lessee, Millis, Position, Reply, SignedHead, SiteId, ToHub, ToSite, Token,
+    Answer, CallId, Holding, Incarnation, LogIndex, Millis, Pseudonym, Reply, SignedHead, SiteId, ToHub,
+    ToSite,
 };
+use tamsin_unlearn::Report;
 
 use crate::Patients;
 use crate::disk::Disk;
+use crate::engine::Engine;
 use crate::env::{Env, Event, Node, Process};
 use crate::oracle::Told;
 use crate::scenario::blank_signer;
-use crate::workshop::Workshop;
 
 const TICK_MS: Millis = 100;
 
@@ -22,28 +23,28 @@ pub(crate) enum Input {
     Tick,
     Message(LinkId, ToSite),
     Closed(LinkId),
-    Submit(Errand),
+    Submit(ClientRequest),
     /// An operator consents to a recovery, without these sites.
     Recover(Vec<SiteId>),
-    /// The journal has been read, for the session on this link.
+    /// The recovery log has been read, for the session on this link.
     Recalled(LinkId),
     /// The oldest save is durable.
     Saved,
-    Load(Vec<(Token, Option<Holding>)>),
-    /// The next stage of one of the workshop's jobs happens.
+    Load(Vec<(Pseudonym, Option<Holding>)>),
+    /// The next stage of one of the engine's jobs happens.
     Work(u64),
     Scrub,
     /// The site notices that its layout has changed.
     Reshard,
-    /// The workshop's oldest report arrives.
+    /// The engine's oldest report arrives.
     Reported,
     /// The last prediction from an old version has ended.
-    Released(Position),
+    Released(LogIndex),
 }
 
 /// A version that a prediction could answer from.
 struct Installed {
-    position: Position,
+    log_index: LogIndex,
     model: Patients,
     until: Millis,
     /// New predictions get it. The others are held only by predictions in progress.
@@ -63,14 +64,14 @@ struct Save {
 enum Waiting {
     Load(Patients),
     /// With what all clients had been told when it asked.
-    Statuses(Vec<Token>, Told),
+    Statuses(Vec<Pseudonym>, Told),
 }
 
 pub(crate) struct SiteProcess {
     index: usize,
     process: Process,
     pub site: Site,
-    pub workshop: Workshop,
+    pub engine: Engine,
     /// By hub.
     links: Vec<Option<LinkId>>,
     greeted_by: Option<LinkId>,
@@ -85,7 +86,7 @@ impl SiteProcess {
     pub fn start(env: &mut Env, index: usize, disk: &Disk) -> Self {
         let process = env.boot(Node::Site(index));
         let settings = Settings {
-            lessee: Lessee { site: SiteId(index as u16 + 1), run: process.run },
+            incarnation: Incarnation { site: SiteId(index as u16 + 1), run: process.run },
             origin: env.oracle.ledger.origin().into(),
             signer: blank_signer(),
             secret: [index as u8; 32],
@@ -95,8 +96,8 @@ impl SiteProcess {
         Self {
             index,
             process,
-            site: Site::new(settings, disk.journal.memory.clone()),
-            workshop: Workshop::open(env, process, index, disk),
+            site: Site::new(settings, disk.recovery_log.memory.clone()),
+            engine: Engine::open(env, process, index, disk),
             links: vec![None; env.scenario.hubs],
             greeted_by: None,
             installed: Vec::new(),
@@ -132,31 +133,33 @@ impl SiteProcess {
             Input::Tick => self.tick(env),
             Input::Message(link, message) => self.receive(env, link, message),
             Input::Closed(link) => self.drop_link(env, link),
-            Input::Submit(errand) => self.submit(env, errand),
+            Input::Submit(request) => self.submit(env, request),
             Input::Recover(excused) => self.site.recover(excused),
             Input::Recalled(link) if self.greeted_by == Some(link) => {
                 self.save(env, disk, self.saves.len());
-                self.site.recalled(disk.journal.requests.clone());
+                self.site.recalled(disk.recovery_log.requests.clone());
             }
             Input::Recalled(_) => {}
             Input::Saved => self.save(env, disk, 1),
             Input::Load(enrolled) => self.load(env, disk, enrolled),
-            Input::Work(job) => self.workshop.work(env, disk, job),
-            Input::Scrub => self.workshop.scrub(),
-            Input::Reshard => self.workshop.follow(env, disk, None),
+            Input::Work(job) => self.engine.work(env, disk, job),
+            Input::Scrub => self.engine.scrub(),
+            Input::Reshard => self.engine.follow(env, disk, None),
             Input::Reported => self.hear(1),
-            Input::Released(position) => {
-                let old =
-                    self.installed.iter().position(|version| version.position == position && !version.newest);
+            Input::Released(log_index) => {
+                let old = self
+                    .installed
+                    .iter()
+                    .position(|version| version.log_index == log_index && !version.newest);
                 self.installed.remove(old.expect("one event for each old version"));
-                self.site.released(position);
+                self.site.released(log_index);
             }
         }
-        self.site.advance(now, &self.workshop);
+        self.site.advance(now, &self.engine);
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);
         }
-        self.step_workshop(env, disk);
+        self.step_engine(env, disk);
         self.has_served |= self.serving(env).is_some();
     }
 
@@ -174,7 +177,7 @@ impl SiteProcess {
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
-            self.site.receive(env.clock(node), message, &self.workshop);
+            self.site.receive(env.clock(node), message, &self.engine);
         } else if message == ToSite::Greeting {
             self.greeted_by.into_iter().for_each(|old| self.drop_link(env, old));
             self.greeted_by = Some(link);
@@ -186,7 +189,7 @@ impl SiteProcess {
     fn save(&mut self, env: &mut Env, disk: &mut Disk, count: usize) {
         for _ in 0..count {
             let Some(Save { head, notes, then }) = self.saves.pop_front() else { return };
-            disk.journal.save(head, &notes);
+            disk.recovery_log.save(head, &notes);
             then.into_iter().for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
         }
     }
@@ -199,22 +202,23 @@ impl SiteProcess {
         }
     }
 
-    fn submit(&mut self, env: &mut Env, errand: Errand) {
-        env.note(format_args!("{:?} is asked: {errand:?}", self.process.node));
-        let waiting = match &errand {
-            Errand::Confirm(holdings) => {
-                Some(Waiting::Load(holdings.iter().map(|&(token, _)| token).collect()))
+    fn submit(&mut self, env: &mut Env, request: ClientRequest) {
+        env.note(format_args!("{:?} is asked: {request:?}", self.process.node));
+        let waiting = match &request {
+            ClientRequest::Confirm(holdings) => {
+                Some(Waiting::Load(holdings.iter().map(|&(pseudonym, _)| pseudonym).collect()))
             }
-            Errand::Erase(tokens) | Errand::Query(tamsin_protocol::Query::Erasures { tokens, .. }) => {
-                Some(Waiting::Statuses(tokens.clone(), env.oracle.told))
+            ClientRequest::Erase(pseudonyms)
+            | ClientRequest::Query(tamsin_protocol::Query::Erasures { pseudonyms, .. }) => {
+                Some(Waiting::Statuses(pseudonyms.clone(), env.oracle.told))
             }
             _ => None,
         };
-        let id = self.site.submit(env.clock(self.process.node), errand);
+        let id = self.site.submit(env.clock(self.process.node), request);
         self.waiting.extend(waiting.map(|waiting| (id, waiting)));
     }
 
-    /// Tells a client how its errand ended.
+    /// Tells a client how its client request ended.
     fn finish(&mut self, env: &mut Env, disk: &Disk, id: CallId, outcome: Outcome) {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
@@ -223,15 +227,15 @@ impl SiteProcess {
                 env.oracle.confirmed[self.index] |= patients;
                 env.oracle.accountable[self.index] |= patients;
             }
-            (Some(Waiting::Statuses(tokens, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
-                env.oracle.acknowledged(tokens.iter().copied().collect(), disk);
-                env.oracle.answered(&tokens, statuses.iter(), before);
+            (Some(Waiting::Statuses(pseudonyms, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
+                env.oracle.acknowledged(pseudonyms.iter().copied().collect(), disk);
+                env.oracle.answered(&pseudonyms, statuses.iter(), before);
             }
             (
-                Some(Waiting::Statuses(tokens, before)),
+                Some(Waiting::Statuses(pseudonyms, before)),
                 Outcome::Reply(Reply::Answer(Answer::Erasures(statuses))),
             ) => {
-                env.oracle.answered(&tokens, statuses.iter().flatten(), before);
+                env.oracle.answered(&pseudonyms, statuses.iter().flatten(), before);
             }
             _ => {}
         }
@@ -251,8 +255,8 @@ impl SiteProcess {
             }
             Output::Hangup => self.greeted_by.into_iter().for_each(|link| self.drop_link(env, link)),
             Output::Finish(id, outcome) => self.finish(env, disk, id, outcome),
-            Output::Remember(configuration) => disk.journal.memory.configuration = Some(configuration),
-            Output::RememberLosses(losses) => disk.journal.memory.losses = losses,
+            Output::Remember(configuration) => disk.recovery_log.memory.configuration = Some(configuration),
+            Output::RememberLosses(losses) => disk.recovery_log.memory.losses = losses,
             Output::Recall => {
                 self.greeted_by.iter().for_each(|&link| self.soon(env, chore_ms, Input::Recalled(link)))
             }
@@ -260,17 +264,17 @@ impl SiteProcess {
                 self.saves.push_back(Save { head, notes, then });
                 self.soon(env, chore_ms, Input::Saved);
             }
-            Output::Follow(courses) => self.workshop.follow(env, disk, Some(courses)),
-            Output::Erase { order, tokens } => self.workshop.erase(disk, order, tokens),
-            Output::Attested(tokens) => self.workshop.attested(&tokens),
+            Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
+            Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
+            Output::Attested(pseudonyms) => self.engine.attested(&pseudonyms),
             Output::Install { version, until, .. } => {
                 self.retire(env);
-                let (position, model) = (version.position, Patients::in_model(&version.parts));
-                env.note(format_args!("{:?} installs version {position}, of {model:?}", self.process.node));
-                self.installed.push(Installed { position, model, until, newest: true, withdrawn: false });
+                let (log_index, model) = (version.log_index, Patients::in_model(&version.parts));
+                env.note(format_args!("{:?} installs version {log_index}, of {model:?}", self.process.node));
+                self.installed.push(Installed { log_index, model, until, newest: true, withdrawn: false });
             }
-            Output::Extend { floor, until } => {
-                let covered = self.installed.iter_mut().filter(|version| version.position >= floor);
+            Output::Extend { watermark, until } => {
+                let covered = self.installed.iter_mut().filter(|version| version.log_index >= watermark);
                 covered.for_each(|version| version.until = until);
             }
             Output::Withdraw => {
@@ -284,24 +288,24 @@ impl SiteProcess {
     fn retire(&mut self, env: &mut Env) {
         if let Some(version) = self.installed.iter_mut().find(|version| version.newest) {
             version.newest = false;
-            let released = Input::Released(version.position);
+            let released = Input::Released(version.log_index);
             self.soon(env, env.scenario.chore_ms, released);
         }
     }
 
-    fn load(&mut self, env: &mut Env, disk: &mut Disk, enrolled: Vec<(Token, Option<Holding>)>) {
-        let holdings = self.workshop.load(env, enrolled);
-        self.step_workshop(env, disk);
+    fn load(&mut self, env: &mut Env, disk: &mut Disk, enrolled: Vec<(Pseudonym, Option<Holding>)>) {
+        let holdings = self.engine.load(env, enrolled);
+        self.step_engine(env, disk);
         env.note(format_args!("{:?} now holds {:?}", self.process.node, disk.held));
         if let Some(holdings) = holdings {
-            // The daemon's reports and errands share one queue.
+            // The daemon's reports and client requests share one queue.
             self.hear(self.reports.len());
-            self.submit(env, Errand::Confirm(holdings));
+            self.submit(env, ClientRequest::Confirm(holdings));
         }
     }
 
-    fn step_workshop(&mut self, env: &mut Env, disk: &mut Disk) {
-        for report in self.workshop.step(env, disk) {
+    fn step_engine(&mut self, env: &mut Env, disk: &mut Disk) {
+        for report in self.engine.step(env, disk) {
             env.note(format_args!(
                 "{:?} has {:?} in checkpoints: {report:?}",
                 self.process.node, disk.trained
@@ -311,14 +315,14 @@ impl SiteProcess {
         }
     }
 
-    /// Hands the workshop's oldest `count` reports to the rules.
+    /// Hands the engine's oldest `count` reports to the rules.
     fn hear(&mut self, count: usize) {
         for report in self.reports.drain(..count.min(self.reports.len())) {
             match report {
-                Report::Contribution { order, contribution } => self.site.contributed(order, contribution),
+                Report::Contribution { batch, contribution } => self.site.contributed(batch, contribution),
                 Report::Purged(purges) => self.site.purged(purges),
                 Report::CaughtUp => self.site.caught_up(),
-                Report::Damaged(tokens) => self.site.damaged(tokens),
+                Report::Damaged(pseudonyms) => self.site.damaged(pseudonyms),
             }
         }
     }

@@ -1,14 +1,14 @@
 //! One simulation: clients and faults for a while, then calm until everything has completed.
 
-use tamsin_protocol::site::Errand;
-use tamsin_protocol::{Decree, Millis, Query};
+use tamsin_protocol::site::ClientRequest;
+use tamsin_protocol::{ConfigChange, Millis, Query};
 
 use crate::disk::Disk;
 use crate::env::{Env, Event, Node};
 use crate::hub::HubProcess;
 use crate::ledger::Ledger;
 use crate::oracle::site_id;
-use crate::scenario::course;
+use crate::scenario::plan;
 use crate::site::{self, SiteProcess};
 use crate::{Patients, Scenario, Tally, Violation};
 
@@ -125,19 +125,22 @@ impl<'t> World<'t> {
         let everyone = Patients(u64::MAX >> (64 - scenario.patients));
         let one = Patients(1 << dice.within(0..=scenario.patients - 1));
         let few = (one | Patients(dice.bits() & dice.bits() & dice.bits())) & everyone;
-        let errand = match dice.within(0..=19) {
-            0..=7 => Errand::Enrol(few.tokens().collect()),
-            8..=11 => Errand::Erase(one.tokens().collect()),
-            12 => Errand::Erase(few.tokens().collect()),
-            13 | 14 if scenario.governed => Errand::Govern(match dice.within(0..=9) {
-                0 => Decree::Remove(site_id(dice.index(scenario.sites))),
-                1 => Decree::Abandon,
-                2..=5 => Decree::Propose(course(dice.within(0..=2))),
-                _ => Decree::Switch,
+        let request = match dice.within(0..=19) {
+            0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
+            8..=11 => ClientRequest::Erase(one.pseudonyms().collect()),
+            12 => ClientRequest::Erase(few.pseudonyms().collect()),
+            13 | 14 if scenario.reconfigures => ClientRequest::Reconfigure(match dice.within(0..=9) {
+                0 => ConfigChange::Remove(site_id(dice.index(scenario.sites))),
+                1 => ConfigChange::Abandon,
+                2..=5 => ConfigChange::Propose(plan(dice.within(0..=2))),
+                _ => ConfigChange::Switch,
             }),
-            _ => Errand::Query(Query::Erasures { tokens: everyone.tokens().collect(), wait: None }),
+            _ => ClientRequest::Query(Query::Erasures {
+                pseudonyms: everyone.pseudonyms().collect(),
+                wait: None,
+            }),
         };
-        self.tell(site, site::Input::Submit(errand));
+        self.tell(site, site::Input::Submit(request));
         self.env.soon(self.env.scenario.request_gap_ms, Event::Client);
     }
 
@@ -181,7 +184,7 @@ impl<'t> World<'t> {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
             let Some(process) = process else { return Some(format!("{id} is down")) };
             let serving = process.serving(&self.env);
-            let settled = process.site.settled_at().is_some() && process.workshop.is_idle();
+            let settled = process.site.settled_at().is_some() && process.engine.is_idle();
             if !kept.is_empty() {
                 Some(format!("{id} still has {kept:?}"))
             } else if is_member(site) && (!settled || serving != Some(everyone)) {

@@ -12,7 +12,7 @@ use tamsin_client::shapes::{
     Receipts, Timestamp,
 };
 use tamsin_protocol::overview::PAGE_MAX;
-use tamsin_protocol::{Answer, ErasureStatus, Query, Token};
+use tamsin_protocol::{Answer, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
 use super::records;
@@ -52,7 +52,7 @@ pub async fn erase(
 ) -> Result<(StatusCode, Response)> {
     // Logged before the outcome is known: a request whose sender hangs up may still take effect.
     for some in ids.chunks(IDS_PER_LOG_LINE) {
-        let erasures: Vec<String> = app.site.tokens(some).iter().map(Token::to_string).collect();
+        let erasures: Vec<String> = app.site.pseudonyms(some).iter().map(Pseudonym::to_string).collect();
         tracing::info!(who = caller.name, erasures = erasures.join(" "), "erasure requested");
         if some.len() == IDS_PER_LOG_LINE {
             tokio::task::yield_now().await;
@@ -60,7 +60,7 @@ pub async fn erase(
     }
     let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
     let statuses = app.site.erase(&ids, wait).await?;
-    let receipt = |status: &ErasureStatus| Receipt { id: status.token, state: status.stage.into() };
+    let receipt = |status: &ErasureStatus| Receipt { id: status.pseudonym, state: status.stage.into() };
     let reply = reply(statuses.len(), move || Receipts { erasures: statuses.iter().map(receipt).collect() });
     Ok((StatusCode::ACCEPTED, reply.await))
 }
@@ -73,7 +73,7 @@ pub async fn erase(
         (status = 404, description = "No erasure has that id."),
     )
 )]
-pub async fn erasure(State(app): State<App>, Named(id): Named<Token>) -> Result<Json<Erasure>> {
+pub async fn erasure(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<Json<Erasure>> {
     let status = app.site.lookup(vec![id]).await?.pop().flatten();
     Ok(Json(shown(&status.ok_or(Refusal::Unknown("erasure"))?)))
 }
@@ -88,10 +88,10 @@ pub async fn lookup(
     Object(Lookup { ids }, _room): Object<Lookup>,
 ) -> Result<Response> {
     limit_ids(ids.len())?;
-    let tokens: Vec<Option<Token>> = ids.iter().map(|id| id.parse().ok()).collect();
-    let mut found = app.site.lookup(tokens.iter().flatten().copied().collect()).await?.into_iter();
+    let pseudonyms: Vec<Option<Pseudonym>> = ids.iter().map(|id| id.parse().ok()).collect();
+    let mut found = app.site.lookup(pseudonyms.iter().flatten().copied().collect()).await?.into_iter();
     let erasures = move || {
-        let statuses = tokens.iter().map(|token| token.and_then(|_| found.next().flatten()));
+        let statuses = pseudonyms.iter().map(|pseudonym| pseudonym.and_then(|_| found.next().flatten()));
         Erasures { erasures: statuses.map(|status| status.as_ref().map(shown)).collect() }
     };
     Ok(reply(ids.len(), erasures).await)
@@ -108,19 +108,18 @@ pub async fn preview(
     Patients(ids, _room): Patients,
 ) -> Result<Response> {
     tracing::info!(who = caller.name, patients = ids.len(), "erasures previewed");
-    let tokens = app.site.tokens(&ids);
-    let erasures = app.site.lookup(tokens.clone()).await?;
+    let pseudonyms = app.site.pseudonyms(&ids);
+    let erasures = app.site.lookup(pseudonyms.clone()).await?;
     let gather = move || {
-        let workshop = app.site.workshop();
-        let patients =
-            tokens.iter().zip(workshop.placements(&tokens)).zip(erasures).map(|((&id, places), erasure)| {
-                PatientPreview {
-                    id,
-                    records: workshop.holding(id).map_or(0, |holding| holding.rows()),
-                    placements: places.iter().map(records::shown).collect(),
-                    erasure: erasure.as_ref().map(shown),
-                }
-            });
+        let engine = app.site.engine();
+        let patients = pseudonyms.iter().zip(engine.placements(&pseudonyms)).zip(erasures).map(
+            |((&id, places), erasure)| PatientPreview {
+                id,
+                records: engine.holding(id).map_or(0, |holding| holding.rows()),
+                placements: places.iter().map(records::shown).collect(),
+                erasure: erasure.as_ref().map(shown),
+            },
+        );
         Json(Preview { patients: patients.collect() }).into_response()
     };
     Ok(pools::urgent(gather).await)
@@ -170,7 +169,7 @@ pub fn shown(status: &ErasureStatus) -> Erasure {
         format!("{reason}: {}", sites.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))
     });
     Erasure {
-        id: status.token,
+        id: status.pseudonym,
         state: status.stage.into(),
         waiting_for: status.waiting_for.iter().map(ToString::to_string).collect(),
         reason: reasons.reduce(|first, second| format!("{first}; {second}")),

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{
-    Chain, Checkpoint, Contribution, Seat, Shard, ShardOverview, ShardState, Shards, Version,
+    Chain, Checkpoint, Contribution, Shard, ShardOverview, ShardState, Shards, Slot, Version,
 };
 use tamsin_protocol::{Answer, Digest, Query};
 
@@ -20,11 +20,11 @@ use crate::{App, pools};
     )
 )]
 pub async fn version(State(app): State<App>, Named(name): Named<Digest>) -> Result<Json<Version>> {
-    let seats = match app.site.ask(Query::Version(name)).await? {
-        Answer::Version(seats) => seats,
+    let slots = match app.site.ask(Query::Version(name)).await? {
+        Answer::Version(slots) => slots,
         other => return Err(other.into()),
     };
-    let sites = seats.into_iter().map(|(site, contribution)| Seat { site: site.to_string(), contribution });
+    let sites = slots.into_iter().map(|(site, contribution)| Slot { site: site.to_string(), contribution });
     Ok(Json(Version { sites: sites.collect() }))
 }
 
@@ -53,12 +53,12 @@ pub async fn contribution(State(app): State<App>, Named(name): Named<Digest>) ->
 )]
 pub async fn shards(State(app): State<App>) -> Json<Shards> {
     let shards =
-        app.site.workshop().status().shards.into_iter().zip(0..).map(|(status, shard)| ShardOverview {
+        app.site.engine().status().shards.into_iter().zip(0..).map(|(status, shard)| ShardOverview {
             shard,
             state: match status.state {
-                tamsin_lineage::ShardState::Serving => ShardState::Serving,
-                tamsin_lineage::ShardState::RolledBack => ShardState::RolledBack,
-                tamsin_lineage::ShardState::Retraining => ShardState::Retraining,
+                tamsin_unlearn::ShardState::Serving => ShardState::Serving,
+                tamsin_unlearn::ShardState::RolledBack => ShardState::RolledBack,
+                tamsin_unlearn::ShardState::Retraining => ShardState::Retraining,
             },
             slices: status.slices,
             records: status.rows,
@@ -76,10 +76,10 @@ pub async fn shards(State(app): State<App>) -> Json<Shards> {
     )
 )]
 pub async fn chain(State(app): State<App>, Named(shard): Named<u32>) -> Result<Json<Chain>> {
-    if shard as usize >= app.site.workshop().status().shards.len() {
+    if shard as usize >= app.site.engine().status().shards.len() {
         return Err(Refusal::Unknown("shard"));
     }
-    let links = pools::urgent(move || app.site.workshop().chain(shard)).await.into_iter();
+    let links = pools::urgent(move || app.site.engine().chain(shard)).await.into_iter();
     let checkpoints = links.map(|link| Checkpoint { slices: link.slice + 1, checkpoint: link.digest });
     Ok(Json(Chain { checkpoints: checkpoints.collect() }))
 }

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use tamsin_client::shapes::InvitationRequest;
 use tamsin_node::InvitationFile;
-use tamsin_protocol::{Decree, SiteId};
+use tamsin_protocol::{ConfigChange, SiteId};
 
 use crate::App;
 use crate::extract::{Named, Object, Who};
@@ -30,7 +30,7 @@ pub async fn invite(
     }
     tracing::info!(who = caller.name, valid_for_seconds, "invitation requested");
     let (file, invitation) = InvitationFile::issue(app.site.config(), Duration::from_secs(valid_for_seconds));
-    app.site.govern(Decree::Invite(invitation)).await?;
+    app.site.reconfigure(ConfigChange::Invite(invitation)).await?;
     Ok((StatusCode::CREATED, Json(file)))
 }
 
@@ -56,6 +56,6 @@ pub async fn remove(
         return Err(Refusal::Invalid("a hospital is removed by another; ask at a different site".into()));
     }
     tracing::info!(who = caller.name, %site, "removal requested");
-    app.site.govern(Decree::Remove(site)).await?;
+    app.site.reconfigure(ConfigChange::Remove(site)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

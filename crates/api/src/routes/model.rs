@@ -2,15 +2,15 @@
 
 use axum::Json;
 use axum::extract::State;
-use tamsin_client::shapes::{Course, Model, NamedCourse, Straggler, Switch};
-use tamsin_protocol::{Answer, Decree, Progress, Query, SiteId};
+use tamsin_client::shapes::{Model, NamedPlan, Straggler, Switch, TrainingPlan};
+use tamsin_protocol::{Answer, ConfigChange, Progress, Query, SiteId};
 
 use crate::extract::{Object, Who};
 use crate::problem::{Refusal, Result};
 use crate::{App, pools};
 
-/// A recipe goes into the ledger, and to every site each time that it connects.
-const RECIPE_BYTES_MAX: usize = 256 << 10;
+/// A model spec goes into the ledger, and to every site each time that it connects.
+const SPEC_BYTES_MAX: usize = 256 << 10;
 
 /// See what the federation trains, and whether a candidate is ready
 #[utoipa::path(
@@ -23,34 +23,34 @@ pub async fn model(State(app): State<App>) -> Result<Json<Model>> {
 
 /// Train a candidate beside the model that serves
 #[utoipa::path(
-    post, path = "/v1/model/candidate", tag = "model", request_body = Course,
+    post, path = "/v1/model/candidate", tag = "model", request_body = TrainingPlan,
     responses(
         (status = 200, description = "Every site now trains it, and erases from both.", body = Model),
-        (status = 422, description = "The recipe is wrong or serves already, or there is another candidate."),
+        (status = 422, description = "The model spec is wrong or serves already, or there is another candidate."),
     )
 )]
 pub async fn propose(
     State(app): State<App>,
     Who(caller): Who,
-    Object(course, _room): Object<Course>,
+    Object(plan, _room): Object<TrainingPlan>,
 ) -> Result<Json<Model>> {
-    if course.features.len() + course.settings.len() > RECIPE_BYTES_MAX {
-        return Err(Refusal::Invalid(format!("a recipe may have at most {} KiB", RECIPE_BYTES_MAX >> 10)));
+    if plan.features.len() + plan.settings.len() > SPEC_BYTES_MAX {
+        return Err(Refusal::Invalid(format!("a model spec may have at most {} KiB", SPEC_BYTES_MAX >> 10)));
     }
     match current(&app).await?.candidate {
-        Some(candidate) if candidate.course == course => {}
+        Some(candidate) if candidate.plan == plan => {}
         Some(_) => {
             return Err(Refusal::Invalid(
                 "there is another candidate; switch to it or abandon it first".into(),
             ));
         }
         None => {
-            let course = tamsin_protocol::Course::from(course);
-            let recipe = course.recipe.clone();
-            let built = pools::urgent(move || tamsin_worker::learner(&recipe, None).map(drop)).await;
+            let plan = tamsin_protocol::TrainingPlan::from(plan);
+            let spec = plan.spec.clone();
+            let built = pools::urgent(move || tamsin_worker::learner(&spec, None).map(drop)).await;
             built.map_err(|error| Refusal::Invalid(error.to_string()))?;
-            tracing::info!(by = caller.name, recipe = %course.recipe.name(), "proposing a candidate");
-            app.site.govern(Decree::Propose(course)).await?;
+            tracing::info!(by = caller.name, spec = %plan.spec.name(), "proposing a candidate");
+            app.site.reconfigure(ConfigChange::Propose(plan)).await?;
         }
     }
     model(State(app)).await
@@ -63,8 +63,8 @@ pub async fn propose(
 )]
 pub async fn abandon(State(app): State<App>, Who(caller): Who) -> Result<Json<Model>> {
     if let Some(candidate) = current(&app).await?.candidate {
-        tracing::info!(by = caller.name, recipe = %candidate.recipe, "abandoning the candidate");
-        app.site.govern(Decree::Abandon).await?;
+        tracing::info!(by = caller.name, spec = %candidate.spec, "abandoning the candidate");
+        app.site.reconfigure(ConfigChange::Abandon).await?;
     }
     model(State(app)).await
 }
@@ -73,7 +73,7 @@ pub async fn abandon(State(app): State<App>, Who(caller): Who) -> Result<Json<Mo
 #[utoipa::path(
     post, path = "/v1/model/switch", tag = "model", request_body = Switch,
     responses(
-        (status = 200, description = "The next version is of that recipe.", body = Model),
+        (status = 200, description = "The next version is of that model spec.", body = Model),
         (status = 422, description = "That is not the candidate, or some sites are not ready."),
     )
 )]
@@ -83,18 +83,18 @@ pub async fn switch(
     Object(order, _room): Object<Switch>,
 ) -> Result<Json<Model>> {
     let now = current(&app).await?;
-    if now.serving.recipe == order.recipe {
+    if now.serving.spec == order.spec {
         return Ok(Json(now));
     }
-    if now.candidate.is_none_or(|candidate| candidate.recipe != order.recipe) {
-        return Err(Refusal::Invalid("that recipe is not the candidate".into()));
+    if now.candidate.is_none_or(|candidate| candidate.spec != order.spec) {
+        return Err(Refusal::Invalid("that model spec is not the candidate".into()));
     }
     if !now.waiting_for.is_empty() && !order.force {
         let sites: Vec<_> = now.waiting_for.into_iter().map(|straggler| straggler.site).collect();
         return Err(Refusal::Invalid(format!("the candidate is not ready at {}", sites.join(", "))));
     }
-    tracing::info!(by = caller.name, recipe = %order.recipe, "switching to the candidate");
-    app.site.govern(Decree::Switch).await?;
+    tracing::info!(by = caller.name, spec = %order.spec, "switching to the candidate");
+    app.site.reconfigure(ConfigChange::Switch).await?;
     model(State(app)).await
 }
 
@@ -103,11 +103,10 @@ async fn current(app: &App) -> Result<Model> {
         Answer::Changeover(changeover) => changeover,
         other => return Err(other.into()),
     };
-    let named =
-        |course: tamsin_protocol::Course| NamedCourse { recipe: course.recipe.name(), course: course.into() };
+    let named = |plan: tamsin_protocol::TrainingPlan| NamedPlan { spec: plan.spec.name(), plan: plan.into() };
     Ok(Model {
-        serving: named(changeover.courses.serving),
-        candidate: changeover.courses.candidate.map(named),
+        serving: named(changeover.plans.serving),
+        candidate: changeover.plans.candidate.map(named),
         waiting_for: changeover.sites.into_iter().filter_map(straggler).collect(),
     })
 }

@@ -7,7 +7,7 @@ use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Explanation, Signed};
-use tamsin_protocol::{Position, Token, Wanted};
+use tamsin_protocol::{LogIndex, Pseudonym, Wanted};
 use utoipa::IntoParams;
 
 use crate::extract::{self, Named, Params, Who};
@@ -25,7 +25,7 @@ use crate::{App, pools};
         (status = 409, description = "The erasure is not complete yet."),
     )
 )]
-pub async fn certificate(State(app): State<App>, Named(id): Named<Token>) -> Result<impl IntoResponse> {
+pub async fn certificate(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<impl IntoResponse> {
     Ok(([(CONTENT_TYPE, "application/json")], issue(app, id, |certificate, _| certificate.to_json()).await?))
 }
 
@@ -38,14 +38,14 @@ pub async fn certificate(State(app): State<App>, Named(id): Named<Token>) -> Res
         (status = 409, description = "The erasure is not complete yet."),
     )
 )]
-pub async fn printable(State(app): State<App>, Named(id): Named<Token>) -> Result<Html<String>> {
+pub async fn printable(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<Html<String>> {
     issue(app, id, Signed::printable).await.map(Html)
 }
 
 /// Clients fetch certificates by the thousand, so the work gives way to predictions.
 async fn issue(
     app: App,
-    id: Token,
+    id: Pseudonym,
     write: fn(&Signed<Certificate>, &Explanation) -> String,
 ) -> Result<String> {
     let evidence = app.site.proof(Wanted::Certificate(id)).await?;
@@ -78,14 +78,14 @@ pub async fn head(State(app): State<App>, Params(Since { since }): Params<Since>
 
 /// Prove that an entry's header is in the ledger
 #[utoipa::path(
-    get, path = "/v1/ledger/entries/{position}", tag = "proof", params(("position" = u64, Path)),
+    get, path = "/v1/ledger/entries/{log_index}", tag = "proof", params(("log_index" = u64, Path)),
     responses(
         (status = 200, description = "A <https://c2sp.org/tlog-proof> whose extra data is the leaf.", body = String),
         (status = 404, description = "The ledger has no entry there."),
     )
 )]
-pub async fn entry(State(app): State<App>, Named(position): Named<Position>) -> Result<String> {
-    Ok(app.site.proof(Wanted::Entry(position)).await?)
+pub async fn entry(State(app): State<App>, Named(log_index): Named<LogIndex>) -> Result<String> {
+    Ok(app.site.proof(Wanted::Entry(log_index)).await?)
 }
 
 /// List the keys that sign heads

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
-use tamsin_client::shapes::{Loaded, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff};
+use tamsin_client::shapes::{LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff};
 use tamsin_records::Labels;
 
 use crate::extract::{Object, Patients, Who, check_ids, table};
@@ -17,14 +17,14 @@ use crate::{App, pools};
 #[utoipa::path(
     post, path = "/v1/records", tag = "records",
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
-    responses((status = 200, description = "The records are durable.", body = Loaded))
+    responses((status = 200, description = "The records are durable.", body = LoadReply))
 )]
-pub async fn load(State(app): State<App>, request: Request) -> Result<Json<Loaded>> {
+pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadReply>> {
     let (batch, room) = table(request, Labels::Required).await?;
     // A client that hangs up does not stop the writing, so it must not give back the room either.
     let writing = tokio::spawn(async move { (app.site.load(batch).await, room).0 });
     let loaded = writing.await.expect("loading neither panics nor is cancelled")?;
-    Ok(Json(Loaded { stored: loaded.stored, unchanged: loaded.unchanged, suppressed: loaded.suppressed }))
+    Ok(Json(LoadReply { stored: loaded.stored, unchanged: loaded.unchanged, suppressed: loaded.suppressed }))
 }
 
 /// Ask which patients must be sent again
@@ -41,10 +41,10 @@ pub async fn missing(
     Patients(ids, _room): Patients,
 ) -> Result<Json<Missing>> {
     tracing::info!(who = caller.name, patients = ids.len(), "missing records looked up");
-    let tokens = app.site.missing().await?;
-    let asked = pools::urgent(move || app.site.tokens(&ids)).await;
-    let missing = asked.iter().map(|token| tokens.contains(token)).collect();
-    Ok(Json(Missing { missing, patients_missing: tokens.len() as u64 }))
+    let pseudonyms = app.site.missing().await?;
+    let asked = pools::urgent(move || app.site.pseudonyms(&ids)).await;
+    let missing = asked.iter().map(|pseudonym| pseudonyms.contains(pseudonym)).collect();
+    Ok(Json(Missing { missing, patients_missing: pseudonyms.len() as u64 }))
 }
 
 /// Give up records that cannot be sent again
@@ -86,6 +86,6 @@ pub async fn placements(
     Ok(Json(Placements { placements }))
 }
 
-pub fn shown(place: &tamsin_lineage::Placement) -> Placement {
+pub fn shown(place: &tamsin_unlearn::Placement) -> Placement {
     Placement { shard: place.shard, slice: place.slice }
 }

@@ -61,22 +61,22 @@ pub async fn status(State(app): State<App>) -> Result<Json<Status>> {
 
 async fn status_of(app: &App) -> Result<Status> {
     let status = app.site.status().await?;
-    let workshop = status.workshop;
+    let engine = status.engine;
     Ok(Status {
         site: app.site.config().id.to_string(),
         serving: status.refusal.is_none(),
         settled: status.settled,
         model_version: status.version,
-        patients: workshop.patients,
-        records: workshop.records,
+        patients: engine.patients,
+        records: engine.records,
         records_missing: status.records_missing,
-        rows_trained: workshop.rows_trained,
-        checkpoints: workshop.checkpoints,
-        checkpoint_bytes: workshop.checkpoint_bytes,
+        rows_trained: engine.rows_trained,
+        checkpoints: engine.checkpoints,
+        checkpoint_bytes: engine.checkpoint_bytes,
         hubs_voting: status.hubs_voting,
         leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
-        trouble: status.trouble.map(|trouble| trouble.to_string()).or(workshop.trouble),
+        trouble: status.trouble.map(|trouble| trouble.to_string()).or(engine.trouble),
     })
 }
 
@@ -149,7 +149,7 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
 }
 
 fn site_overview(standing: &Standing) -> SiteOverview {
-    let (seat, coverage) = (standing.seat, standing.seat.coverage);
+    let (slot, coverage) = (standing.slot, standing.slot.coverage);
     SiteOverview {
         site: standing.site.to_string(),
         state: match (standing.removed, standing.away) {
@@ -158,12 +158,12 @@ fn site_overview(standing: &Standing) -> SiteOverview {
             _ => Presence::Online,
         },
         silent_ms: standing.silent_ms,
-        records: seat.rows_held,
+        records: slot.rows_held,
         records_serving: coverage.rows,
         shards: ShardCounts {
             serving: coverage.whole_shards,
             rolled_back: coverage.partial_shards,
-            withdrawn: seat.shards.saturating_sub(coverage.whole_shards + coverage.partial_shards),
+            withdrawn: slot.shards.saturating_sub(coverage.whole_shards + coverage.partial_shards),
         },
         erasures_owed: standing.owed,
     }

@@ -37,7 +37,7 @@ struct Input {
 impl Features {
     /// Reads the text of a features file.
     pub fn parse(text: &str) -> Result<Self, Error> {
-        let refuse = |why: String| Error::Recipe(format!("features file: {why}"));
+        let refuse = |why: String| Error::ModelSpec(format!("features file: {why}"));
         let file: file::File = toml::from_str(text).map_err(|error| refuse(error.to_string()))?;
         if file.format != FORMAT {
             return Err(refuse(format!("format {} is unknown; this release reads {FORMAT}", file.format)));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use serde::Deserialize;
-use tamsin_protocol::{Contribution, Digest, Part, Recipe};
+use tamsin_protocol::{Contribution, Digest, ModelSpec, Part};
 use tamsin_records::Row;
 
 use self::network::{BLOCK, Input, Shape};
@@ -39,7 +39,7 @@ struct Settings {
 
 impl Settings {
     fn parse(text: &str) -> Result<Self, Error> {
-        let settings: Self = toml::from_str(text).map_err(|error| Error::Recipe(error.to_string()))?;
+        let settings: Self = toml::from_str(text).map_err(|error| Error::ModelSpec(error.to_string()))?;
         let Self { width, epochs, batch_rows, learning_rate } = settings;
         let rules = [
             (
@@ -50,7 +50,7 @@ impl Settings {
             (learning_rate > 0.0 && learning_rate <= 0.1, "learning_rate must be above 0 and at most 0.1"),
         ];
         match rules.into_iter().find(|(holds, _)| !holds) {
-            Some((_, rule)) => Err(Error::Recipe(rule.into())),
+            Some((_, rule)) => Err(Error::ModelSpec(rule.into())),
             None => Ok(settings),
         }
     }
@@ -65,15 +65,15 @@ pub struct Mlp {
 }
 
 impl Mlp {
-    /// Reads the recipe's features and settings.
-    pub fn new(recipe: &Recipe) -> Result<Self, Error> {
-        let settings = Settings::parse(&recipe.settings)?;
-        let features = Features::parse(&recipe.features)?;
+    /// Reads the model spec's features and settings.
+    pub fn new(spec: &ModelSpec) -> Result<Self, Error> {
+        let settings = Settings::parse(&spec.settings)?;
+        let features = Features::parse(&spec.features)?;
         if features.width() > INPUTS_MAX {
-            return Err(Error::Recipe(format!("mlp takes at most {INPUTS_MAX} inputs")));
+            return Err(Error::ModelSpec(format!("mlp takes at most {INPUTS_MAX} inputs")));
         }
         Ok(Self {
-            identity: Digest::of(CODE_VERSION, &[&recipe.name().0]),
+            identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
             shape: Shape { inputs: features.width(), width: settings.width },
             features: Arc::new(features),
             settings,

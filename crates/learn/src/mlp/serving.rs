@@ -53,7 +53,7 @@ impl<'a> Member<'a> {
         let (rows, model) = read_member(part)?;
         let (numbers, weights) = (model.split_at_checked(size_of::<f32>() * (3 * shape.width + 1)))
             .filter(|(_, weights)| weights.len() == shape.width * shape.inputs.next_multiple_of(STRIDE))
-            .ok_or_else(|| Error::Malformed("network: not of this recipe's size".into()))?;
+            .ok_or_else(|| Error::Malformed("network: not of this model spec's size".into()))?;
         Ok(Self { rows, numbers: numbers.as_chunks().0, weights })
     }
 

@@ -71,7 +71,8 @@ impl State {
                 variance: vector(2),
             })
         };
-        decode().ok_or_else(|| Error::Malformed("checkpoint: not format mlp1 of this recipe's size".into()))
+        decode()
+            .ok_or_else(|| Error::Malformed("checkpoint: not format mlp1 of this model spec's size".into()))
     }
 }
 

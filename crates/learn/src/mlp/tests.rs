@@ -10,7 +10,12 @@ use crate::metrics;
 const SETTINGS: &str = "width = 32\nepochs = 8\nbatch_rows = 16\nlearning_rate = 0.01";
 
 fn mlp(features: &str, settings: &str) -> Result<Mlp, Error> {
-    Mlp::new(&Recipe { learner: "mlp".into(), seed: 0, features: features.into(), settings: settings.into() })
+    Mlp::new(&ModelSpec {
+        learner: "mlp".into(),
+        seed: 0,
+        features: features.into(),
+        settings: settings.into(),
+    })
 }
 
 fn trained(mlp: &Mlp, stays: &[Vec<Row>]) -> Vec<u8> {
@@ -103,7 +108,7 @@ fn a_contribution_that_training_could_not_have_made_is_refused() {
     let sound = parts(&mlp, &[&[stay(1)]])[0].bytes().to_vec();
     let accepts = |bytes: &[u8]| {
         let shards = vec![ShardHead { slices: 1, checkpoint: Digest::default() }];
-        let manifest = Manifest { recipe: Digest::default(), shards, rows_serving: 50, rows_held: 50 };
+        let manifest = Manifest { spec: Digest::default(), shards, rows_serving: 50, rows_held: 50 };
         mlp.check(&Contribution { manifest, parts: vec![Part::new(bytes.to_vec())] }).is_ok()
     };
     let with = |at: usize, patch: [u8; 4]| [&sound[..at], &patch, &sound[at + 4..]].concat();

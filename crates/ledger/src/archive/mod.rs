@@ -93,7 +93,7 @@ struct Catalog {
     segments: Vec<Segment>,
     /// The offsets of the newest segment's records, and of its end, as far as damage lets them be found.
     newest: Vec<u64>,
-    /// The same for some older segments, by their first position.
+    /// The same for some older segments, by their first log index.
     older: BTreeMap<u64, Vec<u64>>,
 }
 
@@ -224,12 +224,12 @@ impl Archive {
         Ok(Some((Anchor { tip: start?, ..anchor }, bytes.len())))
     }
 
-    /// The segment that should have the entry at `position`, unchecked.
-    pub fn copy(&self, position: u64) -> Result<SegmentCopy, Error> {
-        if position > self.tip().length {
-            return Err(Error::NotArchived { position });
+    /// The segment that should have the entry at `log_index`, unchecked.
+    pub fn copy(&self, log_index: u64) -> Result<SegmentCopy, Error> {
+        if log_index > self.tip().length {
+            return Err(Error::NotArchived { log_index });
         }
-        let segment = locked(&self.catalog).holder(position).clone();
+        let segment = locked(&self.catalog).holder(log_index).clone();
         Ok(SegmentCopy { first: segment.first, bytes: segment.load()?.into() })
     }
 
@@ -254,13 +254,13 @@ impl Archive {
         Ok(true)
     }
 
-    pub fn entry(&self, position: u64) -> Result<Bytes, Error> {
-        Ok(self.records(position, position)?.swap_remove(0).0)
+    pub fn entry(&self, log_index: u64) -> Result<Bytes, Error> {
+        Ok(self.records(log_index, log_index)?.swap_remove(0).0)
     }
 
-    /// Whether `entry` is at `position`.
-    pub fn holds(&self, position: u64, entry: &[u8]) -> Result<bool, Error> {
-        Ok((1..=self.tip().length).contains(&position) && self.entry(position)? == entry)
+    /// Whether `entry` is at `log_index`.
+    pub fn holds(&self, log_index: u64, entry: &[u8]) -> Result<bool, Error> {
+        Ok((1..=self.tip().length).contains(&log_index) && self.entry(log_index)? == entry)
     }
 
     /// A page of the entries `from..=to`, which is empty only if that range is.
@@ -288,16 +288,16 @@ impl Catalog {
         Ok(file)
     }
 
-    /// The segment that has entry `position`, or a neighbour if that file is gone.
-    fn holder(&self, position: u64) -> &Segment {
-        &self.segments[self.segments.partition_point(|segment| segment.first <= position).saturating_sub(1)]
+    /// The segment that has entry `log_index`, or a neighbour if that file is gone.
+    fn holder(&self, log_index: u64) -> &Segment {
+        &self.segments[self.segments.partition_point(|segment| segment.first <= log_index).saturating_sub(1)]
     }
 
     /// The end of the last sound entry among the first `length`.
     fn readable_end(&mut self, length: u64) -> Result<End, Error> {
-        for position in (1..=length.min(self.end.tip.length)).rev() {
-            let end = self.locate(position, position).and_then(|(segment, offsets)| {
-                let tip = segment.read(position, &offsets)?[0].1;
+        for log_index in (1..=length.min(self.end.tip.length)).rev() {
+            let end = self.locate(log_index, log_index).and_then(|(segment, offsets)| {
+                let tip = segment.read(log_index, &offsets)?[0].1;
                 Ok(End { tip, segment: segment.first, offset: offsets[1] })
             });
             if !matches!(end, Err(Error::Damaged { .. })) {
@@ -310,7 +310,7 @@ impl Catalog {
     /// The segment that has entry `from`, and the bounds of a page of its records up to `to`.
     fn locate(&mut self, from: u64, to: u64) -> Result<(Segment, Vec<u64>), Error> {
         if !(1..=self.end.tip.length).contains(&from) {
-            return Err(Error::NotArchived { position: from });
+            return Err(Error::NotArchived { log_index: from });
         }
         let later = self.segments.partition_point(|segment| segment.first <= from);
         let Some(segment) = self.segments[..later].last() else { return Err(self.segments[0].damaged(from)) };

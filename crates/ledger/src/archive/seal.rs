@@ -21,7 +21,7 @@ const BLOCK_BYTES: usize = 4 << 10;
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct End {
     pub tip: Tip,
-    /// The segment, by its first position.
+    /// The segment, by its first log index.
     pub segment: u64,
     pub offset: u64,
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! segment = "TAMSINLG"  format:u32  !format:u32  link-before-the-first-entry  record*
-//! record  = position:u64  length:u32  !length:u32  entry  link
+//! record  = log index:u64  length:u32  !length:u32  entry  link
 //! ```
 //!
 //! Numbers are little-endian. A record's link is both its checksum and its place in the hash chain, and
@@ -27,7 +27,7 @@ pub(super) const FIRST_RECORD: u64 = (HEADER_BYTES + LINK_BYTES) as u64;
 /// The unit in which a disk fails to read.
 const BLOCK_BYTES: usize = 4 << 10;
 
-/// A segment file. The position of its first entry is its name.
+/// A segment file. The log index of its first entry is its name.
 #[derive(Clone)]
 pub(super) struct Segment {
     pub first: u64,
@@ -101,8 +101,8 @@ impl Segment {
         let mut offset = file.seek(SeekFrom::Start(FIRST_RECORD)).at(&self.path)?;
         let mut offsets = vec![offset];
         let mut header = [0; HEADER_BYTES];
-        for position in self.first.. {
-            let length = file.read_exact(&mut header).ok().and_then(|()| entry_length(&header, position));
+        for log_index in self.first.. {
+            let length = file.read_exact(&mut header).ok().and_then(|()| entry_length(&header, log_index));
             let Some(length) = length else { break };
             file.seek_relative((length + LINK_BYTES) as i64).at(&self.path)?;
             offset += record_bytes(length) as u64;
@@ -158,15 +158,15 @@ impl Segment {
         names.find(|name| !name.exists()).expect("a folder is finite")
     }
 
-    fn reader(&self, position: u64) -> Result<File, Error> {
+    fn reader(&self, log_index: u64) -> Result<File, Error> {
         match File::open(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(self.damaged(position)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(self.damaged(log_index)),
             file => file.at(&self.path),
         }
     }
 
-    pub fn damaged(&self, position: u64) -> Error {
-        Error::Damaged { path: self.path.clone(), position }
+    pub fn damaged(&self, log_index: u64) -> Error {
+        Error::Damaged { path: self.path.clone(), log_index }
     }
 
     /// The tip of the log before this segment.
@@ -214,8 +214,8 @@ fn parse_header(bytes: &[u8], tag: [u8; 8]) -> Option<u32> {
     rest.starts_with(&(!number).to_le_bytes()).then_some(number)
 }
 
-fn entry_length(bytes: &[u8], position: u64) -> Option<usize> {
-    parse_header(bytes, position.to_le_bytes()).map(|length| length as usize)
+fn entry_length(bytes: &[u8], log_index: u64) -> Option<usize> {
+    parse_header(bytes, log_index.to_le_bytes()).map(|length| length as usize)
 }
 
 /// The entry after `tip` and the tip after it, if `bytes` start with its record.

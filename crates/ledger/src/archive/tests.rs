@@ -4,16 +4,16 @@ use tempfile::TempDir;
 
 use super::*;
 
-fn entry(position: u64) -> Vec<u8> {
-    format!("entry {position};").repeat(position as usize % 7 + 1).into_bytes()
+fn entry(log_index: u64) -> Vec<u8> {
+    format!("entry {log_index};").repeat(log_index as usize % 7 + 1).into_bytes()
 }
 
 /// A closed archive of `length` entries, and its newest segment.
 fn written(length: u64) -> (TempDir, PathBuf) {
     let dir = tempfile::tempdir().unwrap();
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
-    for position in 1..=length {
-        assert!(archive.append(archive.tip(), &entry(position)).unwrap());
+    for log_index in 1..=length {
+        assert!(archive.append(archive.tip(), &entry(log_index)).unwrap());
     }
     archive.sync().unwrap();
     let newest = Segment::list(&archive.dir).unwrap().pop().unwrap().path;
@@ -34,7 +34,7 @@ fn entries_survive_reopening_across_segments() {
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
     assert!(Segment::list(&archive.dir).unwrap().len() > 3);
     assert_eq!(read_all(&archive).unwrap(), (1..=200).map(entry).collect::<Vec<_>>());
-    assert!((1..=200).all(|position| archive.entry(position).unwrap() == entry(position)));
+    assert!((1..=200).all(|log_index| archive.entry(log_index).unwrap() == entry(log_index)));
 }
 
 /// Every way in which the record that starts at `start` can be left unfinished.
@@ -207,7 +207,7 @@ fn opening_leaves_old_segments_unread_and_reading_finds_their_damage() {
     File::options().write(true).open(&oldest.path).unwrap().write_all_at(b"?", 70).unwrap();
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
     assert_eq!(archive.entry(2).unwrap(), entry(2));
-    assert!(matches!(read_all(&archive), Err(Error::Damaged { position: 1, .. })));
+    assert!(matches!(read_all(&archive), Err(Error::Damaged { log_index: 1, .. })));
 }
 
 #[test]
@@ -234,8 +234,8 @@ fn a_cut_archive_grows_again_from_where_it_was_cut() {
         let (whole, kept) = (archive.tip(), archive.tip_at(length).unwrap());
         archive.cut(length).unwrap();
         assert_eq!(archive.tip(), kept);
-        for position in length + 1..=200 {
-            assert!(archive.append(archive.tip(), &entry(position)).unwrap());
+        for log_index in length + 1..=200 {
+            assert!(archive.append(archive.tip(), &entry(log_index)).unwrap());
         }
         assert_eq!(archive.tip(), whole);
         assert_eq!(read_all(&archive).unwrap().len(), 200);

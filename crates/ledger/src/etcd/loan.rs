@@ -19,7 +19,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 impl Mender for Replica {
     async fn mend(&self, anchor: Anchor) -> Result<(), Error> {
-        self.store.ask_loan(Loan { borrower: self.hub, position: anchor.tip.length, nonce: nonce() }).await?;
+        self.store
+            .ask_loan(Loan { borrower: self.hub, log_index: anchor.tip.length, nonce: nonce() })
+            .await?;
         let mut copies = BTreeMap::new();
         loop {
             sleep(LOOK_EVERY).await;
@@ -63,6 +65,6 @@ pub(super) async fn lend(replica: Arc<Replica>) {
 
 async fn answer(replica: &Replica, loan: Loan) -> Result<(), Error> {
     let archive = replica.archive.clone();
-    let copy = blocking(move || archive.copy(loan.position)).await?;
+    let copy = blocking(move || archive.copy(loan.log_index)).await?;
     replica.store.lend(loan, replica.hub, &copy).await
 }

@@ -55,7 +55,7 @@ struct View {
     /// The most that `verified` has been since catching up: the caller may have built on these.
     handed_out: u64,
     rewound: bool,
-    pulse: u64,
+    heartbeat: u64,
     voting: u32,
 }
 
@@ -117,9 +117,9 @@ async fn open_archive(dir: PathBuf, hub: u8, hubs: u8) -> Result<Archive, Error>
 
 #[async_trait]
 impl Ledger for Etcd {
-    async fn append(&self, position: u64, entry: Bytes) -> Result<Outcome, Error> {
+    async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error> {
         check_size(&entry)?;
-        let Some(length) = position.checked_sub(1) else { return Ok(Outcome::Overtaken) };
+        let Some(length) = log_index.checked_sub(1) else { return Ok(Outcome::Overtaken) };
         self.replica.write(length, Some(entry)).await
     }
 
@@ -132,13 +132,13 @@ impl Ledger for Etcd {
         if from > replica.verified()? && !matches!(replica.pull().await?, Pulled::Progress) {
             return Err(catching_up());
         }
-        let (length, pulse) = (replica.verified()?, replica.view().pulse);
+        let (length, heartbeat) = (replica.verified()?, replica.view().heartbeat);
         let entries = replica.on_disk(move |archive| archive.page(from, length)).await?;
-        Ok(Page { entries, length, pulse })
+        Ok(Page { entries, length, heartbeat })
     }
 
-    fn archived(&self, position: u64) -> Result<Bytes, Error> {
-        self.replica.if_verified(position, Archive::entry)
+    fn archived(&self, log_index: u64) -> Result<Bytes, Error> {
+        self.replica.if_verified(log_index, Archive::entry)
     }
 
     fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error> {
@@ -190,7 +190,7 @@ impl Replica {
             self.extend(from, vec![entry]).await?;
         }
         self.verify(head.tip).await?;
-        self.view().pulse = head.pulse;
+        self.view().heartbeat = head.heartbeat;
         if let Some(member) = &self.member {
             member.writing.store(true, Ordering::Relaxed);
         }
@@ -202,7 +202,7 @@ impl Replica {
         let from = self.archive.tip();
         let (head, recent) = self.store.recent(from.length + 1).await?;
         let head = head.ok_or_else(catching_up)?;
-        self.view().pulse = head.pulse;
+        self.view().heartbeat = head.heartbeat;
         let (mut tip, mut entries) = (from, Vec::new());
         if head.tip.length > from.length && recent.first().is_none_or(|(to, _)| to.length != from.length + 1)
         {
@@ -265,11 +265,15 @@ impl Replica {
         }
     }
 
-    fn if_verified<T>(&self, position: u64, read: fn(&Archive, u64) -> Result<T, Error>) -> Result<T, Error> {
-        if position > self.verified()? {
-            return Err(Error::NotArchived { position });
+    fn if_verified<T>(
+        &self,
+        log_index: u64,
+        read: fn(&Archive, u64) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if log_index > self.verified()? {
+            return Err(Error::NotArchived { log_index });
         }
-        self.note_damage(read(&self.archive, position))
+        self.note_damage(read(&self.archive, log_index))
     }
 
     async fn verified_tip(&self, length: u64) -> Result<Option<Tip>, Error> {

@@ -3,10 +3,10 @@
 //! | key under `tamsin/`          | value                                                    |
 //! |------------------------------|----------------------------------------------------------|
 //! | `head`                       | the log's [`Tip`]; every write compares it               |
-//! | `entry/POSITION`             | the tip after a recent entry, and the entry              |
+//! | `entry/LOG_INDEX`             | the tip after a recent entry, and the entry              |
 //! | `mark/HUB`                   | that hub's [`Mark`]                                      |
 //! | `relay/HUB/`                 | a [`Relay`] of old entries for that hub                  |
-//! | `part/POSITION/DIGEST/N`     | a piece of an entry too large for one request            |
+//! | `part/LOG_INDEX/DIGEST/N`     | a piece of an entry too large for one request            |
 //! | `relay/HUB/DIGEST/N`         | the same for a relay                                     |
 //! | `loan/HUB`                   | that hub's [`Loan`], while it repairs a segment          |
 //! | `lent/HUB/copy/LENDER`       | another hub's copy of that segment                       |
@@ -39,7 +39,7 @@ const ENTRIES_PER_READ: u64 = 64;
 pub(super) struct Head {
     pub tip: Tip,
     /// etcd's revision at the last append or touch.
-    pub pulse: u64,
+    pub heartbeat: u64,
 }
 
 /// What a hub tells the others about itself, several times a second.
@@ -76,7 +76,7 @@ pub(super) struct Relay {
 pub(super) struct Loan {
     pub borrower: u8,
     /// An entry in the segment.
-    pub position: u64,
+    pub log_index: u64,
     /// Tells a repeated request from the one already answered.
     pub nonce: u64,
 }
@@ -118,7 +118,7 @@ impl Store {
         let compare = vec![Compare::equal(head_key(), encode(&from))];
         let reply = self.0.call(Txn { compare, success, failure: vec![Op::get(head_key())] }).await?;
         Ok(if reply.succeeded {
-            Swap::Done(Head { tip: to, pulse: reply.header.revision as u64 })
+            Swap::Done(Head { tip: to, heartbeat: reply.header.revision as u64 })
         } else {
             Swap::Refused(head(reply.found(0))?)
         })
@@ -130,7 +130,7 @@ impl Store {
         self.0.call(Txn { compare: vec![Compare::absent(head_key())], ..create }).await.map(drop)
     }
 
-    /// The head and some of the entries from position `from` on, possibly stale. Damaged ones are left out.
+    /// The head and some of the entries from log index `from` on, possibly stale. Damaged ones are left out.
     pub async fn recent(&self, from: u64) -> Result<(Option<Head>, Vec<(Tip, Parcel)>), Error> {
         let entries = entry_key(from)..entry_key(from + ENTRIES_PER_READ);
         let reply = self.0.call(Txn::of([Op::get(head_key()), Op::range(entries)])).await?;
@@ -211,9 +211,9 @@ impl Store {
         self.0.call(Txn::of(ops)).await.map(drop)
     }
 
-    /// Deletes the entries up to `position`, and the parts of appends there that won or lost.
-    pub async fn trim(&self, position: u64) -> Result<(), Error> {
-        let deletions = [entry_key, part_key].map(|key| Op::delete(key(0)..key(position + 1)));
+    /// Deletes the entries up to `log_index`, and the parts of appends there that won or lost.
+    pub async fn trim(&self, log_index: u64) -> Result<(), Error> {
+        let deletions = [entry_key, part_key].map(|key| Op::delete(key(0)..key(log_index + 1)));
         self.0.call(Txn::of(deletions)).await.map(drop)
     }
 
@@ -222,7 +222,7 @@ impl Store {
         self.0.ask_preferred(Compact { revision }).await
     }
 
-    /// Parts are named by the whole's digest, so two hubs racing for a position cannot mix theirs.
+    /// Parts are named by the whole's digest, so two hubs racing for a log index cannot mix theirs.
     async fn wrap(&self, prefix: String, bytes: Bytes) -> Result<Parcel, Error> {
         if bytes.len() <= PART_BYTES {
             return Ok(Parcel::Inline(bytes));
@@ -256,12 +256,12 @@ pub(crate) fn head_key() -> String {
     "tamsin/head".into()
 }
 
-fn entry_key(position: u64) -> String {
-    format!("tamsin/entry/{position:020}")
+fn entry_key(log_index: u64) -> String {
+    format!("tamsin/entry/{log_index:020}")
 }
 
-fn part_key(position: u64) -> String {
-    format!("tamsin/part/{position:020}/")
+fn part_key(log_index: u64) -> String {
+    format!("tamsin/part/{log_index:020}/")
 }
 
 fn relay_key(hub: u8) -> String {
@@ -282,7 +282,10 @@ pub(crate) fn under(prefix: &str) -> Range<String> {
 }
 
 fn head(found: &[KeyValue]) -> Result<Option<Head>, Error> {
-    found.first().map(|found| Ok(Head { tip: decode(found)?, pulse: found.mod_revision as u64 })).transpose()
+    found
+        .first()
+        .map(|found| Ok(Head { tip: decode(found)?, heartbeat: found.mod_revision as u64 }))
+        .transpose()
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

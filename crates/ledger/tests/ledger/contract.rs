@@ -26,7 +26,7 @@ async fn contract(mut hubs: Hubs) {
     keeps_entries_of_any_size_in_order(&hubs, &mut log).await;
     appends_only_at_the_end_and_knows_a_repeat(&hubs, &log).await;
     touches_only_the_true_length(&hubs, &log).await;
-    gives_each_position_to_one_writer(&hubs, &mut log).await;
+    gives_each_log_index_to_one_writer(&hubs, &mut log).await;
     locks_its_folder(&hubs).await;
 
     hubs.stop_all().await;
@@ -38,7 +38,7 @@ async fn contract(mut hubs: Hubs) {
 async fn starts_empty(hubs: &Hubs) {
     let page = answered(async || hubs.get(0).read(1).await).await;
     assert_eq!((page.length, page.entries.len()), (0, 0));
-    assert!(matches!(hubs.get(0).archived(1), Err(Error::NotArchived { position: 1 })));
+    assert!(matches!(hubs.get(0).archived(1), Err(Error::NotArchived { log_index: 1 })));
 }
 
 async fn keeps_entries_of_any_size_in_order(hubs: &Hubs, log: &mut Vec<Bytes>) {
@@ -48,7 +48,7 @@ async fn keeps_entries_of_any_size_in_order(hubs: &Hubs, log: &mut Vec<Bytes>) {
     hubs.expect_everywhere(log).await;
     for hub in hubs.all() {
         assert!(
-            log.iter().zip(1..).all(|(entry, position)| hubs.get(hub).archived(position).unwrap() == entry)
+            log.iter().zip(1..).all(|(entry, log_index)| hubs.get(hub).archived(log_index).unwrap() == entry)
         );
     }
     assert!(hubs.get(0).read(1).await.unwrap().entries.len() < log.len(), "a page is bounded");
@@ -59,14 +59,14 @@ async fn keeps_entries_of_any_size_in_order(hubs: &Hubs, log: &mut Vec<Bytes>) {
 async fn appends_only_at_the_end_and_knows_a_repeat(hubs: &Hubs, log: &[Bytes]) {
     let length = log.len() as u64;
     for hub in hubs.all() {
-        let append = async |position, entry: &Bytes| {
-            answered(async || hubs.get(hub).append(position, entry.clone()).await).await
+        let append = async |log_index, entry: &Bytes| {
+            answered(async || hubs.get(hub).append(log_index, entry.clone()).await).await
         };
-        for position in [0, 1, length, length + 2] {
-            assert_eq!(append(position, &"other".into()).await, Outcome::Overtaken, "position {position}");
+        for log_index in [0, 1, length, length + 2] {
+            assert_eq!(append(log_index, &"other".into()).await, Outcome::Overtaken, "log index {log_index}");
         }
-        for position in [1, length] {
-            assert_eq!(append(position, &log[position as usize - 1]).await, Outcome::Written);
+        for log_index in [1, length] {
+            assert_eq!(append(log_index, &log[log_index as usize - 1]).await, Outcome::Written);
         }
     }
 }
@@ -79,22 +79,23 @@ async fn touches_only_the_true_length(hubs: &Hubs, log: &[Bytes]) {
     {
         assert_eq!(answered(async || hubs.get(0).touch(claimed).await).await, outcome);
     }
-    let changed = async || watcher.read(length + 1).await.ok().filter(|page| page.pulse != before.pulse);
-    assert_eq!(until("the pulse changes", changed).await.length, length);
+    let changed =
+        async || watcher.read(length + 1).await.ok().filter(|page| page.heartbeat != before.heartbeat);
+    assert_eq!(until("the heartbeat changes", changed).await.length, length);
 }
 
-async fn gives_each_position_to_one_writer(hubs: &Hubs, log: &mut Vec<Bytes>) {
+async fn gives_each_log_index_to_one_writer(hubs: &Hubs, log: &mut Vec<Bytes>) {
     for _ in 0..20 {
-        let position = log.len() as u64 + 1;
+        let log_index = log.len() as u64 + 1;
         let write = async |writer: usize| {
-            let entry = Bytes::from(format!("writer {writer} at {position}"));
+            let entry = Bytes::from(format!("writer {writer} at {log_index}"));
             let ledger = hubs.get(writer % hubs.all().end);
-            let outcome = answered(async || ledger.append(position, entry.clone()).await).await;
+            let outcome = answered(async || ledger.append(log_index, entry.clone()).await).await;
             (outcome == Outcome::Written).then_some(entry)
         };
         let winners: [_; 4] = tokio::join!(write(0), write(1), write(2), write(3)).into();
         log.extend(winners.into_iter().flatten());
-        assert_eq!(log.len() as u64, position);
+        assert_eq!(log.len() as u64, log_index);
     }
     hubs.expect_everywhere(log).await;
 }

@@ -185,7 +185,7 @@ async fn a_damaged_entry_is_fetched_again() {
     grow(&hubs, 0, &mut log, "entry", 20).await;
     let segment = fs::read_dir(hubs.folder(0).join("archive")).unwrap().next().unwrap().unwrap().path();
     File::options().write(true).open(segment).unwrap().write_all_at(b"?", 66).unwrap();
-    assert!(matches!(hubs.get(0).archived(1), Err(Error::Damaged { position: 1, .. })));
+    assert!(matches!(hubs.get(0).archived(1), Err(Error::Damaged { log_index: 1, .. })));
     hubs.expect(0, &log).await;
 }
 

@@ -164,9 +164,9 @@ impl Hubs {
 
     /// Appends the entries after the first `length` through one hub.
     pub async fn append(&self, hub: usize, length: usize, entries: &[Bytes]) {
-        for (entry, position) in entries.iter().zip(length as u64 + 1..) {
-            let outcome = answered(async || self.get(hub).append(position, entry.clone()).await).await;
-            assert_eq!(outcome, Outcome::Written, "entry {position}");
+        for (entry, log_index) in entries.iter().zip(length as u64 + 1..) {
+            let outcome = answered(async || self.get(hub).append(log_index, entry.clone()).await).await;
+            assert_eq!(outcome, Outcome::Written, "entry {log_index}");
         }
     }
 

@@ -111,7 +111,7 @@ async fn a_lone_hub_reports_rot_and_will_not_start_on_it() {
     until("it is reported", async || hubs.get(0).integrity().damaged.then_some(())).await;
     assert!(!hubs.get(0).read(1).await.unwrap_err().is_transient());
     hubs.stop(0).await;
-    assert!(matches!(tamsin_ledger::open(hubs.settings(0)).await, Err(Error::Lost { position: 3, .. })));
+    assert!(matches!(tamsin_ledger::open(hubs.settings(0)).await, Err(Error::Lost { log_index: 3, .. })));
 }
 
 #[tokio::test]

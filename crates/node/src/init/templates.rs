@@ -4,13 +4,13 @@ use humantime::format_duration;
 use tamsin_protocol::Layout;
 use toml::Value;
 
-use super::{Charter, NewNode, Plan};
+use super::{Genesis, NewNode, Plan};
 use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
 
-pub fn site(node: &NewNode, charter: &Charter) -> String {
+pub fn site(node: &NewNode, genesis: &Genesis) -> String {
     let NewNode { name, number, .. } = node;
-    let (hubs, lease) = (Value::from(charter.hubs.clone()), format_duration(charter.trust.terms.lease));
-    let checkpoints = match charter.checkpoints.and_then(|keep| Value::try_from(keep).ok()) {
+    let (hubs, lease) = (Value::from(genesis.hubs.clone()), format_duration(genesis.trust.terms.lease));
+    let checkpoints = match genesis.checkpoints.and_then(|keep| Value::try_from(keep).ok()) {
         Some(keep) => format!("checkpoints = {keep}"),
         None => r#"# checkpoints = "every-slice""#.into(),
     };
@@ -57,7 +57,7 @@ lease = "{lease}"
 pub fn hub(node: &NewNode, hubs: &[NewNode], plan: &Plan) -> String {
     let NewNode { name, number, .. } = node;
     let Layout { shards, slices } = plan.layout;
-    let (learner, seed) = (Value::from(plan.recipe.learner.as_str()), plan.recipe.seed);
+    let (learner, seed) = (Value::from(plan.spec.learner.as_str()), plan.spec.seed);
     let (listen, lease) = (node.host.listen(node.port + 1), format_duration(plan.lease));
     let (ledger, https) = (ledger(node, hubs, plan), https(node));
     format!(

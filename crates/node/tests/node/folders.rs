@@ -44,10 +44,10 @@ fn a_folder_moved_alone_has_all_that_was_planned() {
     let (site, hub) = (elsewhere.site(2), elsewhere.hub(2));
     assert_eq!((site.layout, site.lease, site.checkpoints), (None, plan.lease, plan.checkpoints));
     assert_eq!(site.hubs, ["127.0.0.1:7109", "[2001:db8::2]:7113", "127.0.0.1:7117"]);
-    assert_eq!((&hub.recipe, &hub.trust), (&plan.recipe, &site.trust));
+    assert_eq!((&hub.spec, &hub.trust), (&plan.spec, &site.trust));
     assert!(matches!(hub.ledger.backend, Backend::Member(member) if member.tls.key.exists()));
     let patient = PatientId::new("p1").unwrap();
-    assert_eq!(site.token_key.token(&patient), first.token_key.token(&patient));
+    assert_eq!(site.pseudonym_key.pseudonym(&patient), first.pseudonym_key.pseudonym(&patient));
     assert_ne!(site.secret, first.secret);
 }
 
@@ -68,7 +68,7 @@ fn each_secret_is_private_and_only_where_it_belongs() {
         let holders =
             files.iter().filter(|(_, text, _)| text.contains(secret.trim())).map(|(node, ..)| *node);
         let expected = match file.file_name().unwrap().to_str().unwrap() {
-            "token.key" => vec!["site-1", "site-2"],
+            "pseudonym.key" => vec!["site-1", "site-2"],
             "receipt.key" => vec!["hub-1", "hub-2", "hub-3"],
             _ => vec![*owner],
         };
@@ -116,7 +116,7 @@ fn broken_settings_are_explained() {
         "site.toml is not valid: shards and slices",
     );
     check("site-1/site.toml", "site = 1", "site = 2", "mixed up");
-    check("site-1/token.key", "\n", "0", "64 hexadecimal digits");
+    check("site-1/pseudonym.key", "\n", "0", "64 hexadecimal digits");
     check("hub-1/hub.toml", "\"5s\"", "5", "line 9");
     check("hub-1/hub.toml", "hub = 1", "hub = 2", "hub 2 of 1");
 }

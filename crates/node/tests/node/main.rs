@@ -11,17 +11,17 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tamsin_node::{HubConfig, Node, Plan, SiteConfig};
-use tamsin_protocol::{Layout, Recipe};
+use tamsin_protocol::{Layout, ModelSpec};
 use tempfile::TempDir;
 
 fn plan() -> Plan {
-    let recipe = Recipe {
+    let spec = ModelSpec {
         learner: "mlp".into(),
         seed: u64::MAX,
         features: "# f\n".into(),
         settings: "a = 1\n".into(),
     };
-    Plan::new(2, recipe, Layout { shards: 4, slices: 3 })
+    Plan::new(2, spec, Layout { shards: 4, slices: 3 })
 }
 
 struct Founded(TempDir);

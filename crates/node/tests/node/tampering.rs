@@ -16,13 +16,13 @@ fn essence(folder: &Path) -> Result<String, String> {
     let certificates = certificates.map(|name| read(name).split_whitespace().collect::<String>());
     Ok(match Node::open(folder).map_err(|error| error.to_string())? {
         Node::Site(site) => {
-            let token = site.token_key.token(&PatientId::new("p1").unwrap());
-            let keys = (site.signing_key.to_bytes(), site.secret, token, certificates);
+            let pseudonym = site.pseudonym_key.pseudonym(&PatientId::new("p1").unwrap());
+            let keys = (site.signing_key.to_bytes(), site.secret, pseudonym, certificates);
             format!("{:?}", (site.id, site.trust, site.lease, keys))
         }
         Node::Hub(hub) => {
             let keys = (hub.signing_key.to_bytes(), certificates);
-            format!("{:?}", (hub.index, hub.trust, hub.lease, hub.recipe, hub.layout, keys))
+            format!("{:?}", (hub.index, hub.trust, hub.lease, hub.spec, hub.layout, keys))
         }
     })
 }
@@ -63,7 +63,7 @@ fn no_flipped_bit_changes_a_node_unnoticed() {
 fn no_file_of_another_node_or_federation_changes_a_node_unnoticed() {
     let founded = Founded::new(&Plan { hubs: 3, ..plan() });
     let mut other = Plan { hubs: 3, ..plan() };
-    (other.recipe.seed, other.recipe.features, other.recipe.settings) = (7, "# g".into(), "a = 2".into());
+    (other.spec.seed, other.spec.features, other.spec.settings) = (7, "# g".into(), "a = 2".into());
     other.lease *= 2;
     let foreign = Founded::new(&other);
     for node in ["site-2", "hub-2"] {
@@ -83,17 +83,17 @@ fn another_sites_access_list_lets_nobody_in() {
 }
 
 #[test]
-fn a_token_key_is_judged_by_the_federation_and_not_by_its_own_folder() {
+fn a_pseudonym_key_is_judged_by_the_federation_and_not_by_its_own_folder() {
     let (founded, foreign) = (Founded::new(&plan()), Founded::new(&plan()));
-    fs::copy(foreign.path("site-1/token.key"), founded.path("site-1/token.key")).unwrap();
+    fs::copy(foreign.path("site-1/pseudonym.key"), founded.path("site-1/pseudonym.key")).unwrap();
     let field = |from: &Founded, file: &str, pointer: &str| {
         let json: serde_json::Value = serde_json::from_str(&from.read(file)).unwrap();
         json.pointer(pointer).unwrap().to_string()
     };
     // Somebody silences each complaint by editing the file that the key is said not to match.
     for (file, pointer, refusal) in [
-        ("site-1/checksums.json", "/files/token.key", "token.key does not match trust.json"),
-        ("site-1/trust.json", "/terms/token_key", "not those of the federation that it names"),
+        ("site-1/checksums.json", "/files/pseudonym.key", "pseudonym.key does not match trust.json"),
+        ("site-1/trust.json", "/terms/pseudonym_key", "not those of the federation that it names"),
     ] {
         founded.edit(file, &field(&founded, file, pointer), &field(&foreign, file, pointer));
         let said = essence(&founded.path("site-1")).unwrap_err();

@@ -4,7 +4,8 @@ use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::{
-    Admission, Digest, Entry, Listing, Manifest, Position, Recipe, ShardHead, SiteId, State, Token,
+    Admission, Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, SiteId,
+    State,
 };
 use tamsin_transparency::Head;
 
@@ -23,7 +24,7 @@ pub struct Extract {
     /// The time of its last entry.
     pub time_ms: u64,
     /// The name and manifest of the site's contribution to the newest version, unless it is withdrawn.
-    pub seat: Option<(Digest, Manifest)>,
+    pub slot: Option<(Digest, Manifest)>,
     /// The hash of the [`Annex`].
     pub annex: Digest,
 }
@@ -31,7 +32,7 @@ pub struct Extract {
 impl Extract {
     /// The checkpoint that a shard contributes, if it is in service.
     pub fn committed(&self, shard: u32) -> Option<ShardHead> {
-        let (_, manifest) = self.seat.as_ref()?;
+        let (_, manifest) = self.slot.as_ref()?;
         manifest.shards.get(shard as usize).copied().filter(|head| head.slices > 0)
     }
 }
@@ -40,26 +41,26 @@ impl Extract {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Annex {
     /// What the federation trains.
-    pub recipe: Recipe,
+    pub spec: ModelSpec,
     /// Whether a candidate trains beside it.
     pub has_candidate: bool,
     /// How the sites that are not founders joined.
     pub admissions: Vec<Admission>,
     /// The patients that the site may hold, or has yet to attest for, in order.
-    pub held: Vec<Token>,
+    pub held: Vec<Pseudonym>,
     /// The patients that it has attested are gone, in order.
-    pub erased: Vec<Token>,
+    pub erased: Vec<Pseudonym>,
 }
 
 impl Annex {
     /// Whether the site has attested that this patient is gone.
-    pub fn is_erased(&self, token: &Token) -> bool {
-        self.erased.binary_search(token).is_ok()
+    pub fn is_erased(&self, pseudonym: &Pseudonym) -> bool {
+        self.erased.binary_search(pseudonym).is_ok()
     }
 
     /// Whether the site has ever enrolled this patient.
-    pub fn is_listed(&self, token: &Token) -> bool {
-        self.held.binary_search(token).is_ok() || self.is_erased(token)
+    pub fn is_listed(&self, pseudonym: &Pseudonym) -> bool {
+        self.held.binary_search(pseudonym).is_ok() || self.is_erased(pseudonym)
     }
 
     /// Its hash.
@@ -93,31 +94,31 @@ fn statement(extract: &Extract, origin: &str) -> Vec<u8> {
 pub(crate) struct Draft {
     extract: Extract,
     annex: Annex,
-    seated: Option<(Position, Digest)>,
+    included: Option<(LogIndex, Digest)>,
 }
 
 impl Draft {
     pub(crate) fn new(state: &State, site: SiteId, nonce: Digest) -> Option<Self> {
-        let seated = state
+        let included = state
             .member(site)?
-            .seated_at(state.position())
-            .and_then(|(position, name)| Some((position, name?)));
+            .slot_at(state.last_index())
+            .and_then(|(log_index, name)| Some((log_index, name?)));
         let (mut held, mut erased) = (Vec::new(), Vec::new());
-        for (token, listing) in state.listings(site) {
-            if listing == Listing::Attested { &mut erased } else { &mut held }.push(token);
+        for (pseudonym, listing) in state.listings(site) {
+            if listing == RosterStatus::Attested { &mut erased } else { &mut held }.push(pseudonym);
         }
         let annex = Annex {
-            recipe: state.courses().serving.recipe.clone(),
-            has_candidate: state.courses().candidate.is_some(),
+            spec: state.plans().serving.spec.clone(),
+            has_candidate: state.plans().candidate.is_some(),
             admissions: state.members().filter_map(|(_, member)| member.admission).collect(),
             held,
             erased,
         };
-        let (head, time_ms) = (state.head(), state.time_ms(state.position())?);
+        let (head, time_ms) = (state.head(), state.time_ms(state.last_index())?);
         Some(Self {
-            extract: Extract { site, nonce, head, time_ms, seat: None, annex: Digest::default() },
+            extract: Extract { site, nonce, head, time_ms, slot: None, annex: Digest::default() },
             annex,
-            seated,
+            included,
         })
     }
 
@@ -127,13 +128,13 @@ impl Draft {
         origin: &str,
         key: &SigningKey,
     ) -> Result<(SignedExtract, Annex), Unprovable> {
-        let Self { extract, annex, seated } = self;
-        let seat = seated.map(|(position, name)| {
-            let manifest = Entry::manifest_at(position, extract.site, |position| archive.read(position))?;
-            Ok((name, manifest.ok_or(Unprovable::Mismatch(position))?))
+        let Self { extract, annex, included } = self;
+        let slot = included.map(|(log_index, name)| {
+            let manifest = Entry::manifest_at(log_index, extract.site, |log_index| archive.read(log_index))?;
+            Ok((name, manifest.ok_or(Unprovable::Mismatch(log_index))?))
         });
-        let seat = seat.transpose()?;
-        let extract = Extract { seat, annex: annex.digest(), ..extract };
+        let slot = slot.transpose()?;
+        let extract = Extract { slot, annex: annex.digest(), ..extract };
         Ok((SignedExtract { signature: key.sign(&statement(&extract, origin)), extract }, annex))
     }
 }

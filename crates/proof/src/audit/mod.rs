@@ -10,7 +10,7 @@ pub(crate) use extract::Draft;
 pub use extract::{Annex, Extract, SignedExtract};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
-use tamsin_protocol::{Admission, Digest, Layout, ShardHead, SiteId, Token};
+use tamsin_protocol::{Admission, Digest, Layout, Pseudonym, ShardHead, SiteId};
 
 use crate::explanation::{counted, timestamp};
 use crate::invalid::require;
@@ -58,7 +58,7 @@ pub enum Scope {
     /// Some, drawn at random.
     Sample,
     /// The one where this erasure's patient belongs.
-    Erasure(Token),
+    Erasure(Pseudonym),
 }
 
 /// One scan of the site's files, set against the ledger.
@@ -131,8 +131,8 @@ impl Reading {
             )
         };
         let mut faults: Vec<String> = differing.map(differs).collect();
-        let seated = self.extract.extract.seat.as_ref().map(|(name, _)| *name);
-        if faults.is_empty() && self.contribution.is_some_and(|rebuilt| Some(rebuilt) != seated) {
+        let included = self.extract.extract.slot.as_ref().map(|(name, _)| *name);
+        if faults.is_empty() && self.contribution.is_some_and(|rebuilt| Some(rebuilt) != included) {
             faults.push("Its contribution to the model is not the one that its checkpoints give.".into());
         }
         faults.extend(self.files.faults());
@@ -213,7 +213,7 @@ impl Content for Report {
         let explanation = self.explain(issuer, last);
         let retrained: BTreeSet<u32> =
             self.readings.iter().flat_map(|reading| &reading.replays).map(|it| it.shard).collect();
-        let shards = last.extract.extract.seat.as_ref().map_or(0, |(_, manifest)| manifest.shards.len());
+        let shards = last.extract.extract.slot.as_ref().map_or(0, |(_, manifest)| manifest.shards.len());
         let covered = !retrained.is_empty() && (self.scope != Scope::All || retrained.len() == shards);
         require(
             covered || !explanation.favourable,

@@ -9,12 +9,12 @@ use crate::story::*;
 fn report() -> Report {
     let mut story = Story::new();
     story.enrol(ISSUER, 0..5);
-    story.reseat(ISSUER);
+    story.publish_clean(ISSUER);
     let (extract, _): (SignedExtract, Annex) =
-        story.prove(Wanted::Extract { nonce: Digest([7; 32]) }, &story.roll(&SITES));
+        story.prove(Wanted::Extract { nonce: Digest([7; 32]) }, &story.roster_snapshot(&SITES));
     let replays =
         [0, 1].map(|shard| Replay { shard, rows: 4, head: extract.extract.committed(shard).unwrap() }).into();
-    let contribution = extract.extract.seat.as_ref().map(|(name, _)| *name);
+    let contribution = extract.extract.slot.as_ref().map(|(name, _)| *name);
     let files = Files { patients: 5, ..Files::default() };
     Report {
         scope: Scope::All,
@@ -44,7 +44,7 @@ fn the_verdict_is_worked_out_from_the_findings() {
 #[test]
 fn a_site_can_neither_skip_a_shard_nor_change_what_the_ledger_had() {
     assert!(passes(|reading| reading.replays[1] = reading.replays[0]).is_err());
-    assert!(passes(|reading| reading.extract.extract.seat.as_mut().unwrap().1.shards.truncate(1)).is_err());
+    assert!(passes(|reading| reading.extract.extract.slot.as_mut().unwrap().1.shards.truncate(1)).is_err());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::Serialize;
 use tamsin_founding::Trust;
-use tamsin_protocol::{Attestation, Digest, Fact, Header, Request, SiteId, Work};
+use tamsin_protocol::{Attestation, Digest, ErasureRequest, Fact, Header, SiteId, Work};
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 
 use super::{Clearing, Evidence, Holder, Included, Place, Word};
@@ -13,11 +13,11 @@ use crate::Invalid;
 use crate::document::key;
 use crate::invalid::require;
 
-/// Enough for the rolls and fences of a storm at hundreds of sites.
+/// Enough for the snapshots and fences of a storm at hundreds of sites.
 const REMEMBERED_MAX: usize = 16_384;
 
 /// Runs a signature check, unless it has lately passed on the same `inputs`, which must be all that it reads.
-/// A storm's certificates share their roll and their fences, and those signatures are most of the work.
+/// A storm's certificates share their snapshot and their fences, and those signatures are most of the work.
 fn once(inputs: impl Serialize, check: impl FnOnce() -> bool) -> bool {
     static PASSED: Mutex<BTreeSet<Digest>> = Mutex::new(BTreeSet::new());
     let passed = || PASSED.lock().unwrap_or_else(PoisonError::into_inner);
@@ -38,10 +38,10 @@ impl Evidence {
     pub(super) fn check(&self, issuer: SiteId, trust: &Trust) -> Result<(), Invalid> {
         require(trust.hubs.iter().any(|hub| self.head.is_by(hub, &trust.origin)), Invalid::UnsignedHead)?;
 
-        let request = Request { token: self.id, accepted_ms: self.request.accepted_ms };
+        let request = ErasureRequest { pseudonym: self.id, accepted_ms: self.request.accepted_ms };
         self.find(
             "the request",
-            &Fact::Request { site: self.request.taken_by, request, restored: self.request.restored },
+            &Fact::ErasureRequest { site: self.request.taken_by, request, restored: self.request.restored },
             &self.request.place,
         )?;
 
@@ -61,30 +61,30 @@ impl Evidence {
     }
 
     fn check_completion(&self) -> Result<(), Invalid> {
-        let position = self.completion.header.position;
-        require(self.includes(&self.completion), Invalid::NotInLedger("the completion", position))?;
+        let log_index = self.completion.header.log_index;
+        require(self.includes(&self.completion), Invalid::NotInLedger("the completion", log_index))?;
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
         let attestations = self.holders.iter().map(|holder| &holder.attestation.place);
         let mut steps = fence.chain(attestations).chain([&self.request.place]);
-        require(steps.all(|step| step.position() <= position), Invalid::Unproven("it was complete by then"))
+        require(steps.all(|step| step.log_index() <= log_index), Invalid::Unproven("it was complete by then"))
     }
 
     fn includes(&self, Included { header, inclusion }: &Included) -> bool {
         let head = self.head.head;
-        let index = header.position.checked_sub(1);
+        let index = header.log_index.checked_sub(1);
         index.is_some_and(|index| verify_inclusion(header.leaf(), index, head.size, head.root, inclusion))
     }
 
     fn find(&self, what: &'static str, fact: &Fact, place: &Place) -> Result<(), Invalid> {
         let found = place.branch.root(fact.leaf()) == place.entry.header.facts && self.includes(&place.entry);
-        require(found, Invalid::NotInLedger(what, place.position()))
+        require(found, Invalid::NotInLedger(what, place.log_index()))
     }
 
     /// Returns the sites that held the patient. A roster only grows, and never by a patient who is erased
     /// already, so any roster from after the request tells.
     fn check_rosters(&self, issuer: SiteId, trust: &Trust) -> Result<Vec<SiteId>, Invalid> {
         let (head, header) = (self.head.head, self.last_entry.header);
-        let is_last = header.position == head.size && self.includes(&self.last_entry);
+        let is_last = header.log_index == head.size && self.includes(&self.last_entry);
         require(is_last, Invalid::NotInLedger("the rosters' root", head.size))?;
         let roots = self.rosters.iter().map(|excerpt| excerpt.word.root());
         let complete = self.rosters.len() == trust.sites.len();
@@ -108,7 +108,7 @@ impl Evidence {
     }
 
     fn check_holder(&self, holder: &Holder, trust: &Trust) -> Result<(), Invalid> {
-        let Holder { site, ref retirements, unlisted, ref attestation, ref seat } = *holder;
+        let Holder { site, ref retirements, unlisted, ref attestation, ref slot } = *holder;
         require(unlisted.is_none() || retirements.is_empty(), Invalid::Uncovered)?;
         let work = unlisted.map_or_else(|| Work::Listed(retirements.clone()), Work::Abridged);
         let root = attestation.branch.root(Attestation::leaf(self.id, work.digest()));
@@ -118,26 +118,29 @@ impl Evidence {
         require(signed.is_ok(), Invalid::Signature(site, "its attestation"))?;
         self.find("an attestation", &Fact::Attestation { site, root, signature }, &attestation.place)?;
 
-        let (clean_through, contribution) = (seat.clean_through, seat.contribution);
-        self.find("a holder's seat", &Fact::Seat { site, clean_through, contribution }, &seat.place)?;
-        let is_clean = clean_through >= self.request.place.position();
+        let (clean_through, contribution) = (slot.clean_through, slot.contribution);
+        self.find("a holder's slot", &Fact::Slot { site, clean_through, contribution }, &slot.place)?;
+        let is_clean = clean_through >= self.request.place.log_index();
         require(is_clean, Invalid::Unproven("every holder's contribution was replaced after the request"))
     }
 
     fn check_clearing(&self, clearing: &Clearing, trust: &Trust) -> Result<(), Invalid> {
-        let Clearing { version, ref version_place, floor, ref departures, ref fence_place } = *clearing;
+        let Clearing { version, ref version_place, watermark, ref departures, ref fence_place } = *clearing;
         self.find("the clean version", &Fact::Version { name: version }, version_place)?;
-        let cleared = Some(version_place.position());
-        let last_seat = self.holders.iter().map(|holder| holder.seat.place.position()).max();
-        require(last_seat == cleared, Invalid::Unproven("the version is the first with every holder clean"))?;
+        let cleared = Some(version_place.log_index());
+        let last_slot = self.holders.iter().map(|holder| holder.slot.place.log_index()).max();
+        require(last_slot == cleared, Invalid::Unproven("the version is the first with every holder clean"))?;
 
-        self.find("the fence", &Fact::Fence { floor, departures: departures.clone() }, fence_place)?;
-        require(Some(floor) >= cleared, Invalid::Unproven("the fence shuts out every tainted version"))?;
+        self.find("the fence", &Fact::Fence { watermark, departures: departures.clone() }, fence_place)?;
+        require(Some(watermark) >= cleared, Invalid::Unproven("the fence shuts out every tainted version"))?;
         departures.iter().try_for_each(|departure| {
             let (key, origin) = (key(trust, departure.site)?, &trust.origin);
             let signed = once(("departed", departure, key, origin), || departure.cosigned.is_by(key, origin));
             require(signed, Invalid::Signature(departure.site, "leaving the tainted versions"))?;
-            require(departure.cosigned.head.floor >= floor, Invalid::Unproven("every site reached the fence"))
+            require(
+                departure.cosigned.head.watermark >= watermark,
+                Invalid::Unproven("every site reached the fence"),
+            )
         })
     }
 

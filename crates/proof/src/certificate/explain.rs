@@ -33,7 +33,7 @@ impl Certificate {
             format!(
                 "The request was taken by {} and accepted at {accepted_at}, in entry {} of the ledger.",
                 evidence.request.taken_by,
-                evidence.request.place.position()
+                evidence.request.place.log_index()
             ),
             format!(
                 "By the rosters of all {}, the patient was held by {held_by}.",
@@ -54,7 +54,7 @@ impl Certificate {
             checked.push(format!(
                 "Version {} (entry {}) is the first in which every holder's contribution was replaced or withdrawn.",
                 clearing.version,
-                clearing.version_place.position()
+                clearing.version_place.log_index()
             ));
             checked.push(format!(
                 "By {fenced_at}, {} of {} had signed that they serve no earlier version.",

@@ -13,12 +13,12 @@ mod tests;
 use std::collections::BTreeMap;
 
 use ed25519_dalek::Signature;
-pub(crate) use gather::Docket;
+pub(crate) use gather::ErasureEntries;
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::{
-    Admission, Commitment, Departure, Digest, Header, Position, Retirement, SignedHead, SiteId, Token,
+    Admission, Commitment, Departure, Digest, Header, LogIndex, Pseudonym, Retirement, SignedHead, SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
 
@@ -39,7 +39,7 @@ pub struct Certificate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// The erasure's id.
-    pub id: Token,
+    pub id: Pseudonym,
     /// When the request became durable.
     pub accepted_at: String,
     /// When no prediction could owe anything to the patient any more.
@@ -59,11 +59,11 @@ pub struct Summary {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "only the id and the holders are of use to other crates")]
 pub struct Evidence {
-    pub id: Token,
+    pub id: Pseudonym,
     pub head: SignedHead,
     /// The entry under `head` that is last, and so commits to `rosters`.
     pub last_entry: Included,
-    pub request: Request,
+    pub request: ErasureRequest,
     /// One for every site that joined after the founding, in order.
     pub admissions: Vec<Admission>,
     /// One for every site ever admitted, in order.
@@ -94,7 +94,7 @@ pub struct Place {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Request {
+pub struct ErasureRequest {
     taken_by: SiteId,
     accepted_ms: u64,
     /// Whether a site put it back after the ledger had lost it.
@@ -129,7 +129,7 @@ pub struct Holder {
     /// The digest of that list, in its place, if the ledger had no room for it.
     unlisted: Option<Digest>,
     attestation: Attested,
-    seat: Reseated,
+    slot: CleanSlot,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -142,10 +142,10 @@ struct Attested {
     place: Place,
 }
 
-/// The change that put a clean contribution, or none, in a holder's seat.
+/// The change that put a clean contribution, or none, in a holder's slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Reseated {
-    clean_through: Position,
+struct CleanSlot {
+    clean_through: LogIndex,
     /// The contribution's name, and the hash of its manifest.
     contribution: Option<(Digest, Digest)>,
     place: Place,
@@ -156,14 +156,14 @@ struct Reseated {
 pub struct Clearing {
     version: Digest,
     version_place: Place,
-    floor: Position,
+    watermark: LogIndex,
     departures: Vec<Departure>,
     fence_place: Place,
 }
 
 impl Place {
-    fn position(&self) -> Position {
-        self.entry.header.position
+    fn log_index(&self) -> LogIndex {
+        self.entry.header.log_index
     }
 
     fn time_ms(&self) -> u64 {

@@ -18,10 +18,10 @@ fn cleared() -> Story {
     story.enrol(SITES[1], 30..50);
     story.enrol(SITES[2], 20..30);
     story.enrol(SITES[2], 12..18);
-    story.reseat(SITES[0]);
+    story.publish_clean(SITES[0]);
     story.request([3, 14, SHARED, 16, 25, UNKNOWN]);
-    story.reseat(SITES[2]);
-    story.reseat(SITES[0]);
+    story.publish_clean(SITES[2]);
+    story.publish_clean(SITES[0]);
     story
 }
 
@@ -40,7 +40,7 @@ fn story() -> Story {
 
 fn evidence() -> Evidence {
     let story = story();
-    story.evidence(SHARED, &story.roll(&SITES[..3]))
+    story.evidence(SHARED, &story.roster_snapshot(&SITES[..3]))
 }
 
 #[test]
@@ -65,12 +65,13 @@ fn a_certificate_says_what_happened_and_what_it_takes_on_trust() {
 fn every_erasure_of_a_batch_has_a_certificate_that_names_no_other_patient() {
     let story = story();
     for (number, holders) in [(3, 1), (14, 2), (SHARED, 2), (16, 2), (25, 1), (UNKNOWN, 0)] {
-        let evidence = story.evidence(number, &story.roll(&SITES));
+        let evidence = story.evidence(number, &story.roster_snapshot(&SITES));
         assert_eq!(evidence.holders.len(), holders);
         let (text, bytes) =
             (to_value(&evidence).unwrap().to_string(), postcard::to_stdvec(&evidence).unwrap());
-        let names =
-            |token: Token| text.contains(&token.to_string()) || bytes.windows(16).any(|seen| seen == token.0);
+        let names = |pseudonym: Pseudonym| {
+            text.contains(&pseudonym.to_string()) || bytes.windows(16).any(|seen| seen == pseudonym.0)
+        };
         assert_eq!((0..=UNKNOWN).filter(|&other| names(patient(other))).collect::<Vec<_>>(), [number]);
         assert_eq!(judge(evidence).unwrap().silent, [""; 0]);
     }
@@ -81,8 +82,8 @@ fn there_is_no_evidence_until_the_last_holder_attests() {
     let mut story = cleared();
     story.fence([]);
     story.attest(SITES[0]);
-    assert!(Docket::new(&story.state, patient(3)).is_some());
-    assert!(Docket::new(&story.state, patient(SHARED)).is_none());
+    assert!(ErasureEntries::new(&story.state, patient(3)).is_some());
+    assert!(ErasureEntries::new(&story.state, patient(SHARED)).is_none());
 }
 
 #[test]
@@ -132,21 +133,25 @@ fn another_federations_keys_are_refused() {
 /// `word` as that site's roster, and the other sites cosign it, since they cannot see each other's rosters.
 fn hide_holder(roster: Roster, word: impl Fn(Word) -> Word) -> Result<Explanation, Invalid> {
     let story = story();
-    let mut roll = story.roll(&SITES);
-    roll.sites[2].roster = roster;
-    let roots = || roll.sites.iter().map(|called| called.roster.root());
-    let header =
-        Header { position: roll.header.position + 1, rosters: Header::rosters_root(roots()), ..roll.header };
-    roll.header = header;
-    roll.tree.push(header.leaf());
-    let head = Head { size: header.position, root: roll.tree.root(), ..roll.head.head };
-    roll.head = SignedHead::sign(head, ORIGIN, &signer(HUB));
+    let mut roster_snapshot = story.roster_snapshot(&SITES);
+    roster_snapshot.sites[2].roster = roster;
+    let roots = || roster_snapshot.sites.iter().map(|site_roster| site_roster.roster.root());
+    let header = Header {
+        log_index: roster_snapshot.header.log_index + 1,
+        rosters: Header::rosters_root(roots()),
+        ..roster_snapshot.header
+    };
+    roster_snapshot.header = header;
+    roster_snapshot.tree.push(header.leaf());
+    let head =
+        Head { size: header.log_index, root: roster_snapshot.tree.root(), ..roster_snapshot.head.head };
+    roster_snapshot.head = SignedHead::sign(head, ORIGIN, &signer(HUB));
     for (site, member) in story.state.members() {
-        let presence =
-            tamsin_protocol::Presence::sign(head, member.roster.root(), site, ORIGIN, &signer(site));
-        roll.sites[usize::from(site.0) - 1].presence = Some(presence);
+        let roster_signature =
+            tamsin_protocol::RosterSignature::sign(head, member.roster.root(), site, ORIGIN, &signer(site));
+        roster_snapshot.sites[usize::from(site.0) - 1].roster_signature = Some(roster_signature);
     }
-    let mut evidence = story.evidence(SHARED, &roll);
+    let mut evidence = story.evidence(SHARED, &roster_snapshot);
     evidence.rosters[2].word = word(evidence.rosters[2].word);
     let hidden = evidence.holders.remove(1);
     evidence.history.remove(&hidden.attestation.head.size);
@@ -178,7 +183,7 @@ fn a_site_that_was_shown_another_history_gives_the_fork_away() {
     fork.request([41]);
     story.fence([story.departure(SITES[0]), fork.departure(SITES[1])]);
     let story = completed(story);
-    assert_eq!(judge(story.evidence(SHARED, &story.roll(&SITES))), Err(Invalid::Fork(SITES[1])));
+    assert_eq!(judge(story.evidence(SHARED, &story.roster_snapshot(&SITES))), Err(Invalid::Fork(SITES[1])));
 }
 
 #[test]
@@ -187,15 +192,18 @@ fn a_fence_may_not_count_a_site_that_still_served() {
     story.enrol(SITES[0], [SHARED]);
     story.request([SHARED]);
     let early = story.departure(SITES[1]);
-    story.reseat(SITES[0]);
-    story.write([Event::Fence { floor: story.state.floor(), departures: vec![early] }]);
+    story.publish_clean(SITES[0]);
+    story.write([Event::Fence { watermark: story.state.watermark(), departures: vec![early] }]);
     story.attest(SITES[0]);
-    let verdict = judge(story.evidence(SHARED, &story.roll(&SITES)));
+    let verdict = judge(story.evidence(SHARED, &story.roster_snapshot(&SITES)));
     assert_eq!(verdict, Err(Invalid::Unproven("every site reached the fence")));
 }
 
 #[test]
 fn the_issuer_must_itself_have_signed_the_head() {
     let story = story();
-    assert_eq!(judge(story.evidence(SHARED, &story.roll(&SITES[1..]))), Err(Invalid::AbsentIssuer(ISSUER)));
+    assert_eq!(
+        judge(story.evidence(SHARED, &story.roster_snapshot(&SITES[1..]))),
+        Err(Invalid::AbsentIssuer(ISSUER))
+    );
 }

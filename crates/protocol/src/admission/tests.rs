@@ -1,10 +1,10 @@
 //! Whom an invitation admits, and what a hub cannot do with one.
 
 use super::*;
-use crate::{Charter, Course, Decree, Entry, Event, Layout, Recipe};
+use crate::{ConfigChange, Entry, Event, Genesis, Layout, ModelSpec, TrainingPlan};
 
 const ORIGIN: &str = "test";
-const TOKEN_KEY: [u8; 32] = [9; 32];
+const PSEUDONYM_KEY: [u8; 32] = [9; 32];
 const EXPIRES_MS: u64 = 1000;
 
 fn key(seed: u8) -> SigningKey {
@@ -17,13 +17,14 @@ fn apply(state: &mut State, event: Event) {
 
 /// Site 1, whose key is `key(1)`, has invited the holder of the ticket.
 fn invited() -> (State, Ticket) {
-    let recipe = Recipe { learner: String::new(), seed: 0, features: String::new(), settings: String::new() };
-    let course = Course { recipe, layout: Layout { shards: 1, slices: 1 } };
+    let spec =
+        ModelSpec { learner: String::new(), seed: 0, features: String::new(), settings: String::new() };
+    let plan = TrainingPlan { spec, layout: Layout { shards: 1, slices: 1 } };
     let sites = vec![key(1).verifying_key()];
-    let mut state = State::new(&Charter { origin: ORIGIN.into(), sites, course, lease_ms: 5000 });
+    let mut state = State::new(&Genesis { origin: ORIGIN.into(), sites, plan, lease_ms: 5000 });
     let ticket = Ticket(key(100));
-    let decree = Decree::Invite(ticket.invitation(ORIGIN, &key(1), TOKEN_KEY, EXPIRES_MS));
-    apply(&mut state, Event::Govern { site: SiteId(1), decree });
+    let change = ConfigChange::Invite(ticket.invitation(ORIGIN, &key(1), PSEUDONYM_KEY, EXPIRES_MS));
+    apply(&mut state, Event::Reconfigure { site: SiteId(1), change });
     (state, ticket)
 }
 
@@ -47,12 +48,12 @@ fn a_ticket_admits_one_key_however_often_that_key_asks() {
 fn an_invitation_ends_with_its_time_or_its_issuer() {
     let (mut state, ticket) = invited();
     assert_eq!(judge(&state, &ticket, 2, EXPIRES_MS), Err(Denial::Expired));
-    apply(&mut state, Event::Govern { site: SiteId(1), decree: Decree::Remove(SiteId(1)) });
+    apply(&mut state, Event::Reconfigure { site: SiteId(1), change: ConfigChange::Remove(SiteId(1)) });
     assert_eq!(judge(&state, &ticket, 2, 0), Err(Denial::InviterRemoved));
 }
 
 #[test]
-fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_token_key() {
+fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_pseudonym_key() {
     let (state, ticket) = invited();
     assert_eq!(judge(&state, &Ticket(key(101)), 2, 0), Err(Denial::Unknown));
     let overheard = ticket.application(ORIGIN, &key(2).verifying_key());
@@ -62,7 +63,7 @@ fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_token_key() {
     assert_eq!(admission.vouched_key(&key(4).verifying_key(), ORIGIN), None);
     assert_eq!(admission.vouched_key(&key(1).verifying_key(), "another"), None);
 
-    let masked = state.invitation(&admission.ticket).unwrap().1.masked_token_key;
-    assert_ne!(masked, TOKEN_KEY);
-    assert_eq!(ticket.mask(masked), TOKEN_KEY);
+    let masked = state.invitation(&admission.ticket).unwrap().1.masked_pseudonym_key;
+    assert_ne!(masked, PSEUDONYM_KEY);
+    assert_eq!(ticket.mask(masked), PSEUDONYM_KEY);
 }

@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::draft::{Draft, Promise};
+use super::entry_builder::{DeferredReply, EntryBuilder};
 use super::quota::{Priority, Quotas};
-use crate::{Call, CallId, Commitment, Decree, Event, Query, Reply, Request, SiteId, Token, encoded_bytes};
+use crate::{
+    Call, CallId, Commitment, ConfigChange, ErasureRequest, Event, Pseudonym, Query, Reply, SiteId,
+    encoded_bytes,
+};
 
 /// The most patients in one call.
-pub const CALL_TOKENS_MAX: usize = 50_000;
-/// Every hello carries two courses, so neither may be large.
-const COURSE_BYTES_MAX: usize = 256 << 10;
+pub const CALL_PATIENTS_MAX: usize = 50_000;
+/// Every hello carries two training plans, so neither may be large.
+const PLAN_BYTES_MAX: usize = 256 << 10;
 /// A site's calls are turned away once this many wait, or this many bytes of them.
 const QUEUE_CALLS_MAX: usize = 1_024;
 const QUEUE_BYTES_MAX: usize = 16 << 20;
@@ -50,17 +53,25 @@ fn over_quota() -> Reply {
     Reply::Unavailable(reason.into())
 }
 
-impl Draft<'_> {
-    pub(super) fn call(&mut self, quotas: &mut Quotas, site: SiteId, id: CallId, call: Call) -> Promise {
+impl EntryBuilder<'_> {
+    pub(super) fn call(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        id: CallId,
+        call: Call,
+    ) -> DeferredReply {
         if let Err(refusal) = self.permit(quotas, site, &call) {
-            return Promise::Reply(id, refusal);
+            return DeferredReply::Reply(id, refusal);
         }
         let outcome = match call {
-            Call::Query(query) => return Promise::Answer(id, query),
-            Call::Erase(tokens) => {
-                let requests = tokens.iter().map(|&token| Request { token, accepted_ms: self.wall_ms });
+            Call::Query(query) => return DeferredReply::Answer(id, query),
+            Call::Erase(pseudonyms) => {
+                let requests = pseudonyms
+                    .iter()
+                    .map(|&pseudonym| ErasureRequest { pseudonym, accepted_ms: self.wall_ms });
                 match self.erase(quotas, site, requests.collect(), false) {
-                    Ok(()) => return Promise::Statuses(id, tokens),
+                    Ok(()) => return DeferredReply::Statuses(id, pseudonyms),
                     refused => refused,
                 }
             }
@@ -68,10 +79,10 @@ impl Draft<'_> {
                 let genuine = receipts.into_iter().filter_map(|receipt| self.receipt_key.redeem(receipt));
                 self.erase(quotas, site, genuine.collect(), true)
             }
-            Call::Enrol { tokens, commitment } => (self.refuse_the_erased(&tokens))
-                .and_then(|()| self.enrol(quotas, site, tokens, commitment, Priority::Ordinary)),
-            Call::RestoreRoster { tokens, commitment } => {
-                self.enrol(quotas, site, tokens, commitment, Priority::Vital)
+            Call::Enrol { pseudonyms, commitment } => (self.refuse_the_erased(&pseudonyms))
+                .and_then(|()| self.enrol(quotas, site, pseudonyms, commitment, Priority::Ordinary)),
+            Call::RestoreRoster { pseudonyms, commitment } => {
+                self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital)
             }
             // A load that enrols nobody begins with this, and is turned away here rather than half done.
             Call::Confirm(seals) if seals.is_empty() => {
@@ -80,23 +91,24 @@ impl Draft<'_> {
             Call::Confirm(seals) => {
                 self.charge(quotas, site, Event::Confirm { site, seals }, Priority::Vital)
             }
-            Call::Govern(decree) => self.govern(quotas, site, decree),
+            Call::Reconfigure(change) => self.reconfigure(quotas, site, change),
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
         };
-        Promise::Reply(id, outcome.err().unwrap_or(Reply::Done))
+        DeferredReply::Reply(id, outcome.err().unwrap_or(Reply::Done))
     }
 
     fn permit(&self, quotas: &Quotas, site: SiteId, call: &Call) -> Outcome {
         let state = self.state;
-        if call.tokens() > CALL_TOKENS_MAX {
+        if call.pseudonyms() > CALL_PATIENTS_MAX {
             return Err(Reply::Forbidden("too many patients in one call".into()));
         }
         if let Some(member) = state.member(site).filter(|member| member.removed) {
             // It may give back what the ledger has lost: requests that it has receipts for, and its roster, once
             // and within bounds.
             let allowed = match call {
-                Call::RestoreRoster { tokens, .. } => {
-                    !state.knows_roster(site) && member.roster.len() + tokens.len() <= quotas.patients_max()
+                Call::RestoreRoster { pseudonyms, .. } => {
+                    !state.knows_roster(site)
+                        && member.roster.len() + pseudonyms.len() <= quotas.patients_max()
                 }
                 other => matches!(other, Call::RestoreRequests(_) | Call::Vouch { .. }),
             };
@@ -118,12 +130,14 @@ impl Draft<'_> {
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,
-        mut requests: Vec<Request>,
+        mut requests: Vec<ErasureRequest>,
         restored: bool,
     ) -> Outcome {
         let mut new = BTreeSet::new();
-        requests.retain(|&Request { token, .. }| {
-            self.state.erasures().get(token).is_none() && !self.erasing.contains(&token) && new.insert(token)
+        requests.retain(|&ErasureRequest { pseudonym, .. }| {
+            self.state.erasures().get(pseudonym).is_none()
+                && !self.erasing.contains(&pseudonym)
+                && new.insert(pseudonym)
         });
         if !requests.is_empty() {
             self.charge(quotas, site, Event::Erase { site, requests, restored }, Priority::Vital)?;
@@ -132,10 +146,11 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn refuse_the_erased(&self, tokens: &[Token]) -> Outcome {
-        let is_erased =
-            |token: &Token| self.state.erasures().get(*token).is_some() || self.erasing.contains(token);
-        let erased: Vec<Token> = tokens.iter().copied().filter(is_erased).collect();
+    fn refuse_the_erased(&self, pseudonyms: &[Pseudonym]) -> Outcome {
+        let is_erased = |pseudonym: &Pseudonym| {
+            self.state.erasures().get(*pseudonym).is_some() || self.erasing.contains(pseudonym)
+        };
+        let erased: Vec<Pseudonym> = pseudonyms.iter().copied().filter(is_erased).collect();
         if !erased.is_empty() {
             return Err(Reply::Erased(erased));
         }
@@ -146,19 +161,20 @@ impl Draft<'_> {
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,
-        tokens: Vec<Token>,
+        pseudonyms: Vec<Pseudonym>,
         commitment: Commitment,
         priority: Priority,
     ) -> Outcome {
         let roster = &self.state.member(site).expect("only sites have sessions").roster;
-        let additions: Vec<[u8; 16]> = tokens.iter().map(|token| token.0).collect();
+        let additions: Vec<[u8; 16]> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
         // Every enrolment lengthens the roster, so that a bound on the roster is a bound on the writing.
-        let all_new = additions.iter().filter(|token| !roster.contains(token)).collect::<BTreeSet<_>>().len();
+        let all_new =
+            additions.iter().filter(|pseudonym| !roster.contains(pseudonym)).collect::<BTreeSet<_>>().len();
         let matches = all_new == additions.len().max(1) && roster.root_with(&additions) == commitment.root;
         if !matches || !self.enrolling.insert(site) {
             return Err(Reply::Unavailable("the commitment does not match the roster".into()));
         }
-        self.charge(quotas, site, Event::Enrol { site, tokens, commitment }, priority)
+        self.charge(quotas, site, Event::Enrol { site, pseudonyms, commitment }, priority)
     }
 
     fn vouch(&mut self, quotas: &mut Quotas, site: SiteId, excused: &[SiteId]) -> Outcome {
@@ -176,41 +192,43 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn govern(&mut self, quotas: &mut Quotas, site: SiteId, decree: Decree) -> Outcome {
-        let courses = self.state.courses();
-        let objection = match &decree {
-            Decree::Remove(site) if self.state.member(*site).is_none() => Some("there is no such site"),
-            Decree::Remove(site) if !self.state.belongs(*site) => return Ok(()),
-            Decree::Propose(course) if !course.layout.is_possible() => Some("no site can have that layout"),
-            Decree::Propose(course) if encoded_bytes(course) > COURSE_BYTES_MAX => {
+    fn reconfigure(&mut self, quotas: &mut Quotas, site: SiteId, change: ConfigChange) -> Outcome {
+        let plans = self.state.plans();
+        let objection = match &change {
+            ConfigChange::Remove(site) if self.state.member(*site).is_none() => Some("there is no such site"),
+            ConfigChange::Remove(site) if !self.state.belongs(*site) => return Ok(()),
+            ConfigChange::Propose(plan) if !plan.layout.is_possible() => Some("no site can have that layout"),
+            ConfigChange::Propose(plan) if encoded_bytes(plan) > PLAN_BYTES_MAX => {
                 Some("the features and settings are too long")
             }
-            Decree::Propose(course) if course.recipe == courses.serving.recipe => {
-                Some("that recipe is serving already")
+            ConfigChange::Propose(plan) if plan.spec == plans.serving.spec => {
+                Some("that model spec is serving already")
             }
-            Decree::Abandon | Decree::Switch if courses.candidate.is_none() => Some("there is no candidate"),
+            ConfigChange::Abandon | ConfigChange::Switch if plans.candidate.is_none() => {
+                Some("there is no candidate")
+            }
             _ => None,
         };
         if let Some(objection) = objection {
             return Err(Reply::Forbidden(objection.into()));
         }
-        self.charge(quotas, site, Event::Govern { site, decree }, Priority::Vital)?;
+        self.charge(quotas, site, Event::Reconfigure { site, change }, Priority::Vital)?;
         self.sealed = true;
         Ok(())
     }
 }
 
 impl Call {
-    fn tokens(&self) -> usize {
+    fn pseudonyms(&self) -> usize {
         match self {
-            Self::Erase(tokens)
-            | Self::Enrol { tokens, .. }
-            | Self::RestoreRoster { tokens, .. }
-            | Self::Query(Query::Erasures { tokens, .. }) => tokens.len(),
+            Self::Erase(pseudonyms)
+            | Self::Enrol { pseudonyms, .. }
+            | Self::RestoreRoster { pseudonyms, .. }
+            | Self::Query(Query::Erasures { pseudonyms, .. }) => pseudonyms.len(),
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
             Self::Vouch { excused } => excused.len(),
-            Self::Query(_) | Self::Govern(_) => 0,
+            Self::Query(_) | Self::Reconfigure(_) => 0,
         }
     }
 }

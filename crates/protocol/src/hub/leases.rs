@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::{Departure, Event, Lessee, Millis, Position, SignedHead, State};
+use crate::{Departure, Event, Incarnation, LogIndex, Millis, SignedHead, State};
 
 #[derive(Default)]
 struct Account {
@@ -13,85 +13,92 @@ struct Account {
 
 /// The leading hub's account of leases. It is all on that hub's own clock.
 pub(super) struct Leases {
-    accounts: BTreeMap<Lessee, Account>,
-    /// Floors not yet fenced, each with a time after which no lease below it was granted.
-    floors: VecDeque<(Position, Millis)>,
+    accounts: BTreeMap<Incarnation, Account>,
+    /// Low watermarks not yet fenced, each with a time after which no lease below it was granted.
+    watermarks: VecDeque<(LogIndex, Millis)>,
 }
 
 impl Leases {
     /// A new leader must assume that its predecessor granted every lease at the last moment.
     pub(super) fn inherit(state: &State, now: Millis) -> Self {
-        let accounts =
-            state.lessees().iter().map(|&lessee| (lessee, Account { granted_at: now, cosigned: None }));
-        let mut leases = Self { accounts: accounts.collect(), floors: VecDeque::new() };
+        let accounts = state
+            .incarnations()
+            .iter()
+            .map(|&incarnation| (incarnation, Account { granted_at: now, cosigned: None }));
+        let mut leases = Self { accounts: accounts.collect(), watermarks: VecDeque::new() };
         leases.follow(state, now);
         leases
     }
 
     /// Catches up with an entry that was just written.
     pub(super) fn follow(&mut self, state: &State, now: Millis) {
-        self.floors.retain(|&(floor, _)| floor > state.fenced_floor());
-        if state.floor() > self.floors.back().map_or(state.fenced_floor(), |&(floor, _)| floor) {
-            self.floors.push_back((state.floor(), now));
+        self.watermarks.retain(|&(watermark, _)| watermark > state.fenced_watermark());
+        if state.watermark()
+            > self.watermarks.back().map_or(state.fenced_watermark(), |&(watermark, _)| watermark)
+        {
+            self.watermarks.push_back((state.watermark(), now));
         }
     }
 
-    pub(super) fn grant(&mut self, lessee: Lessee, now: Millis) {
-        self.accounts.entry(lessee).or_default().granted_at = now;
+    pub(super) fn grant(&mut self, incarnation: Incarnation, now: Millis) {
+        self.accounts.entry(incarnation).or_default().granted_at = now;
     }
 
-    pub(super) fn cosign(&mut self, state: &State, lessee: Lessee, cosigned: SignedHead) {
+    pub(super) fn cosign(&mut self, state: &State, incarnation: Incarnation, cosigned: SignedHead) {
         // An earlier run that never joined will never lapse either.
-        self.accounts.retain(|other, _| other.site != lessee.site || state.lessees().contains(other));
-        self.accounts.entry(lessee).or_default().cosigned = Some(cosigned);
+        self.accounts
+            .retain(|other, _| other.site != incarnation.site || state.incarnations().contains(other));
+        self.accounts.entry(incarnation).or_default().cosigned = Some(cosigned);
     }
 
-    pub(super) fn lapse(&mut self, lessee: Lessee) {
-        self.accounts.remove(&lessee);
+    pub(super) fn lapse(&mut self, incarnation: Incarnation) {
+        self.accounts.remove(&incarnation);
     }
 
     /// The processes in the ledger whose last lease has run out.
-    pub(super) fn expired(&self, state: &State, now: Millis) -> impl Iterator<Item = Lessee> {
+    pub(super) fn expired(&self, state: &State, now: Millis) -> impl Iterator<Item = Incarnation> {
         self.in_ledger(state)
             .filter(move |(_, account)| now >= account.granted_at + state.lease_ms())
-            .map(|(lessee, _)| lessee)
+            .map(|(incarnation, _)| incarnation)
     }
 
-    /// The highest floor that every process has either signed or cannot be serving below.
+    /// The highest low watermark that every process has either signed or cannot be serving below.
     pub(super) fn fence(&self, state: &State, now: Millis) -> Option<Event> {
-        let signed = |account: &Account, floor| account.cosigned.filter(|signed| signed.head.floor >= floor);
-        let &(floor, _) = self.floors.iter().rev().find(|&&(floor, raised_at)| {
+        let signed = |account: &Account, watermark| {
+            account.cosigned.filter(|signed| signed.head.watermark >= watermark)
+        };
+        let &(watermark, _) = self.watermarks.iter().rev().find(|&&(watermark, raised_at)| {
             self.in_ledger(state).all(|(_, account)| {
-                signed(account, floor).is_some()
+                signed(account, watermark).is_some()
                     || now >= account.granted_at.min(raised_at) + state.lease_ms()
             })
         })?;
-        let departures = self.in_ledger(state).filter_map(|(lessee, account)| {
-            Some(Departure { site: lessee.site, cosigned: signed(account, floor)? })
+        let departures = self.in_ledger(state).filter_map(|(incarnation, account)| {
+            Some(Departure { site: incarnation.site, cosigned: signed(account, watermark)? })
         });
-        Some(Event::Fence { floor, departures: departures.collect() })
+        Some(Event::Fence { watermark, departures: departures.collect() })
     }
 
-    fn in_ledger(&self, state: &State) -> impl Iterator<Item = (Lessee, &Account)> {
-        let accounts = self.accounts.iter().map(|(&lessee, account)| (lessee, account));
-        accounts.filter(|(lessee, _)| state.lessees().contains(lessee))
+    fn in_ledger(&self, state: &State) -> impl Iterator<Item = (Incarnation, &Account)> {
+        let accounts = self.accounts.iter().map(|(&incarnation, account)| (incarnation, account));
+        accounts.filter(|(incarnation, _)| state.incarnations().contains(incarnation))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Charter, Course, Layout, Recipe, SiteId};
+    use crate::{Genesis, Layout, ModelSpec, SiteId, TrainingPlan};
 
     #[test]
     fn runs_that_cosign_and_never_ask_for_a_lease_do_not_pile_up() {
-        let recipe =
-            Recipe { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() };
-        let course = Course { recipe, layout: Layout { shards: 1, slices: 1 } };
-        let state = State::new(&Charter { origin: "test".into(), sites: Vec::new(), course, lease_ms: 1 });
+        let spec =
+            ModelSpec { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() };
+        let plan = TrainingPlan { spec, layout: Layout { shards: 1, slices: 1 } };
+        let state = State::new(&Genesis { origin: "test".into(), sites: Vec::new(), plan, lease_ms: 1 });
         let cosigned = SignedHead { head: state.head(), signature: [0; 64].into() };
         let mut leases = Leases::inherit(&state, 0);
-        (0..100).for_each(|run| leases.cosign(&state, Lessee { site: SiteId(1), run }, cosigned));
+        (0..100).for_each(|run| leases.cosign(&state, Incarnation { site: SiteId(1), run }, cosigned));
         assert_eq!(leases.accounts.len(), 1);
     }
 }

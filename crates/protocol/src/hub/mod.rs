@@ -4,31 +4,31 @@
 //! followed its asking**. A hub that was deposed, paused or cut off cannot write, so it cannot
 //! grant a lease, acknowledge a request or answer from a stale state.
 //!
-//! The driver loops: feed it what arrives, call [`Hub::draft`], perform the [`Write`], report the outcome,
+//! The driver loops: feed it what arrives, call [`Hub::next_write`], perform the [`Write`], report the outcome,
 //! and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work batches itself.
 
 mod calls;
-mod draft;
+mod entry_builder;
+mod leader;
 mod leases;
 mod quota;
 mod recovery;
-mod roll;
-mod seats;
-mod term;
+mod roster_snapshot;
+mod slots;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub use calls::CALL_TOKENS_MAX;
+pub use calls::CALL_PATIENTS_MAX;
 use ed25519_dalek::VerifyingKey;
+use leader::LeaderState;
 pub use quota::QUOTA_BYTES_DEFAULT;
-pub use roll::{Called, Roll};
-pub use seats::Merge;
-use term::Term;
+pub use roster_snapshot::{RosterSnapshot, SiteRoster};
+pub use slots::Merge;
 
 use crate::overview::Overview;
 use crate::{
-    CallId, Charter, Entry, Event, Millis, Part, Position, Query, ReceiptKey, Signer, SiteId, State, ToHub,
+    CallId, Entry, Event, Genesis, LogIndex, Millis, Part, Query, ReceiptKey, Signer, SiteId, State, ToHub,
     ToSite,
 };
 
@@ -36,9 +36,9 @@ use crate::{
 const GRACE_MS: Millis = 1_000;
 /// Hubs take over one after another, this far apart, so that they seldom race.
 const STAGGER_MS: Millis = 150;
-/// A follower that sees the pulse change this often under one settled leader knows that the ledger was
+/// A follower that sees the heartbeat change this often under one settled leader knows that the ledger was
 /// not just restored. One change proves nothing: it may be a lagging member catching up with the copy.
-const WITNESS_PULSES: u32 = 8;
+const WITNESS_HEARTBEATS: u32 = 8;
 
 /// Names one connection from a site. Never reused.
 pub type LinkId = u64;
@@ -52,7 +52,7 @@ pub struct Settings {
     /// Drawn at random when the process starts.
     pub run: u64,
     /// What it writes if the ledger is empty.
-    pub charter: Charter,
+    pub genesis: Genesis,
     /// The hub's identity key.
     pub signer: Signer,
     /// Whether the hub's disk is empty or a copy, so that its ledger may well lack entries.
@@ -66,10 +66,10 @@ pub struct Settings {
 /// A write to perform. Both kinds succeed only if the ledger has not grown meanwhile.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Write {
-    /// Appends an entry at this position.
-    Append(Position, Entry),
+    /// Appends an entry at this log index.
+    Append(LogIndex, Entry),
     /// Adds nothing, but proves that the ledger still has this many entries.
-    Touch(Position),
+    Touch(LogIndex),
 }
 
 /// Something for the driver to do.
@@ -86,9 +86,9 @@ pub enum Output {
 }
 
 enum Role {
-    Following { quiet_since: Millis, pulse: Option<u64> },
+    Following { quiet_since: Millis, heartbeat: Option<u64> },
     Claiming,
-    Leading(Box<Term>),
+    Leading(Box<LeaderState>),
 }
 
 /// One hub.
@@ -98,8 +98,8 @@ pub struct Hub {
     role: Role,
     /// Whether this process has seen the ledger alive, and so knows that it was not just restored.
     witnessed: bool,
-    /// Changes of pulse seen since the last [`Event::Lead`].
-    pulses_seen: u32,
+    /// Changes of heartbeat seen since the last [`Event::Lead`].
+    heartbeats_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
     hubs_voting: u32,
@@ -112,9 +112,9 @@ impl Hub {
         Self {
             settings,
             state,
-            role: Role::Following { quiet_since: now, pulse: None },
+            role: Role::Following { quiet_since: now, heartbeat: None },
             witnessed: false,
-            pulses_seen: 0,
+            heartbeats_seen: 0,
             links: BTreeMap::new(),
             in_flight: None,
             hubs_voting: 0,
@@ -144,8 +144,8 @@ impl Hub {
 
     /// How long `site` has been silent, if this hub leads.
     pub fn silence_ms(&self, now: Millis, site: SiteId) -> Option<Millis> {
-        let Role::Leading(term) = &self.role else { return None };
-        Some(term.seats.silence_ms(now, site))
+        let Role::Leading(leader) = &self.role else { return None };
+        Some(leader.slots.silence_ms(now, site))
     }
 
     /// The federation as people want to see it. Only a leader knows who is away.
@@ -153,11 +153,16 @@ impl Hub {
         Overview::new(&self.state, wall_ms, |site| self.silence_ms(now, site).unwrap_or(0))
     }
 
-    /// A recent roll that reaches `position` and that `site` answered. If there is none, one is called:
+    /// A recent snapshot that reaches `log_index` and that `site` answered. If there is none, one is called:
     /// carry out the outputs, and ask again after more input.
-    pub fn roll(&mut self, now: Millis, position: Position, site: SiteId) -> Option<Arc<Roll>> {
-        let Role::Leading(term) = &mut self.role else { return None };
-        term.roll(&self.state, &mut self.outputs, now, position, site)
+    pub fn roster_snapshot(
+        &mut self,
+        now: Millis,
+        log_index: LogIndex,
+        site: SiteId,
+    ) -> Option<Arc<RosterSnapshot>> {
+        let Role::Leading(leader) = &mut self.role else { return None };
+        leader.roster_snapshot(&self.state, &mut self.outputs, now, log_index, site)
     }
 
     /// Takes what there is to do, in order.
@@ -172,104 +177,107 @@ impl Hub {
 
     /// Skips to a state that the ledger is known to add up to, before anything is observed.
     pub fn restore(&mut self, state: State) {
-        assert!(self.is_following() && self.state.position() == 0, "only a new hub skips entries");
+        assert!(self.is_following() && self.state.last_index() == 0, "only a new hub skips entries");
         self.state = state;
     }
 
-    /// A follower has read the entries after [`State::position`], and the ledger's pulse.
-    pub fn observe(&mut self, now: Millis, entries: &[Entry], latest_pulse: u64) {
-        let Role::Following { quiet_since, pulse } = &mut self.role else { return };
+    /// A follower has read the entries after [`State::last_index`], and the ledger's heartbeat.
+    pub fn observe(&mut self, now: Millis, entries: &[Entry], latest_heartbeat: u64) {
+        let Role::Following { quiet_since, heartbeat } = &mut self.role else { return };
         entries.iter().for_each(|entry| self.state.apply(entry));
-        if *pulse != Some(latest_pulse) || !entries.is_empty() {
+        if *heartbeat != Some(latest_heartbeat) || !entries.is_empty() {
             let mut events = entries.iter().flat_map(|entry| &entry.events);
-            self.pulses_seen = match events.any(|event| matches!(event, Event::Lead { .. })) {
+            self.heartbeats_seen = match events.any(|event| matches!(event, Event::Lead { .. })) {
                 true => 0,
-                false => self.pulses_seen.saturating_add(pulse.is_some_and(|old| old != latest_pulse).into()),
+                false => self
+                    .heartbeats_seen
+                    .saturating_add(heartbeat.is_some_and(|old| old != latest_heartbeat).into()),
             };
-            self.witnessed |= self.pulses_seen >= WITNESS_PULSES;
-            (*quiet_since, *pulse) = (now, Some(latest_pulse));
+            self.witnessed |= self.heartbeats_seen >= WITNESS_HEARTBEATS;
+            (*quiet_since, *heartbeat) = (now, Some(latest_heartbeat));
         }
     }
 
     /// A peer has connected, and proven that it owns `key`.
     pub fn connect(&mut self, link: LinkId, key: VerifyingKey) {
         self.links.insert(link, key);
-        if let Role::Leading(term) = &mut self.role {
-            term.ungreeted.push(link);
+        if let Role::Leading(leader) = &mut self.role {
+            leader.ungreeted.push(link);
         }
     }
 
     /// A link has broken.
     pub fn disconnect(&mut self, link: LinkId) {
         self.links.remove(&link);
-        if let Role::Leading(term) = &mut self.role {
-            term.forget(link);
+        if let Role::Leading(leader) = &mut self.role {
+            leader.forget(link);
         }
     }
 
     /// An authentic message has arrived. An offer must have passed the learner's check.
     pub fn receive(&mut self, now: Millis, link: LinkId, message: ToHub) {
-        if let (Role::Leading(term), Some(key)) = (&mut self.role, self.links.get(&link)) {
-            term.receive(&self.state, &mut self.outputs, now, link, key, message);
+        if let (Role::Leading(leader), Some(key)) = (&mut self.role, self.links.get(&link)) {
+            leader.receive(&self.state, &mut self.outputs, now, link, key, message);
         }
     }
 
     /// An offer has arrived that failed the learner's check.
     pub fn reject(&mut self, link: LinkId, reason: String) {
-        if let Role::Leading(term) = &mut self.role
-            && let Some(site) = term.site_at(link)
+        if let Role::Leading(leader) = &mut self.role
+            && let Some(site) = leader.site_at(link)
         {
-            term.seats.reject(site);
+            leader.slots.reject(site);
             self.outputs.push(Output::Send(link, ToSite::Rejected(reason)));
         }
     }
 
     /// The merge with this id has finished; with no parts if it failed, and then nothing is served.
-    pub fn merged(&mut self, id: Position, parts: Vec<Part>) {
-        if let Role::Leading(term) = &mut self.role {
-            term.seats.merged(id, parts);
+    pub fn merged(&mut self, id: LogIndex, parts: Vec<Part>) {
+        if let Role::Leading(leader) = &mut self.role {
+            leader.slots.merged(id, parts);
         }
     }
 
     /// Lets time pass, and returns the next write if one is due. Call it after every batch of input.
-    pub fn draft(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
-        if let Role::Leading(term) = &mut self.role {
-            term.tick(&self.state, &mut self.outputs, now, self.settings.restored);
+    pub fn next_write(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
+        if let Role::Leading(leader) = &mut self.role {
+            leader.tick(&self.state, &mut self.outputs, now, self.settings.restored);
         }
         if self.in_flight.is_some() {
             return None;
         }
         let lead = Event::Lead { hub: self.settings.index, run: self.settings.run };
         let events = match &mut self.role {
-            Role::Following { quiet_since, pulse } => {
+            Role::Following { quiet_since, heartbeat } => {
                 let Settings { index, hubs, .. } = self.settings;
-                // A cold hub goes last: with any site down it would canvass until all leases had run out.
+                // A cold hub goes last: with any site down it would survey until all leases had run out.
                 let turn = index - 1 + if self.witnessed { 0 } else { hubs };
                 let wait_ms = if hubs == 1 { 0 } else { GRACE_MS + STAGGER_MS * Millis::from(turn) };
-                if pulse.is_none() || now < *quiet_since + wait_ms {
+                if heartbeat.is_none() || now < *quiet_since + wait_ms {
                     return None;
                 }
                 self.role = Role::Claiming;
-                let found = (self.state.position() == 0).then(|| Event::Found(self.settings.charter.clone()));
+                let found =
+                    (self.state.last_index() == 0).then(|| Event::Genesis(self.settings.genesis.clone()));
                 found.into_iter().chain([lead]).collect()
             }
             Role::Claiming => return None,
             // A leader that can reach the ledger but no site gives another hub the chance.
-            Role::Leading(term) if self.settings.hubs > 1 && term.is_isolated(&self.state, now) => {
+            Role::Leading(leader) if self.settings.hubs > 1 && leader.is_isolated(&self.state, now) => {
                 self.follow(now + GRACE_MS);
                 return None;
             }
-            Role::Leading(term) => {
-                let mut events = term.draft(&self.state, now, wall_ms)?;
-                // Saying it again keeps followers from taking this pulse for that of a settled leader.
-                events.extend(term.is_canvassing().then_some(lead));
+            Role::Leading(leader) => {
+                let mut events = leader.next_events(&self.state, now, wall_ms)?;
+                // Saying it again keeps followers from taking this heartbeat for that of a settled leader.
+                events.extend(leader.is_surveying().then_some(lead));
                 events
             }
         };
         self.in_flight = Some(if events.is_empty() {
-            Write::Touch(self.state.position())
+            Write::Touch(self.state.last_index())
         } else {
-            Write::Append(self.state.position() + 1, Entry { time_ms: wall_ms, events })
+            Write::Append(self.state.last_index() + 1, Entry { time_ms: wall_ms, events })
         });
         self.in_flight.clone()
     }
@@ -282,20 +290,20 @@ impl Hub {
             None => return,
         };
         entry.iter().for_each(|entry| self.state.apply(entry));
-        if let Role::Leading(term) = &mut self.role {
-            let written = term::Written {
+        if let Role::Leading(leader) = &mut self.role {
+            let written = leader::Written {
                 state: &self.state,
                 events: entry.as_ref().map_or(&[], |entry| &entry.events),
                 signer: &self.settings.signer,
                 hubs_voting: self.hubs_voting,
                 now,
             };
-            term.announce(&written, &mut self.outputs);
-            self.witnessed |= !term.is_canvassing() && term.evidence.is_empty();
+            leader.announce(&written, &mut self.outputs);
+            self.witnessed |= !leader.is_surveying() && leader.evidence.is_empty();
         } else {
             let links = self.links.keys().copied().collect();
-            let term = Term::new(&self.state, now, !self.witnessed, links, &self.settings);
-            self.role = Role::Leading(Box::new(term));
+            let leader = LeaderState::new(&self.state, now, !self.witnessed, links, &self.settings);
+            self.role = Role::Leading(Box::new(leader));
         }
     }
 
@@ -309,6 +317,6 @@ impl Hub {
         if self.is_leading() {
             self.outputs.extend(std::mem::take(&mut self.links).into_keys().map(Output::Close));
         }
-        self.role = Role::Following { quiet_since, pulse: None };
+        self.role = Role::Following { quiet_since, heartbeat: None };
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::{Event, Hello, Millis, SignedConfiguration, SiteId, State};
 
 /// What hellos have shown and no entry says yet. It stands even if those who showed it hang up.
-pub(super) struct Evidence {
+pub(super) struct RollbackEvidence {
     /// The latest epoch of a head that the ledger lacks, unless the ledger knows that epoch to be lost.
     lost_epoch: Option<u32>,
     configurations: VecDeque<Arc<SignedConfiguration>>,
@@ -19,7 +19,7 @@ pub(super) struct Evidence {
     halted_at: Millis,
 }
 
-impl Evidence {
+impl RollbackEvidence {
     pub(super) fn new(now: Millis) -> Self {
         Self { lost_epoch: None, configurations: VecDeque::new(), doubted: BTreeSet::new(), halted_at: now }
     }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Erasure, ErasureStatus, Manifest, Millis, Seat, SiteId, State, Token};
+use crate::{Erasure, ErasureStatus, Manifest, Millis, Pseudonym, SiteId, Slot, State};
 
 /// How long an erasure may take from its acceptance: 72 hours.
 pub const DEADLINE_MS: Millis = 72 * 3_600_000;
@@ -85,7 +85,7 @@ pub struct Standing {
     /// How long it has been silent.
     pub silent_ms: Millis,
     /// Its place in the newest version.
-    pub seat: Seat,
+    pub slot: Slot,
     /// How many erasures wait for it.
     pub owed: u64,
 }
@@ -130,7 +130,7 @@ pub enum Feed {
 pub struct Bookmark {
     index: usize,
     /// Shows whether the list is still the same one. After a rolled-back ledger is recovered, it may not be.
-    token: Token,
+    pseudonym: Pseudonym,
 }
 
 /// A page of the erasures that were accepted in a period.
@@ -158,7 +158,7 @@ impl<'a> Overview<'a> {
             removed: member.removed,
             away: silence_ms(site) >= state.lease_ms(),
             silent_ms: silence_ms(site),
-            seat: member.seat,
+            slot: member.slot,
             owed: state.erasures().owed_indexes(site).map_or(0, |owed| owed.len() as u64),
         });
         Self { state, wall_ms, sites: sites.collect() }
@@ -213,7 +213,7 @@ impl<'a> Overview<'a> {
             Feed::Complete => erasures.completed_indexes().get(place).map(|&index| index as usize),
             Feed::OpenFor(_) => (place < erasures.all().len()).then_some(place),
         };
-        let bookmark = |place| Some(Bookmark { index: place, token: self.at(index_at(place)?).0 });
+        let bookmark = |place| Some(Bookmark { index: place, pseudonym: self.at(index_at(place)?).0 });
         let start =
             after.filter(|&after| bookmark(after.index) == Some(after)).map_or(0, |after| after.index + 1);
         let limit = limit.min(PAGE_MAX) as usize;
@@ -280,7 +280,7 @@ impl<'a> Overview<'a> {
         periods.into_iter().zip(first..).map(summarize).collect()
     }
 
-    fn at(&self, index: usize) -> (Token, Erasure) {
+    fn at(&self, index: usize) -> (Pseudonym, Erasure) {
         self.state.erasures().all()[index]
     }
 

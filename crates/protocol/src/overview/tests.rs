@@ -4,7 +4,9 @@ use ed25519_dalek::{Signature, SigningKey};
 use tamsin_transparency::Hash;
 
 use super::*;
-use crate::{Charter, Commitment, Course, Digest, Entry, Event, Layout, Recipe, Request, ShardHead};
+use crate::{
+    Commitment, Digest, Entry, ErasureRequest, Event, Genesis, Layout, ModelSpec, ShardHead, TrainingPlan,
+};
 
 const HOUR_MS: Millis = 3_600_000;
 const NOW_MS: u64 = 100 * HOUR_MS;
@@ -12,21 +14,28 @@ const AWAY: SiteId = SiteId(2);
 
 /// Patient `n` is the `n`th of `requests`, which says in which hour it was accepted and who holds the patient.
 fn state(requests: &[(u64, &[u16])]) -> State {
-    let recipe = Recipe { learner: String::new(), seed: 0, features: String::new(), settings: String::new() };
-    let mut state = State::new(&Charter {
+    let spec =
+        ModelSpec { learner: String::new(), seed: 0, features: String::new(), settings: String::new() };
+    let mut state = State::new(&Genesis {
         origin: "test".into(),
         sites: vec![SigningKey::from_bytes(&[1; 32]).verifying_key(); 2],
-        course: Course { recipe, layout: Layout { shards: 1, slices: 1 } },
+        plan: TrainingPlan { spec, layout: Layout { shards: 1, slices: 1 } },
         lease_ms: 5000,
     });
     state.apply(&Entry { time_ms: 0, events: [1, 2].map(|site| Event::Vouch { site: SiteId(site) }).into() });
     let commitment = Commitment { root: Hash::EMPTY, signature: Signature::from_bytes(&[0; 64]) };
     for (&(hour, holders), patient) in requests.iter().zip(0..) {
-        let (token, accepted_ms) = (Token([patient; 16]), hour * HOUR_MS);
-        let enrol =
-            holders.iter().map(|&site| Event::Enrol { site: SiteId(site), tokens: vec![token], commitment });
-        let erase =
-            Event::Erase { site: SiteId(1), requests: vec![Request { token, accepted_ms }], restored: false };
+        let (pseudonym, accepted_ms) = (Pseudonym([patient; 16]), hour * HOUR_MS);
+        let enrol = holders.iter().map(|&site| Event::Enrol {
+            site: SiteId(site),
+            pseudonyms: vec![pseudonym],
+            commitment,
+        });
+        let erase = Event::Erase {
+            site: SiteId(1),
+            requests: vec![ErasureRequest { pseudonym, accepted_ms }],
+            restored: false,
+        };
         state.apply(&Entry {
             time_ms: accepted_ms + 10 * u64::from(patient),
             events: enrol.chain([erase]).collect(),
@@ -44,7 +53,7 @@ fn overview(state: &State) -> Overview<'_> {
 }
 
 fn patients(statuses: Vec<ErasureStatus>) -> Vec<u8> {
-    statuses.iter().map(|status| status.token.0[0]).collect()
+    statuses.iter().map(|status| status.pseudonym.0[0]).collect()
 }
 
 #[test]
@@ -94,7 +103,7 @@ fn a_bookmark_from_another_history_skips_nothing() {
 #[test]
 fn shards_that_all_roll_back_are_not_taken_for_whole() {
     let manifest = |lengths: [u32; 3], rows_serving| Manifest {
-        recipe: Digest::default(),
+        spec: Digest::default(),
         shards: lengths.map(|slices| ShardHead { slices, checkpoint: Digest::default() }).into(),
         rows_serving,
         rows_held: 100,

@@ -8,7 +8,7 @@ use tamsin_transparency::{Hash, verify_consistency};
 
 use super::session::Verdict;
 use super::{Core, Output, Trouble};
-use crate::{Receipt, Seal, SignedConfiguration, SignedHead, Token, Welcome};
+use crate::{Pseudonym, Receipt, Seal, SignedConfiguration, SignedHead, Welcome};
 
 /// All that exposes a ledger which has lost entries, and, with the saved requests, all that recovers it.
 #[derive(Clone, Default)]
@@ -19,18 +19,18 @@ pub struct Memory {
     pub configuration: Option<Arc<SignedConfiguration>>,
     /// Everyone whom it has ever enrolled. Records alone would not tell of patients who are erased, or who are
     /// only in a backup.
-    pub roster: BTreeSet<Token>,
+    pub roster: BTreeSet<Pseudonym>,
     /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would know.
-    pub losses: Vec<(Token, Seal)>,
+    pub losses: Vec<(Pseudonym, Seal)>,
 }
 
 /// Something to keep for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
     /// A request that the site took, or that names it.
-    Request(Receipt),
+    ErasureRequest(Receipt),
     /// A patient on its roster.
-    Enrolled(Token),
+    Enrolled(Pseudonym),
 }
 
 /// The ledger as one session shows it.
@@ -42,7 +42,7 @@ pub(super) struct History {
 
 fn extends(old: Option<SignedHead>, new: SignedHead, proof: &[Hash]) -> bool {
     old.is_none_or(|SignedHead { head: old, .. }| {
-        old.floor <= new.head.floor
+        old.watermark <= new.head.watermark
             && old.epoch <= new.head.epoch
             && verify_consistency(old.size, old.root, new.head.size, new.head.root, proof)
     })
@@ -58,8 +58,8 @@ impl History {
         let mut history = Self { head: welcome.head, consistent };
         history.accept(core, welcome.head);
         core.configure(Arc::clone(&welcome.configuration));
-        let mut notes = core.enrol(welcome.roster.iter().map(|&(token, _)| token));
-        notes.extend(receipts.into_iter().map(Note::Request));
+        let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
+        notes.extend(receipts.into_iter().map(Note::ErasureRequest));
         core.save(notes);
         Ok(history)
     }
@@ -101,8 +101,8 @@ impl Core {
     }
 
     /// Adds to the roster, and returns what must be saved of that.
-    pub(super) fn enrol(&mut self, tokens: impl Iterator<Item = Token>) -> Vec<Note> {
-        tokens.filter(|&token| self.memory.roster.insert(token)).map(Note::Enrolled).collect()
+    pub(super) fn enrol(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) -> Vec<Note> {
+        pseudonyms.filter(|&pseudonym| self.memory.roster.insert(pseudonym)).map(Note::Enrolled).collect()
     }
 
     pub(super) fn save(&mut self, notes: Vec<Note>) {

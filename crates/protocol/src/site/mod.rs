@@ -4,27 +4,27 @@
 //! the hub tells it its whole roster, and it sets the disk against that; a restart, a wiped disk and an
 //! old backup are therefore one and the same case.
 
-mod errands;
 mod history;
 mod holdings;
 mod recovery;
+mod requests;
 mod serving;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use errands::Pending;
-pub use errands::{Errand, Outcome};
 use history::History;
 pub use history::{Memory, Note};
 use recovery::Recovery;
+use requests::Pending;
+pub use requests::{ClientRequest, Outcome};
 use serving::Serving;
 use session::{Session, Verdict};
 
 use crate::{
-    CallId, Contribution, Courses, Hello, Holding, Lessee, Millis, Position, Purge, Receipt, Seal,
-    SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, Token, Version, Welcome,
+    CallId, Contribution, Hello, Holding, Incarnation, LogIndex, Millis, Pseudonym, Purge, Receipt, Seal,
+    SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, TrainingPlans, Version, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -33,7 +33,7 @@ const ASK_MS: Millis = 200;
 /// What a site is told when it starts.
 pub struct Settings {
     /// Which site this is, and which run of it.
-    pub lessee: Lessee,
+    pub incarnation: Incarnation,
     /// The federation's name.
     pub origin: String,
     /// The site's identity key.
@@ -47,9 +47,9 @@ pub struct Settings {
 /// What the rules need to read from the site's disk.
 pub trait Disk {
     /// Every patient whose records are intact.
-    fn holdings(&self) -> Vec<(Token, Holding)>;
+    fn holdings(&self) -> Vec<(Pseudonym, Holding)>;
     /// One patient's entry among them.
-    fn holding(&self, token: Token) -> Option<Holding>;
+    fn holding(&self, pseudonym: Pseudonym) -> Option<Holding>;
 }
 
 /// Something for the driver to do.
@@ -60,28 +60,28 @@ pub enum Output {
     Send(ToHub),
     /// Closes that link.
     Hangup,
-    /// Ends an errand.
+    /// Ends a client request.
     Finish(CallId, Outcome),
-    /// Saves the head and adds to the saved notes. Once that is durable, ends the errand, if any.
+    /// Saves the head and adds to the saved notes. Once that is durable, ends the client request, if any.
     Save { head: SignedHead, notes: Vec<Note>, then: Option<(CallId, Outcome)> },
     /// Saves this in place of the last configuration, before any later output is carried out.
     Remember(Arc<SignedConfiguration>),
     /// Likewise for [`Memory::losses`].
-    RememberLosses(Vec<(Token, Seal)>),
+    RememberLosses(Vec<(Pseudonym, Seal)>),
     /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link changes first.
     Recall,
-    /// Trains these courses.
-    Follow(Courses),
-    /// Erases patients. Each order is answered by [`Site::contributed`], and each token by [`Site::purged`].
+    /// Trains these training plans.
+    Follow(TrainingPlans),
+    /// Erases patients. Each order is answered by [`Site::contributed`], and each pseudonym by [`Site::purged`].
     /// The first is also answered by [`Site::caught_up`].
-    Erase { order: u64, tokens: Vec<Token> },
+    Erase { batch: u64, pseudonyms: Vec<Pseudonym> },
     /// The purges of these patients need not be remembered any more.
-    Attested(Vec<Token>),
+    Attested(Vec<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it
-    /// any more, the driver calls [`Site::released`]. A fence waits for those before `floor`.
-    Install { version: Version, floor: Position, until: Millis },
-    /// Extends the lease of every installed version from `floor` on.
-    Extend { floor: Position, until: Millis },
+    /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
+    Install { version: Version, watermark: LogIndex, until: Millis },
+    /// Extends the lease of every installed version from `watermark` on.
+    Extend { watermark: LogIndex, until: Millis },
     /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.
     Withdraw,
 }
@@ -126,9 +126,9 @@ struct Core {
     /// The head last handed to [`Output::Save`].
     saved: Option<SignedHead>,
     serving: Serving,
-    errands: BTreeMap<CallId, Pending>,
+    requests: BTreeMap<CallId, Pending>,
     last_call: CallId,
-    last_order: u64,
+    last_batch: u64,
     /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
     recovery: Option<Vec<SiteId>>,
     /// Whether the disk that the process started with has been purged of everyone erased since.
@@ -154,9 +154,9 @@ impl Site {
             saved: memory.head,
             memory,
             serving: Serving::default(),
-            errands: BTreeMap::new(),
+            requests: BTreeMap::new(),
             last_call: 0,
-            last_order: 0,
+            last_batch: 0,
             recovery: None,
             caught_up: false,
             records_missing: false,
@@ -177,7 +177,7 @@ impl Site {
         self.link = Link::Greeted(Vec::new());
         let core = &mut self.core;
         let hello = Hello {
-            lessee: core.settings.lessee,
+            incarnation: core.settings.incarnation,
             head: core.memory.head,
             configuration: core.memory.configuration.clone(),
             recovering: core.recovery.is_some(),
@@ -185,7 +185,7 @@ impl Site {
         core.send(ToHub::Hello(hello));
     }
 
-    /// The link to the leading hub has broken. The lease runs on, and errands wait for the next session.
+    /// The link to the leading hub has broken. The lease runs on, and client requests wait for the next session.
     pub fn disconnected(&mut self) {
         self.link = Link::Down;
     }
@@ -222,15 +222,15 @@ impl Site {
         }
     }
 
-    /// Starts an errand, which ends with [`Output::Finish`] or [`Output::Save`].
-    pub fn submit(&mut self, now: Millis, errand: Errand) -> CallId {
-        self.core.submit(now, errand)
+    /// Starts a client request, which ends with [`Output::Finish`] or [`Output::Save`].
+    pub fn submit(&mut self, now: Millis, request: ClientRequest) -> CallId {
+        self.core.submit(now, request)
     }
 
-    /// Training has a contribution that owes nothing to the patients of orders up to `order`.
-    pub fn contributed(&mut self, order: u64, contribution: Arc<Contribution>) {
+    /// Training has a contribution that owes nothing to the patients of orders up to `batch`.
+    pub fn contributed(&mut self, batch: u64, contribution: Arc<Contribution>) {
         if let Link::Open(session) = &mut self.link {
-            session.contributed(&self.core, order, contribution);
+            session.contributed(&self.core, batch, contribution);
         }
     }
 
@@ -248,17 +248,17 @@ impl Site {
     }
 
     /// These patients' records were found damaged. Without a session, the next one finds that out itself.
-    pub fn damaged(&mut self, tokens: Vec<Token>) {
+    pub fn damaged(&mut self, pseudonyms: Vec<Pseudonym>) {
         self.core.records_missing = true;
         if let Link::Open(session) = &mut self.link {
-            session.holdings.doubt(tokens);
+            session.holdings.doubt(pseudonyms);
             session.losses_saved = false;
         }
     }
 
-    /// No prediction can answer from the version installed at `position` any more.
-    pub fn released(&mut self, position: Position) {
-        self.core.serving.release(position);
+    /// No prediction can answer from the version installed at `log_index` any more.
+    pub fn released(&mut self, log_index: LogIndex) {
+        self.core.serving.release(log_index);
     }
 
     /// An operator consents to going on with a ledger that was rolled back, without the `excused` sites.
@@ -270,7 +270,7 @@ impl Site {
     /// Does all that has become possible. Call it after every batch of input, and as time passes.
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         let core = &mut self.core;
-        core.expire_errands(now);
+        core.expire_requests(now);
         let may_serve = match &mut self.link {
             Link::Down => return,
             Link::Greeted(_) | Link::Recovering(_) => false,
@@ -324,13 +324,13 @@ impl Site {
     }
 
     /// The patients of whom the disk lacks something, given what it has `held`. Only a session can tell.
-    pub fn missing(&self, held: impl Fn(Token) -> Option<Holding>) -> Option<BTreeSet<Token>> {
+    pub fn missing(&self, held: impl Fn(Pseudonym) -> Option<Holding>) -> Option<BTreeSet<Pseudonym>> {
         let Link::Open(session) = &self.link else { return None };
         Some(session.holdings.missing(held))
     }
 
-    /// The position of the newest version, if it holds the site's latest contribution and nothing is owed.
-    pub fn settled_at(&self) -> Option<Position> {
+    /// The log index of the newest version, if it holds the site's latest contribution and nothing is owed.
+    pub fn settled_at(&self) -> Option<LogIndex> {
         let Link::Open(session) = &self.link else { return None };
         self.core.serving.newest().filter(|_| session.is_settled(&self.core))
     }
@@ -341,10 +341,10 @@ impl Core {
     fn begin(&mut self, welcome: Welcome, receipts: Vec<Receipt>, disk: &dyn Disk) -> Verdict<Link> {
         let history = History::open(self, &welcome, receipts)?;
         let holdings = disk.holdings();
-        let listed: BTreeSet<Token> = welcome.roster.iter().map(|&(token, _)| token).collect();
-        let known: BTreeSet<Token> =
-            holdings.iter().map(|(token, _)| token).chain(&self.memory.roster).copied().collect();
-        let strays: Vec<Token> = known.difference(&listed).copied().collect();
+        let listed: BTreeSet<Pseudonym> = welcome.roster.iter().map(|&(pseudonym, _)| pseudonym).collect();
+        let known: BTreeSet<Pseudonym> =
+            holdings.iter().map(|(pseudonym, _)| pseudonym).chain(&self.memory.roster).copied().collect();
+        let strays: Vec<Pseudonym> = known.difference(&listed).copied().collect();
         let diverged = !history.is_consistent();
         let must_restore = match welcome.removed {
             true => diverged && self.recovery.is_some(),

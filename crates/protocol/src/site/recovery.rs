@@ -8,8 +8,8 @@ use tamsin_transparency::Roster;
 use super::history::{History, Note};
 use super::session::Verdict;
 use super::{Core, Output, Trouble};
-use crate::hub::CALL_TOKENS_MAX;
-use crate::{Call, CallId, Commitment, Receipt, Reply, ToHub, ToSite, Token, Welcome};
+use crate::hub::CALL_PATIENTS_MAX;
+use crate::{Call, CallId, Commitment, Pseudonym, Receipt, Reply, ToHub, ToSite, Welcome};
 
 enum Step {
     /// Waiting for the saved requests.
@@ -27,18 +27,18 @@ pub(super) struct Recovery {
     /// As the ledger has it, or will once the call in flight is done.
     roster: Roster,
     /// What is yet to be restored.
-    patients: Vec<Token>,
+    patients: Vec<Pseudonym>,
     requests: Vec<Receipt>,
     step: Step,
 }
 
 impl Recovery {
     /// `strays` are the patients whom the site knows of, and the welcome does not list.
-    pub(super) fn open(core: &mut Core, history: History, welcome: &Welcome, strays: Vec<Token>) -> Self {
+    pub(super) fn open(core: &mut Core, history: History, welcome: &Welcome, strays: Vec<Pseudonym>) -> Self {
         core.serving.withdraw(&mut core.outputs);
         core.trouble = welcome.halted.then_some(Trouble::Halted);
-        let mut roster = Roster::new(core.settings.lessee.site.0);
-        roster.extend(&welcome.roster.iter().map(|(token, _)| token.0).collect::<Vec<_>>());
+        let mut roster = Roster::new(core.settings.incarnation.site.0);
+        roster.extend(&welcome.roster.iter().map(|(pseudonym, _)| pseudonym.0).collect::<Vec<_>>());
         let (halted, requests) = (welcome.halted, Vec::new());
         core.outputs.push(Output::Recall);
         Self { history, halted, roster, patients: strays, requests, step: Step::Recalling }
@@ -55,8 +55,8 @@ impl Recovery {
         match (message, &self.step) {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
             (ToSite::Configured(signed), _) => core.configure(signed),
-            (ToSite::Duty { requests, .. } | ToSite::Receipts(requests), _) => {
-                core.save(requests.into_iter().map(Note::Request).collect())
+            (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
+                core.save(requests.into_iter().map(Note::ErasureRequest).collect())
             }
             (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => self.call_next(core),
             (ToSite::Reply(id, Reply::Done), &Step::Vouching(call)) if id == call => {
@@ -83,15 +83,15 @@ impl Recovery {
         let call = if !self.requests.is_empty() {
             Call::RestoreRequests(take_some(&mut self.requests))
         } else if !self.patients.is_empty() {
-            let tokens = take_some(&mut self.patients);
-            self.roster.extend(&tokens.iter().map(|token| token.0).collect::<Vec<_>>());
+            let pseudonyms = take_some(&mut self.patients);
+            self.roster.extend(&pseudonyms.iter().map(|pseudonym| pseudonym.0).collect::<Vec<_>>());
             let commitment = Commitment::sign(
                 self.roster.root(),
-                settings.lessee.site,
+                settings.incarnation.site,
                 &settings.origin,
                 &settings.signer,
             );
-            Call::RestoreRoster { tokens, commitment }
+            Call::RestoreRoster { pseudonyms, commitment }
         } else {
             self.step = Step::Vouching(id);
             Call::Vouch { excused: core.recovery.clone().unwrap_or_default() }
@@ -102,5 +102,5 @@ impl Recovery {
 
 /// Oldest first, so that requests keep their order.
 pub(super) fn take_some<T>(items: &mut Vec<T>) -> Vec<T> {
-    items.drain(..items.len().min(CALL_TOKENS_MAX)).collect()
+    items.drain(..items.len().min(CALL_PATIENTS_MAX)).collect()
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use tamsin_transparency::{Hash, Head};
 
-use super::errands::Enrolment;
 use super::history::{History, Note};
 use super::holdings::Holdings;
 use super::recovery::take_some;
+use super::requests::Enrolment;
 use super::{Core, Disk, Output, Trouble};
-use crate::hub::CALL_TOKENS_MAX;
+use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
-    Attestation, Call, CallId, Contribution, Courses, Digest, Holding, Millis, Position, Presence, Purge,
-    Receipt, Reply, SignedHead, ToHub, ToSite, Token, Welcome,
+    Attestation, Call, CallId, Contribution, Digest, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt,
+    Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// An error ends the session; with trouble, it also ends the lease.
@@ -21,7 +21,7 @@ pub(super) type Verdict<T = ()> = Result<T, Option<Trouble>>;
 
 pub(super) struct Session {
     history: History,
-    courses: Courses,
+    plans: TrainingPlans,
     removed: bool,
     halted: bool,
     /// The call that is restoring requests, and those that it has left for the next.
@@ -33,20 +33,20 @@ pub(super) struct Session {
     pub(super) losses_saved: bool,
     pub(super) holdings: Holdings,
     pub(super) enrolment: Option<Enrolment>,
-    /// The newest errand that this session has sent.
-    pub(super) errands_sent: CallId,
+    /// The newest client request that this session has sent.
+    pub(super) requests_sent: CallId,
     lease_ms: Millis,
-    /// Each order to the trainer, with the last duty that it covers. Older ones cannot be offered.
-    orders: VecDeque<(u64, Position)>,
+    /// Each order to the trainer, with the last pending erasure that it covers. Older ones cannot be offered.
+    batches: VecDeque<(u64, LogIndex)>,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     unsent_purges: Vec<Purge>,
     /// The order and name of the latest contribution.
     latest: Option<(u64, Digest)>,
     /// The name of the site's contribution in the newest version.
-    seated: Option<Digest>,
-    cosigned_floor: Option<Position>,
-    /// A roll call not yet answered: its head, and the root of the roster at that head.
-    roll: Option<(Head, Hash)>,
+    included: Option<Digest>,
+    cosigned_watermark: Option<LogIndex>,
+    /// A roster snapshot not yet answered: its head, and the root of the roster at that head.
+    roster_snapshot: Option<(Head, Hash)>,
 }
 
 impl Session {
@@ -55,18 +55,18 @@ impl Session {
         core: &mut Core,
         history: History,
         welcome: Welcome,
-        on_disk: Vec<(Token, Holding)>,
-        strays: Vec<Token>,
+        on_disk: Vec<(Pseudonym, Holding)>,
+        strays: Vec<Pseudonym>,
         disk: &dyn Disk,
     ) -> Self {
-        let Welcome { removed, halted, lease_ms, configuration, last_duty, roster, .. } = welcome;
-        let (holdings, mut arrears) =
-            Holdings::reconcile(core.settings.lessee.site, core.settings.secret, &roster, on_disk);
-        arrears.to_erase.extend(strays);
-        let courses = configuration.configuration.courses.clone();
+        let Welcome { removed, halted, lease_ms, configuration, last_erasure, roster, .. } = welcome;
+        let (holdings, mut catch_up) =
+            Holdings::reconcile(core.settings.incarnation.site, core.settings.secret, &roster, on_disk);
+        catch_up.to_erase.extend(strays);
+        let plans = configuration.configuration.plans.clone();
         let mut session = Self {
             history,
-            courses: courses.clone(),
+            plans: plans.clone(),
             removed,
             halted,
             restoring: None,
@@ -74,22 +74,22 @@ impl Session {
             losses_saved: false,
             holdings,
             enrolment: None,
-            errands_sent: 0,
+            requests_sent: 0,
             lease_ms: lease_ms.min(core.settings.lease_ms),
-            orders: VecDeque::new(),
+            batches: VecDeque::new(),
             unsent_offer: None,
             unsent_purges: Vec::new(),
             latest: None,
-            seated: None,
-            cosigned_floor: None,
-            roll: None,
+            included: None,
+            cosigned_watermark: None,
+            roster_snapshot: None,
         };
         core.trouble = None;
-        core.outputs.extend([Output::Follow(courses), Output::Attested(arrears.attested)]);
-        session.order(core, last_duty, arrears.to_erase);
+        core.outputs.extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
+        session.batch(core, last_erasure, catch_up.to_erase);
         let losses =
-            core.memory.losses.iter().map(|(token, seal)| (*token, seal.open(&core.settings.secret)));
-        let news: Vec<_> = losses.chain(arrears.unconfirmed).collect();
+            core.memory.losses.iter().map(|(pseudonym, seal)| (*pseudonym, seal.open(&core.settings.secret)));
+        let news: Vec<_> = losses.chain(catch_up.unconfirmed).collect();
         if removed {
             // The ledger takes no more from it, but it still knows what it lacks.
             session.holdings.confirm(&news);
@@ -107,39 +107,40 @@ impl Session {
         match message {
             ToSite::Head { head, proof } => return self.history.extend(core, head, &proof),
             ToSite::Grant { .. } | ToSite::Version { .. } if self.removed => {}
-            ToSite::Grant { asked_at, floor, hubs_voting } => {
+            ToSite::Grant { asked_at, watermark, hubs_voting } => {
                 core.hubs_voting = hubs_voting;
-                core.serving.grant(&mut core.outputs, asked_at.min(now), self.lease_ms, floor);
+                core.serving.grant(&mut core.outputs, asked_at.min(now), self.lease_ms, watermark);
                 // The newer the heads that sites have saved, the smaller a rollback that they can miss.
                 if core.saved != core.memory.head {
                     core.save(Vec::new());
                 }
             }
-            ToSite::Duty { position, requests } => {
-                let tokens: Vec<Token> = requests.iter().map(|receipt| receipt.request.token).collect();
-                tokens.iter().for_each(|&token| self.holdings.owe(token));
-                self.order(core, position, tokens);
+            ToSite::Erase { log_index, requests } => {
+                let pseudonyms: Vec<Pseudonym> =
+                    requests.iter().map(|receipt| receipt.request.pseudonym).collect();
+                pseudonyms.iter().for_each(|&pseudonym| self.holdings.owe(pseudonym));
+                self.batch(core, log_index, pseudonyms);
                 // A second copy, in case the site that took the requests loses its own.
-                core.save(requests.into_iter().map(Note::Request).collect());
+                core.save(requests.into_iter().map(Note::ErasureRequest).collect());
             }
-            ToSite::Receipts(requests) => core.save(requests.into_iter().map(Note::Request).collect()),
-            ToSite::Attested(tokens) => {
-                tokens.iter().for_each(|&token| self.holdings.discharge(token));
-                core.outputs.push(Output::Attested(tokens));
+            ToSite::Receipts(requests) => core.save(requests.into_iter().map(Note::ErasureRequest).collect()),
+            ToSite::Attested(pseudonyms) => {
+                pseudonyms.iter().for_each(|&pseudonym| self.holdings.discharge(pseudonym));
+                core.outputs.push(Output::Attested(pseudonyms));
             }
             ToSite::Version { version, yours } => {
-                self.seated = yours;
+                self.included = yours;
                 if yours.is_some() && matches!(core.trouble, Some(Trouble::Rejected(_))) {
                     core.trouble = None;
                 }
-                core.serving.install(&mut core.outputs, version, self.head().floor);
+                core.serving.install(&mut core.outputs, version, self.head().watermark);
             }
-            ToSite::Roll => self.roll = Some((self.head(), self.holdings.root())),
+            ToSite::SignRoster => self.roster_snapshot = Some((self.head(), self.holdings.root())),
             ToSite::Configured(signed) => {
-                if self.courses != signed.configuration.courses {
-                    self.courses = signed.configuration.courses.clone();
-                    core.outputs.push(Output::Follow(self.courses.clone()));
-                    self.order(core, self.last_duty(), Vec::new());
+                if self.plans != signed.configuration.plans {
+                    self.plans = signed.configuration.plans.clone();
+                    core.outputs.push(Output::Follow(self.plans.clone()));
+                    self.batch(core, self.last_erasure(), Vec::new());
                 }
                 core.configure(signed);
             }
@@ -161,7 +162,7 @@ impl Session {
     /// Returns whether the site may ask for a lease.
     pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> bool {
         self.send_enrolment(core);
-        self.send_errands(core);
+        self.send_requests(core);
         self.look_for_losses(core, disk);
         if core.caught_up {
             self.send_offer(core);
@@ -169,7 +170,7 @@ impl Session {
         }
         // A removed hospital attests in any history, but endorses only one that continues its own.
         if self.history.is_consistent() {
-            self.answer_roll(core);
+            self.answer_roster_snapshot(core);
             self.cosign(core);
         }
         core.caught_up
@@ -193,8 +194,8 @@ impl Session {
 
     fn cosign(&mut self, core: &mut Core) {
         let (head, settings) = (self.head(), &core.settings);
-        if self.cosigned_floor < Some(head.floor) && core.serving.has_left(head.floor) {
-            self.cosigned_floor = Some(head.floor);
+        if self.cosigned_watermark < Some(head.watermark) && core.serving.has_left(head.watermark) {
+            self.cosigned_watermark = Some(head.watermark);
             core.send(ToHub::Cosign(SignedHead::sign(head, &settings.origin, &settings.signer)));
             core.save(Vec::new());
         }
@@ -216,14 +217,19 @@ impl Session {
         (self.removed, core.trouble) = (true, Some(Trouble::Removed));
     }
 
-    fn answer_roll(&mut self, core: &mut Core) {
+    fn answer_roster_snapshot(&mut self, core: &mut Core) {
         if let Some((head, root)) =
-            self.roll.take_if(|(head, _)| core.caught_up && core.serving.has_left(head.floor))
+            self.roster_snapshot.take_if(|(head, _)| core.caught_up && core.serving.has_left(head.watermark))
         {
             let settings = &core.settings;
-            let presence =
-                Presence::sign(head, root, settings.lessee.site, &settings.origin, &settings.signer);
-            core.send(ToHub::Present(presence));
+            let roster_signature = RosterSignature::sign(
+                head,
+                root,
+                settings.incarnation.site,
+                &settings.origin,
+                &settings.signer,
+            );
+            core.send(ToHub::RosterSignature(roster_signature));
             core.save(Vec::new());
         }
     }
@@ -234,33 +240,33 @@ impl Session {
         id
     }
 
-    pub(super) fn confirm(&mut self, core: &mut Core, holdings: &[(Token, Holding)]) {
-        for seals in self.holdings.confirm(holdings).chunks(CALL_TOKENS_MAX) {
+    pub(super) fn confirm(&mut self, core: &mut Core, holdings: &[(Pseudonym, Holding)]) {
+        for seals in self.holdings.confirm(holdings).chunks(CALL_PATIENTS_MAX) {
             self.call(core, Call::Confirm(seals.to_vec()));
         }
     }
 
-    fn order(&mut self, core: &mut Core, last_duty: Position, tokens: Vec<Token>) {
-        core.last_order += 1;
-        self.orders.push_back((core.last_order, last_duty));
-        core.outputs.push(Output::Erase { order: core.last_order, tokens });
+    fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
+        core.last_batch += 1;
+        self.batches.push_back((core.last_batch, last_erasure));
+        core.outputs.push(Output::Erase { batch: core.last_batch, pseudonyms });
     }
 
-    fn last_duty(&self) -> Position {
-        self.orders.back().map_or(0, |&(_, last_duty)| last_duty)
+    fn last_erasure(&self) -> LogIndex {
+        self.batches.back().map_or(0, |&(_, last_erasure)| last_erasure)
     }
 
-    pub(super) fn contributed(&mut self, core: &Core, order: u64, contribution: Arc<Contribution>) {
-        self.latest = Some((order, contribution.name(core.settings.lessee.site)));
-        self.unsent_offer = Some((order, contribution));
+    pub(super) fn contributed(&mut self, core: &Core, batch: u64, contribution: Arc<Contribution>) {
+        self.latest = Some((batch, contribution.name(core.settings.incarnation.site)));
+        self.unsent_offer = Some((batch, contribution));
     }
 
     fn send_offer(&mut self, core: &mut Core) {
-        let Some((order, contribution)) = self.unsent_offer.take().filter(|_| !self.removed) else { return };
-        let covered = self.orders.partition_point(|&(given, _)| given <= order);
+        let Some((batch, contribution)) = self.unsent_offer.take().filter(|_| !self.removed) else { return };
+        let covered = self.batches.partition_point(|&(given, _)| given <= batch);
         if covered > 0 {
-            self.orders.drain(..covered - 1);
-            core.send(ToHub::Offer { applied: self.orders[0].1, contribution });
+            self.batches.drain(..covered - 1);
+            core.send(ToHub::Offer { applied: self.batches[0].1, contribution });
         }
     }
 
@@ -270,17 +276,18 @@ impl Session {
 
     fn send_attestations(&mut self, core: &mut Core) {
         let mut purges = std::mem::take(&mut self.unsent_purges);
-        for Purge { tokens, .. } in &mut purges {
-            let unowed: Vec<Token> = tokens.extract_if(.., |token| !self.holdings.is_owed(*token)).collect();
+        for Purge { pseudonyms, .. } in &mut purges {
+            let unowed: Vec<Pseudonym> =
+                pseudonyms.extract_if(.., |pseudonym| !self.holdings.is_owed(*pseudonym)).collect();
             core.outputs.extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
-            tokens.retain(|&token| self.holdings.attest(token));
+            pseudonyms.retain(|&pseudonym| self.holdings.attest(pseudonym));
         }
         for batch in Attestation::batches(purges) {
             let settings = &core.settings;
             let attestation = Attestation::sign(
                 batch,
                 self.head(),
-                settings.lessee.site,
+                settings.incarnation.site,
                 &settings.origin,
                 &settings.signer,
             );
@@ -289,7 +296,7 @@ impl Session {
     }
 
     pub(super) fn is_settled(&self, core: &Core) -> bool {
-        let is_seated = |(order, name)| order == core.last_order && self.seated == Some(name);
-        self.latest.is_some_and(is_seated) && self.holdings.owes_nothing()
+        let is_included = |(batch, name)| batch == core.last_batch && self.included == Some(name);
+        self.latest.is_some_and(is_included) && self.holdings.owes_nothing()
     }
 }

@@ -8,9 +8,9 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
-use crate::{Listing, Position, Request, Seal, SiteId, Stage, Token};
+use crate::{ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, Stage};
 
-/// The positions at which an erasure took each step; zero for a step not yet taken.
+/// The log indexes at which an erasure took each step; zero for a step not yet taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Erasure {
     /// The site that took the request.
@@ -18,14 +18,14 @@ pub struct Erasure {
     /// When it was first accepted, since 1970.
     pub accepted_ms: u64,
     /// The request.
-    pub accepted: Position,
+    pub accepted: LogIndex,
     /// The first version that owes nothing to the patient. With no holder, no version ever did,
     /// and this is where that was found.
-    pub cleared: Position,
+    pub cleared: LogIndex,
     /// Every site has left the versions before that one.
-    pub fenced: Position,
+    pub fenced: LogIndex,
     /// It is fenced, and every holder has attested.
-    pub completed: Position,
+    pub completed: LogIndex,
 }
 
 impl Erasure {
@@ -41,10 +41,10 @@ impl Erasure {
 
 /// The erasures that name one site.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Duties {
-    last: Position,
-    /// Those that the site's seat may still owe something to, oldest first.
-    uncleared: VecDeque<(Position, usize)>,
+struct PendingErasures {
+    last: LogIndex,
+    /// Those that the site's slot may still owe something to, oldest first.
+    uncleared: VecDeque<(LogIndex, usize)>,
     /// The indexes in `Erasures::all` of those that the site has not attested.
     owed: BTreeSet<usize>,
 }
@@ -53,9 +53,9 @@ struct Duties {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Erasures {
     /// In order of acceptance.
-    all: Vector<(Token, Erasure)>,
+    all: Vector<(Pseudonym, Erasure)>,
     /// Where each is in `all`.
-    indexes: Map<Token, u32>,
+    indexes: Map<Pseudonym, u32>,
     /// How many of `all` have been assigned to their holders.
     assigned: usize,
     /// The indexes in `all` of those not complete.
@@ -63,14 +63,14 @@ pub struct Erasures {
     /// The indexes of the others, in order of completion.
     completed: Vector<u32>,
     /// Who may hold whom, and what they last confirmed. Only an attestation ends a tenure.
-    tenures: Map<(Token, SiteId), Option<Seal>>,
-    /// Where each ended, by the erasure's index, which takes far less room than its token.
-    attestations: Map<(u32, SiteId), Position>,
-    duties: BTreeMap<SiteId, Duties>,
+    holders: Map<(Pseudonym, SiteId), Option<Seal>>,
+    /// Where each ended, by the erasure's index, which takes far less room than its pseudonym.
+    attestations: Map<(u32, SiteId), LogIndex>,
+    pending: BTreeMap<SiteId, PendingErasures>,
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing completes.
     unknown_rosters: BTreeSet<SiteId>,
-    /// For each erasure that has holders and awaits a fence, how many seats stand in its way.
-    tainted_seats: BTreeMap<usize, u16>,
+    /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
+    tainted_slots: BTreeMap<usize, u16>,
     /// Cleared but not fenced, oldest first.
     unfenced: VecDeque<usize>,
 }
@@ -78,16 +78,16 @@ pub struct Erasures {
 impl Erasures {
     /// Only a site that restores its roster can enrol patients who are erased. Their erasures gain a holder, and
     /// are open again if they were complete.
-    pub(super) fn enrol(&mut self, position: Position, site: SiteId, tokens: &[Token]) {
+    pub(super) fn enrol(&mut self, log_index: LogIndex, site: SiteId, pseudonyms: &[Pseudonym]) {
         let mut reopened = false;
-        for &token in tokens {
-            if self.tenures.get((token, site)).is_some() || self.has_attested(site, token) {
+        for &pseudonym in pseudonyms {
+            if self.holders.get((pseudonym, site)).is_some() || self.has_attested(site, pseudonym) {
                 continue;
             }
-            self.tenures.insert((token, site), None);
-            if self.is_assigned(token) {
-                let index = self.index_of(token);
-                self.add_duty(position, site, index);
+            self.holders.insert((pseudonym, site), None);
+            if self.is_assigned(pseudonym) {
+                let index = self.index_of(pseudonym);
+                self.add_pending(log_index, site, index);
                 self.all[index].1.completed = 0;
                 reopened |= self.open.insert(index);
             }
@@ -103,103 +103,105 @@ impl Erasures {
         self.unknown_rosters.insert(site);
     }
 
-    pub(super) fn trust_roster(&mut self, position: Position, site: SiteId) {
+    pub(super) fn trust_roster(&mut self, log_index: LogIndex, site: SiteId) {
         if self.unknown_rosters.remove(&site) && self.unknown_rosters.is_empty() {
-            self.open.clone().into_iter().for_each(|index| self.complete_if_done(position, index));
+            self.open.clone().into_iter().for_each(|index| self.complete_if_done(log_index, index));
         }
     }
 
-    pub(super) fn confirm(&mut self, site: SiteId, token: Token, seal: Seal) {
-        if self.tenures.get((token, site)).is_some() {
-            self.tenures.insert((token, site), Some(seal));
+    pub(super) fn confirm(&mut self, site: SiteId, pseudonym: Pseudonym, seal: Seal) {
+        if self.holders.get((pseudonym, site)).is_some() {
+            self.holders.insert((pseudonym, site), Some(seal));
         }
     }
 
     pub(super) fn accept(
         &mut self,
-        position: Position,
+        log_index: LogIndex,
         taken_at: SiteId,
-        Request { token, accepted_ms }: Request,
+        ErasureRequest { pseudonym, accepted_ms }: ErasureRequest,
     ) {
-        if self.indexes.get(token).is_none() {
+        if self.indexes.get(pseudonym).is_none() {
             let index = self.all.len();
-            self.indexes.insert(token, u32::try_from(index).expect("memory runs out long before indexes"));
+            self.indexes
+                .insert(pseudonym, u32::try_from(index).expect("memory runs out long before indexes"));
             self.open.insert(index);
             let erasure =
-                Erasure { taken_at, accepted_ms, accepted: position, cleared: 0, fenced: 0, completed: 0 };
-            self.all.push_back((token, erasure));
+                Erasure { taken_at, accepted_ms, accepted: log_index, cleared: 0, fenced: 0, completed: 0 };
+            self.all.push_back((pseudonym, erasure));
         }
     }
 
-    /// Makes each new erasure a duty of every site whose roster has the patient.
-    pub(super) fn assign(&mut self, position: Position) {
+    /// Makes each new erasure a pending erasure of every site whose roster has the patient.
+    pub(super) fn assign(&mut self, log_index: LogIndex) {
         for index in self.assigned..self.all.len() {
-            let (token, _) = self.all[index];
-            let holders: Vec<SiteId> = self.waiting_for(token).collect();
-            holders.iter().for_each(|&site| self.add_duty(position, site, index));
+            let (pseudonym, _) = self.all[index];
+            let holders: Vec<SiteId> = self.waiting_for(pseudonym).collect();
+            holders.iter().for_each(|&site| self.add_pending(log_index, site, index));
             if holders.is_empty() {
-                self.all[index].1.cleared = position;
-                self.all[index].1.fenced = position;
-                self.complete_if_done(position, index);
+                self.all[index].1.cleared = log_index;
+                self.all[index].1.fenced = log_index;
+                self.complete_if_done(log_index, index);
             }
         }
         self.assigned = self.all.len();
     }
 
-    fn add_duty(&mut self, position: Position, site: SiteId, index: usize) {
-        let duties = self.duties.entry(site).or_default();
-        duties.last = position;
-        duties.uncleared.push_back((position, index));
-        duties.owed.insert(index);
-        *self.tainted_seats.entry(index).or_default() += 1;
+    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
+        let pending = self.pending.entry(site).or_default();
+        pending.last = log_index;
+        pending.uncleared.push_back((log_index, index));
+        pending.owed.insert(index);
+        *self.tainted_slots.entry(index).or_default() += 1;
     }
 
-    /// The version at `position` owes nothing to the duties of `site` up to `through`.
-    pub(super) fn clear(&mut self, position: Position, site: SiteId, through: Position) {
-        let uncleared = &mut self.duties.entry(site).or_default().uncleared;
-        while let Some((_, index)) = uncleared.pop_front_if(|(duty, _)| *duty <= through) {
-            let seats = self.tainted_seats.get_mut(&index).expect("each uncleared duty is counted");
-            *seats -= 1;
-            if *seats == 0 {
-                self.all[index].1.cleared = position;
+    /// The version at `log_index` owes nothing to the pending erasures of `site` up to `through`.
+    pub(super) fn clear(&mut self, log_index: LogIndex, site: SiteId, through: LogIndex) {
+        let uncleared = &mut self.pending.entry(site).or_default().uncleared;
+        while let Some((_, index)) = uncleared.pop_front_if(|(erased_at, _)| *erased_at <= through) {
+            let slots =
+                self.tainted_slots.get_mut(&index).expect("each uncleared pending erasure is counted");
+            *slots -= 1;
+            if *slots == 0 {
+                self.all[index].1.cleared = log_index;
                 self.unfenced.push_back(index);
             }
         }
     }
 
-    pub(super) fn fence(&mut self, position: Position, floor: Position) {
-        while let Some(index) = self.unfenced.pop_front_if(|index| self.all[*index].1.cleared <= floor) {
+    pub(super) fn fence(&mut self, log_index: LogIndex, watermark: LogIndex) {
+        while let Some(index) = self.unfenced.pop_front_if(|index| self.all[*index].1.cleared <= watermark) {
             // One that has gained a holder since it was cleared comes by again.
-            if self.tainted_seats.get(&index) == Some(&0) {
-                self.tainted_seats.remove(&index);
-                self.all[index].1.fenced = position;
-                self.complete_if_done(position, index);
+            if self.tainted_slots.get(&index) == Some(&0) {
+                self.tainted_slots.remove(&index);
+                self.all[index].1.fenced = log_index;
+                self.complete_if_done(log_index, index);
             }
         }
     }
 
-    pub(super) fn attest(&mut self, position: Position, site: SiteId, token: Token) {
-        if self.listing(site, token) == Listing::Owed {
-            let index = self.index_of(token);
-            self.tenures.remove((token, site));
-            self.attestations.insert((index as u32, site), position);
-            self.duties.entry(site).or_default().owed.remove(&index);
-            self.complete_if_done(position, index);
+    pub(super) fn attest(&mut self, log_index: LogIndex, site: SiteId, pseudonym: Pseudonym) {
+        if self.listing(site, pseudonym) == RosterStatus::Owed {
+            let index = self.index_of(pseudonym);
+            self.holders.remove((pseudonym, site));
+            self.attestations.insert((index as u32, site), log_index);
+            self.pending.entry(site).or_default().owed.remove(&index);
+            self.complete_if_done(log_index, index);
         }
     }
 
-    fn complete_if_done(&mut self, position: Position, index: usize) {
-        let (token, erasure) = self.all[index];
-        let fenced = erasure.fenced != 0 && !self.tainted_seats.contains_key(&index);
-        let purged = self.unknown_rosters.is_empty() && self.waiting_for(token).next().is_none();
+    fn complete_if_done(&mut self, log_index: LogIndex, index: usize) {
+        let (pseudonym, erasure) = self.all[index];
+        let fenced = erasure.fenced != 0 && !self.tainted_slots.contains_key(&index);
+        let purged = self.unknown_rosters.is_empty() && self.waiting_for(pseudonym).next().is_none();
         if fenced && purged && self.open.remove(&index) {
-            self.all[index].1.completed = position;
+            self.all[index].1.completed = log_index;
             self.completed.push_back(index as u32);
         }
     }
 
-    fn index_of(&self, token: Token) -> usize {
-        self.indexes.get(token).expect("only accepted erasures take steps") as usize
+    fn index_of(&self, pseudonym: Pseudonym) -> usize {
+        self.indexes.get(pseudonym).expect("only accepted erasures take steps") as usize
     }
 
     /// The indexes in [`Self::all`] of those not complete.
@@ -216,13 +218,13 @@ impl Erasures {
     pub(crate) fn owed_indexes(&self, site: SiteId) -> Option<&BTreeSet<usize>> {
         match self.unknown_rosters.contains(&site) {
             true => Some(&self.open),
-            false => self.duties.get(&site).map(|duties| &duties.owed),
+            false => self.pending.get(&site).map(|pending| &pending.owed),
         }
     }
 
     /// The erasures that name `site`, and that it has not attested.
-    pub(super) fn owed_by(&self, site: SiteId) -> impl Iterator<Item = (Token, Erasure)> {
-        self.duties.get(&site).into_iter().flat_map(|duties| &duties.owed).map(|&index| self.all[index])
+    pub(super) fn owed_by(&self, site: SiteId) -> impl Iterator<Item = (Pseudonym, Erasure)> {
+        self.pending.get(&site).into_iter().flat_map(|pending| &pending.owed).map(|&index| self.all[index])
     }
 
     /// The sites that have not vouched for their rosters: since the founding, or since the ledger lost entries.
@@ -230,67 +232,76 @@ impl Erasures {
         &self.unknown_rosters
     }
 
-    /// The erasure of `token`, if one was accepted.
-    pub fn get(&self, token: Token) -> Option<&Erasure> {
-        self.indexes.get(token).map(|index| &self.all[index as usize].1)
+    /// The erasure of `pseudonym`, if one was accepted.
+    pub fn get(&self, pseudonym: Pseudonym) -> Option<&Erasure> {
+        self.indexes.get(pseudonym).map(|index| &self.all[index as usize].1)
     }
 
     /// All of them, in order of acceptance.
-    pub fn all(&self) -> &Vector<(Token, Erasure)> {
+    pub fn all(&self) -> &Vector<(Pseudonym, Erasure)> {
         &self.all
     }
 
     /// Those not complete, in order of acceptance.
-    pub fn open(&self) -> impl ExactSizeIterator<Item = (&Token, &Erasure)> {
-        self.open.iter().map(|&index| &self.all[index]).map(|(token, erasure)| (token, erasure))
+    pub fn open(&self) -> impl ExactSizeIterator<Item = (&Pseudonym, &Erasure)> {
+        self.open.iter().map(|&index| &self.all[index]).map(|(pseudonym, erasure)| (pseudonym, erasure))
     }
 
-    /// Whether the holders of `token` are settled, so that no site may enrol it any more.
-    pub fn is_assigned(&self, token: Token) -> bool {
-        self.indexes.get(token).is_some_and(|index| (index as usize) < self.assigned)
+    /// Whether the holders of `pseudonym` are settled, so that no site may enrol it any more.
+    pub fn is_assigned(&self, pseudonym: Pseudonym) -> bool {
+        self.indexes.get(pseudonym).is_some_and(|index| (index as usize) < self.assigned)
     }
 
-    /// The sites that have attested for `token`, in order, each with the position of its attestation.
-    pub fn attestations(&self, token: Token) -> impl Iterator<Item = (SiteId, Position)> {
-        self.indexes.get(token).into_iter().flat_map(|index| by_site(&self.attestations, index))
+    /// The sites that have attested for `pseudonym`, in order, each with the log index of its attestation.
+    pub fn attestations(&self, pseudonym: Pseudonym) -> impl Iterator<Item = (SiteId, LogIndex)> {
+        self.indexes.get(pseudonym).into_iter().flat_map(|index| by_site(&self.attestations, index))
     }
 
-    /// The sites that have enrolled `token` and not attested.
-    pub fn waiting_for(&self, token: Token) -> impl Iterator<Item = SiteId> {
-        by_site(&self.tenures, token).map(|(site, _)| site)
+    /// The sites that have enrolled `pseudonym` and not attested.
+    pub fn waiting_for(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
+        by_site(&self.holders, pseudonym).map(|(site, _)| site)
     }
 
-    /// Where `token` stands at `site`.
-    pub fn listing(&self, site: SiteId, token: Token) -> Listing {
-        match self.tenures.get((token, site)) {
-            Some(_) if self.is_assigned(token) => Listing::Owed,
-            Some(seal) => Listing::Held(seal),
-            None if self.has_attested(site, token) => Listing::Attested,
-            None => Listing::Held(None),
+    /// Where `pseudonym` stands at `site`.
+    pub fn listing(&self, site: SiteId, pseudonym: Pseudonym) -> RosterStatus {
+        match self.holders.get((pseudonym, site)) {
+            Some(_) if self.is_assigned(pseudonym) => RosterStatus::Owed,
+            Some(seal) => RosterStatus::Held(seal),
+            None if self.has_attested(site, pseudonym) => RosterStatus::Attested,
+            None => RosterStatus::Held(None),
         }
     }
 
-    fn has_attested(&self, site: SiteId, token: Token) -> bool {
-        self.attestations(token).any(|(attester, _)| attester == site)
+    fn has_attested(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
+        self.attestations(pseudonym).any(|(attester, _)| attester == site)
     }
 
-    /// The position of the last erasure that named `site`.
-    pub fn last_duty(&self, site: SiteId) -> Position {
-        self.duties.get(&site).map_or(0, |duties| duties.last)
+    /// The log index of the last erasure that named `site`.
+    pub fn last_erasure(&self, site: SiteId) -> LogIndex {
+        self.pending.get(&site).map_or(0, |pending| pending.last)
     }
 
-    /// For each site that the entry just applied at `position` named, the patients that it must erase.
-    pub(crate) fn duties_at(&self, position: Position) -> impl Iterator<Item = (SiteId, Vec<Request>)> {
-        self.duties.iter().filter(move |(_, duties)| duties.last == position).map(move |(&site, duties)| {
-            let newest = duties.uncleared.iter().rev().take_while(|(duty, _)| *duty == position);
-            (
-                site,
-                newest
-                    .map(|&(_, index)| self.all[index])
-                    .map(|(token, Erasure { accepted_ms, .. })| Request { token, accepted_ms })
-                    .collect(),
-            )
-        })
+    /// For each site that the entry just applied at `log_index` named, the patients that it must erase.
+    pub(crate) fn pending_at(
+        &self,
+        log_index: LogIndex,
+    ) -> impl Iterator<Item = (SiteId, Vec<ErasureRequest>)> {
+        self.pending.iter().filter(move |(_, pending)| pending.last == log_index).map(
+            move |(&site, pending)| {
+                let newest =
+                    pending.uncleared.iter().rev().take_while(|(erased_at, _)| *erased_at == log_index);
+                (
+                    site,
+                    newest
+                        .map(|&(_, index)| self.all[index])
+                        .map(|(pseudonym, Erasure { accepted_ms, .. })| ErasureRequest {
+                            pseudonym,
+                            accepted_ms,
+                        })
+                        .collect(),
+                )
+            },
+        )
     }
 }
 

@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 
 use super::{State, as_of};
-use crate::{Configuration, Decree, Event, Position, Removal, SiteId};
+use crate::{ConfigChange, Configuration, Event, LogIndex, Removal, SiteId};
 
 impl State {
-    pub(super) fn halt(&mut self, position: Position, epoch: u32) {
+    pub(super) fn halt(&mut self, log_index: LogIndex, epoch: u32) {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
-        self.epochs.push_back((position, epoch));
+        self.epochs.push_back((log_index, epoch));
         self.halt = Some(BTreeSet::new());
         // A site that was removed before the lost entries enrolled nobody in them.
         let members: Vec<SiteId> =
@@ -25,23 +25,23 @@ impl State {
         self.halt.iter_mut().for_each(|awaited| _ = awaited.insert(site));
     }
 
-    pub(super) fn vouch(&mut self, position: Position, site: SiteId) {
+    pub(super) fn vouch(&mut self, log_index: LogIndex, site: SiteId) {
         self.excuse(site);
-        self.erasures.trust_roster(position, site);
+        self.erasures.trust_roster(log_index, site);
     }
 
     pub(super) fn excuse(&mut self, site: SiteId) {
         self.halt.iter_mut().for_each(|awaited| _ = awaited.remove(&site));
     }
 
-    pub(super) fn resume(&mut self, position: Position) {
+    pub(super) fn resume(&mut self, log_index: LogIndex) {
         self.halt = None;
-        self.erasures.assign(position);
+        self.erasures.assign(log_index);
     }
 
     /// Admissions and removals only add up, and the later choice of model wins, so the order in which
     /// configurations are shown does not matter.
-    pub(super) fn reinstate(&mut self, position: Position, shown: &Configuration) {
+    pub(super) fn reinstate(&mut self, log_index: LogIndex, shown: &Configuration) {
         for admission in &shown.admissions {
             if let Some(site) = self.admit(admission) {
                 self.await_vouch(site);
@@ -52,12 +52,12 @@ impl State {
             let member = self.member_mut(site);
             member.removed = true;
             match *roster == Some(member.roster.root()) {
-                true => self.vouch(position, site),
+                true => self.vouch(log_index, site),
                 false => self.excuse(site),
             }
         }
         if shown.revision > self.revision {
-            (self.courses, self.revision) = (shown.courses.clone(), shown.revision);
+            (self.plans, self.revision) = (shown.plans.clone(), shown.revision);
         }
     }
 
@@ -72,9 +72,9 @@ impl State {
 
     pub(super) fn is_reconfigured_by(&self, event: &Event) -> bool {
         match event {
-            Event::Govern { decree, .. } => !matches!(decree, Decree::Invite(_)),
+            Event::Reconfigure { change, .. } => !matches!(change, ConfigChange::Invite(_)),
             Event::Vouch { site } => !self.belongs(*site),
-            other => matches!(other, Event::Found(_) | Event::Admit(_) | Event::Reinstate(_)),
+            other => matches!(other, Event::Genesis(_) | Event::Admit(_) | Event::Reinstate(_)),
         }
     }
 
@@ -88,13 +88,13 @@ impl State {
             head: self.configured,
             admissions: self.members().filter_map(|(_, member)| member.admission).collect(),
             removals: removals.collect(),
-            courses: self.courses.clone(),
+            plans: self.plans.clone(),
             revision: self.revision,
         }
     }
 
-    /// The position of the last change to the configuration.
-    pub(crate) fn configured_at(&self) -> Position {
+    /// The log index of the last change to the configuration.
+    pub(crate) fn configured_at(&self) -> LogIndex {
         self.configured.size
     }
 
@@ -110,12 +110,12 @@ impl State {
 
     /// Zero, until the ledger is first found to have lost entries.
     pub fn epoch(&self) -> u32 {
-        self.epoch_at(Position::MAX)
+        self.epoch_at(LogIndex::MAX)
     }
 
-    /// The epoch after the entry at `position`.
-    pub fn epoch_at(&self, position: Position) -> u32 {
-        as_of(&self.epochs, position).map_or(0, |(_, epoch)| epoch)
+    /// The epoch after the entry at `log_index`.
+    pub fn epoch_at(&self, log_index: LogIndex) -> u32 {
+        as_of(&self.epochs, log_index).map_or(0, |(_, epoch)| epoch)
     }
 
     /// Whether the ledger was found rolled back and is not yet recovered.

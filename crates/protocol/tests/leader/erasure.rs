@@ -8,13 +8,13 @@ use crate::script::*;
 #[test]
 fn an_erasure_takes_three_writes_when_every_site_answers() {
     let mut script = Script::new();
-    let before = script.hub.state().position();
-    let duty = script.erase();
-    script.offer(HOLDER, duty, "clean");
+    let before = script.hub.state().last_index();
+    let erased_at = script.erase();
+    script.offer(HOLDER, erased_at, "clean");
     script.cosign(HOLDER);
     assert_eq!(script.stage(), Stage::Accepted, "the bystander may still serve the old version");
     script.cosign(BYSTANDER);
-    assert_eq!((script.stage(), script.hub.state().position()), (Stage::Fenced, before + 3));
+    assert_eq!((script.stage(), script.hub.state().last_index()), (Stage::Fenced, before + 3));
     script.attest(BYSTANDER);
     assert_eq!(script.stage(), Stage::Fenced, "only a holder's word counts");
     script.attest(HOLDER);
@@ -26,7 +26,7 @@ fn nothing_is_said_before_the_write_succeeds_and_nothing_at_all_if_it_is_overtak
     let mut script = Script::new();
     script.hub.receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
     script.hub.receive(script.now, 2, ToHub::Ask { asked_at: script.now });
-    assert!(script.hub.draft(script.now, 0).is_some());
+    assert!(script.hub.next_write(script.now, 0).is_some());
     script.hub.overtaken(script.now);
     assert!(script.hub.take_outputs().iter().all(|output| matches!(output, Output::Close(_))));
     assert_eq!(script.hub.state().status(PATIENT), None);
@@ -40,8 +40,8 @@ fn a_silent_bystander_is_waited_for_exactly_one_lease() {
         (BYSTANDER, ToSite::Grant { asked_at, .. }) => Some(*asked_at),
         _ => None,
     });
-    let duty = script.erase();
-    script.offer(HOLDER, duty, "clean");
+    let erased_at = script.erase();
+    script.offer(HOLDER, erased_at, "clean");
     script.cosign(HOLDER);
     script.pass(granted.unwrap() + LEASE_MS - 50 - script.now, &[HOLDER]);
     assert_eq!(script.stage(), Stage::Accepted);
@@ -53,8 +53,8 @@ fn a_silent_bystander_is_waited_for_exactly_one_lease() {
 fn a_second_copy_of_a_site_cannot_sign_away_the_first_ones_lease() {
     let mut script = Script::new();
     script.hello(BYSTANDER, 1, None);
-    let duty = script.erase();
-    script.offer(HOLDER, duty, "clean");
+    let erased_at = script.erase();
+    script.offer(HOLDER, erased_at, "clean");
     script.pass(LEASE_MS / 2, &[HOLDER, BYSTANDER]);
     script.cosign(HOLDER);
     script.cosign(BYSTANDER);
@@ -64,30 +64,30 @@ fn a_second_copy_of_a_site_cannot_sign_away_the_first_ones_lease() {
 }
 
 #[test]
-fn a_silent_holder_loses_its_seat_and_its_late_retrain_cannot_win_it_back() {
+fn a_silent_holder_loses_its_slot_and_its_late_retrain_cannot_win_it_back() {
     let mut script = Script::new();
-    let duty = script.erase();
+    let erased_at = script.erase();
     script.pass(1_100, &[BYSTANDER]);
-    assert!(!script.is_seated(HOLDER));
+    assert!(!script.is_included(HOLDER));
     script.pass(100 * LEASE_MS, &[BYSTANDER]);
     assert_eq!(script.stage(), Stage::Fenced, "silence is never consent");
 
     script.hello(HOLDER, 0, None);
     script.offer(HOLDER, 0, "with the patient");
     script.pass(1_000, &[HOLDER, BYSTANDER]);
-    assert!(!script.is_seated(HOLDER));
-    script.offer(HOLDER, duty, "clean");
-    assert!(script.is_seated(HOLDER));
+    assert!(!script.is_included(HOLDER));
+    script.offer(HOLDER, erased_at, "clean");
+    assert!(script.is_included(HOLDER));
 }
 
 #[test]
-fn a_busy_holder_keeps_its_seat_for_longer_than_a_silent_one() {
+fn a_busy_holder_keeps_its_slot_for_longer_than_a_silent_one() {
     let mut script = Script::new();
     script.erase();
     script.pass(9_000, &[HOLDER, BYSTANDER]);
-    assert!(script.is_seated(HOLDER));
+    assert!(script.is_included(HOLDER));
     script.pass(1_100, &[HOLDER, BYSTANDER]);
-    assert!(!script.is_seated(HOLDER));
+    assert!(!script.is_included(HOLDER));
 }
 
 #[test]
@@ -118,10 +118,10 @@ fn a_head_that_the_ledger_lacks_stops_all_leases() {
 
 #[test]
 fn a_hub_that_has_watched_the_leader_takes_over_before_one_that_has_just_started() {
-    let claims_at = |index, pulses| {
+    let claims_at = |index, heartbeats| {
         let mut hub = hub(index, 3, 2, false);
-        (0..pulses).for_each(|pulse| hub.observe(0, &[], pulse));
-        (0..LEASE_MS).find(|&now| hub.draft(now, now).is_some()).unwrap()
+        (0..heartbeats).for_each(|heartbeat| hub.observe(0, &[], heartbeat));
+        (0..LEASE_MS).find(|&now| hub.next_write(now, now).is_some()).unwrap()
     };
     assert!(claims_at(3, 20) < claims_at(1, 2));
 }

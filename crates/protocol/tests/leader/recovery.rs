@@ -25,11 +25,12 @@ fn recovered_without_the_holder() -> (Script, Hello) {
 #[test]
 fn a_site_that_a_recovery_left_out_holds_everyone_until_it_has_restored_its_roster() {
     let (mut script, memory) = recovered_without_the_holder();
-    let stranger = Token([8; 16]);
+    let stranger = Pseudonym([8; 16]);
     script.call(BYSTANDER, Call::Erase(vec![PATIENT, stranger]));
     script.pass(10 * LEASE_MS, &[BYSTANDER]);
-    let status =
-        |script: &Script, token| script.hub.state().status(token).map(|is| (is.stage, is.waiting_for));
+    let status = |script: &Script, pseudonym| {
+        script.hub.state().status(pseudonym).map(|is| (is.stage, is.waiting_for))
+    };
     assert_eq!(status(&script, PATIENT), Some((Stage::Fenced, vec![SiteId(HOLDER)])));
     assert_eq!(status(&script, stranger), status(&script, PATIENT));
 
@@ -85,33 +86,35 @@ fn a_halt_outlasts_every_lease_even_if_all_vouch_at_once() {
 fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
     let mut lost = Script::new();
     let before_its_removal = lost.memory(HOLDER);
-    let course = Course { recipe: Recipe { seed: 1, ..recipe() }, layout: Layout { shards: 1, slices: 1 } };
-    for decree in [Decree::Remove(SiteId(HOLDER)), Decree::Propose(course), Decree::Switch] {
-        assert_eq!(lost.call(BYSTANDER, Call::Govern(decree)), Some(Reply::Done));
+    let plan =
+        TrainingPlan { spec: ModelSpec { seed: 1, ..spec() }, layout: Layout { shards: 1, slices: 1 } };
+    for change in [ConfigChange::Remove(SiteId(HOLDER)), ConfigChange::Propose(plan), ConfigChange::Switch] {
+        assert_eq!(lost.call(BYSTANDER, Call::Reconfigure(change)), Some(Reply::Done));
     }
     let mut script = Script::started(2, &[], false);
-    let [victim, taken] = [9, 10].map(|number| Request { token: Token([number; 16]), accepted_ms: 1 });
+    let [victim, taken] =
+        [9, 10].map(|number| ErasureRequest { pseudonym: Pseudonym([number; 16]), accepted_ms: 1 });
     let receipts = vec![ReceiptKey([2; 32]).issue(victim), RECEIPT_KEY.issue(taken)];
     script.show(before_its_removal.clone());
     assert_eq!(script.call(HOLDER, Call::RestoreRequests(receipts.clone())), None);
     script.show(lost.memory(BYSTANDER));
     script.show(before_its_removal.clone());
-    assert_eq!(script.hub.state().courses(), lost.hub.state().courses());
+    assert_eq!(script.hub.state().plans(), lost.hub.state().plans());
     assert_eq!(script.call(HOLDER, Call::RestoreRequests(receipts)), Some(Reply::Done));
-    let accepted = [victim, taken].map(|request| script.hub.state().status(request.token).is_some());
+    let accepted = [victim, taken].map(|request| script.hub.state().status(request.pseudonym).is_some());
     assert_eq!(accepted, [false, true], "only a hub's receipt counts");
 
     // It may say whom it holds, once, and speaks for nobody else.
     assert_eq!(script.restore(HOLDER, PATIENT), Some(Reply::Done));
     vouch(&mut script, HOLDER, &[BYSTANDER]);
-    assert_eq!(script.restore(HOLDER, Token([9; 16])), Some(Reply::Removed));
+    assert_eq!(script.restore(HOLDER, Pseudonym([9; 16])), Some(Reply::Removed));
     assert_eq!(Vec::from_iter(script.hub.state().awaited()), [SiteId(BYSTANDER)]);
 
     vouch(&mut script, BYSTANDER, &[]);
     script.pass(LEASE_MS, &[]);
-    let position = script.hub.state().position();
+    let log_index = script.hub.state().last_index();
     script.show(before_its_removal);
-    assert_eq!((script.hub.state().is_halted(), script.hub.state().position()), (false, position));
+    assert_eq!((script.hub.state().is_halted(), script.hub.state().last_index()), (false, log_index));
 }
 
 #[test]
@@ -121,10 +124,10 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     let away = script.head(99);
     script.hub.disconnect(3);
     script.said.clear();
-    script.call(HOLDER, Call::Govern(Decree::Remove(SiteId(BYSTANDER))));
+    script.call(HOLDER, Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))));
     script.hello(3, 0, Some(away));
     let heirs = script.said.iter().filter(|(_, message)| match message {
-        ToSite::Receipts(receipts) => receipts[0].request.token == PATIENT,
+        ToSite::Receipts(receipts) => receipts[0].request.pseudonym == PATIENT,
         _ => false,
     });
     assert_eq!(Vec::from_iter(heirs.map(|&(site, _)| site)), [HOLDER, 3]);
@@ -143,18 +146,18 @@ fn a_hub_that_knows_its_disk_for_a_copy_waits_for_the_sites_that_it_has_not_hear
 }
 
 /// The requests that come with the welcome of a site that has seen the newest head.
-fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Token> {
+fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Pseudonym> {
     script.said.clear();
     script.hello(site, 0, Some(script.head(99)));
     let receipts = script.said.iter().flat_map(|said| match said {
         (_, ToSite::Receipts(receipts)) => &receipts[..],
         _ => &[],
     });
-    receipts.map(|receipt| receipt.request.token).collect()
+    receipts.map(|receipt| receipt.request.pseudonym).collect()
 }
 
 #[test]
-fn a_holder_gets_its_copy_of_a_request_even_if_its_link_broke_between_the_head_and_the_duty() {
+fn a_holder_gets_its_copy_of_a_request_even_if_its_link_broke_between_the_head_and_the_erased_at() {
     let mut script = Script::new();
     script.erase();
     assert_eq!(requests_in_welcome(&mut script, HOLDER), [PATIENT]);
@@ -166,7 +169,7 @@ fn a_holder_that_is_away_when_a_halt_ends_gets_its_copy_of_the_restored_requests
     [HOLDER, BYSTANDER].into_iter().for_each(|site| script.show(lost.memory(site)));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(Request { token: PATIENT, accepted_ms: 1 })]),
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest { pseudonym: PATIENT, accepted_ms: 1 })]),
     );
     script.restore(HOLDER, PATIENT);
     [BYSTANDER, HOLDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
@@ -180,7 +183,7 @@ fn members_inherit_the_requests_of_a_hospital_whose_removal_comes_back_late() {
     let mut lost = Script::founded(3);
     lost.erase();
     let mut script = Script::started(3, &lost.entries, false);
-    lost.call(HOLDER, Call::Govern(Decree::Remove(SiteId(BYSTANDER))));
+    lost.call(HOLDER, Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))));
     script.hello(3, 0, None);
     script.pass(LEASE_MS + 500, &[]);
     script.show(lost.memory(HOLDER));
@@ -211,7 +214,7 @@ fn a_member_pays_for_vouching_again_and_again() {
     let (mut script, memory) = recovered_without_the_holder();
     script.show(memory.clone());
     // It spends all that it has.
-    let mut numbers = (1 << 64..).map(|number: u128| Token(number.to_le_bytes()));
+    let mut numbers = (1 << 64..).map(|number: u128| Pseudonym(number.to_le_bytes()));
     for count in [50_000, 5_000, 500, 50, 5, 1] {
         let mut erase = || script.call(HOLDER, Call::Erase(numbers.by_ref().take(count).collect()));
         while matches!(erase(), Some(Reply::Accepted(_))) {}
@@ -234,21 +237,21 @@ fn no_version_from_before_a_halt_is_served_after_it() {
     script.show(lost.memory(BYSTANDER));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(Request { token: PATIENT, accepted_ms: 1 })]),
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest { pseudonym: PATIENT, accepted_ms: 1 })]),
     );
     script.hello(HOLDER, 0, None);
     [HOLDER, BYSTANDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
     script.pass(LEASE_MS, &[HOLDER, BYSTANDER]);
     assert!(!script.hub.state().is_halted());
 
-    let resumed = script.hub.state().position();
+    let resumed = script.hub.state().last_index();
     script.said.clear();
     [HOLDER, BYSTANDER].into_iter().for_each(|site| script.hello(site, 0, None));
-    script.offer(HOLDER, script.hub.state().erasures().last_duty(SiteId(HOLDER)), "clean");
+    script.offer(HOLDER, script.hub.state().erasures().last_erasure(SiteId(HOLDER)), "clean");
     script.offer(BYSTANDER, 0, "without");
-    let positions = script.said.iter().filter_map(|said| match said {
-        (_, ToSite::Version { version, .. }) => Some(version.position),
+    let log_indexes = script.said.iter().filter_map(|said| match said {
+        (_, ToSite::Version { version, .. }) => Some(version.log_index),
         _ => None,
     });
-    assert!(positions.min().unwrap() > resumed);
+    assert!(log_indexes.min().unwrap() > resumed);
 }

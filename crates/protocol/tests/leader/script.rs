@@ -9,7 +9,7 @@ use tamsin_protocol::*;
 pub const LEASE_MS: Millis = 5_000;
 pub const QUOTA_BYTES: u64 = 64 << 20;
 pub const RECEIPT_KEY: ReceiptKey = ReceiptKey([1; 32]);
-pub const PATIENT: Token = Token([7; 16]);
+pub const PATIENT: Pseudonym = Pseudonym([7; 16]);
 pub const HOLDER: u16 = 1;
 pub const BYSTANDER: u16 = 2;
 
@@ -17,24 +17,24 @@ pub fn key(number: u16) -> SigningKey {
     SigningKey::from_bytes(&[number as u8; 32])
 }
 
-pub fn recipe() -> Recipe {
-    Recipe { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() }
+pub fn spec() -> ModelSpec {
+    ModelSpec { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() }
 }
 
 pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
-    let charter = Charter {
+    let genesis = Genesis {
         origin: "test".into(),
         sites: (1..=sites).map(|site| key(site).verifying_key()).collect(),
-        course: Course { recipe: recipe(), layout: Layout { shards: 1, slices: 1 } },
+        plan: TrainingPlan { spec: spec(), layout: Layout { shards: 1, slices: 1 } },
         lease_ms: LEASE_MS,
     };
-    let state = State::new(&charter);
+    let state = State::new(&genesis);
     Hub::new(
         Settings {
             index,
             hubs,
             run: 0,
-            charter,
+            genesis,
             signer: Box::new(key(99)),
             restored,
             receipt_key: RECEIPT_KEY,
@@ -45,9 +45,9 @@ pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
     )
 }
 
-pub fn offer(applied: Position, content: &str, shards: usize) -> ToHub {
+pub fn offer(applied: LogIndex, content: &str, shards: usize) -> ToHub {
     let shards = vec![ShardHead { slices: 1, checkpoint: Digest::of("test", &[content.as_bytes()]) }; shards];
-    let manifest = Manifest { recipe: recipe().name(), shards, rows_serving: 1, rows_held: 1 };
+    let manifest = Manifest { spec: spec().name(), shards, rows_serving: 1, rows_held: 1 };
     ToHub::Offer { applied, contribution: Arc::new(Contribution { manifest, parts: vec![] }) }
 }
 
@@ -92,7 +92,7 @@ impl Script {
 
     /// One turn of the leader. Returns whether it did anything.
     pub fn write_once(&mut self) -> bool {
-        let write = self.hub.draft(self.now, self.now);
+        let write = self.hub.next_write(self.now, self.now);
         if let Some(Write::Append(_, entry)) = &write {
             self.entries.push(entry.clone());
         }
@@ -129,12 +129,12 @@ impl Script {
     }
 
     pub fn hello(&mut self, site: u16, run: u64, head: Option<SignedHead>) {
-        let lessee = Lessee { site: SiteId(site), run };
-        self.show(Hello { lessee, head, configuration: None, recovering: false });
+        let incarnation = Incarnation { site: SiteId(site), run };
+        self.show(Hello { incarnation, head, configuration: None, recovering: false });
     }
 
     pub fn show(&mut self, hello: Hello) {
-        let site = hello.lessee.site.0;
+        let site = hello.incarnation.site.0;
         self.hub.disconnect(site.into());
         self.hub.connect(site.into(), key(site).verifying_key());
         self.say(site, ToHub::Hello(hello));
@@ -144,9 +144,9 @@ impl Script {
     pub fn memory(&self, site: u16) -> Hello {
         let signer: tamsin_protocol::Signer = Box::new(key(99));
         let configuration = SignedConfiguration::sign(self.hub.state().configuration(), "test", &signer);
-        let lessee = Lessee { site: SiteId(site), run: 0 };
+        let incarnation = Incarnation { site: SiteId(site), run: 0 };
         Hello {
-            lessee,
+            incarnation,
             head: Some(self.head(99)),
             configuration: Some(configuration.into()),
             recovering: true,
@@ -163,20 +163,26 @@ impl Script {
         })
     }
 
-    pub fn commitment(&self, site: u16, tokens: &[Token]) -> Commitment {
-        let added: Vec<_> = tokens.iter().map(|token| token.0).collect();
+    pub fn commitment(&self, site: u16, pseudonyms: &[Pseudonym]) -> Commitment {
+        let added: Vec<_> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
         let root = self.hub.state().member(SiteId(site)).unwrap().roster.root_with(&added);
         Commitment { root, signature: key(site).sign(b"links check this") }
     }
 
-    pub fn enrol(&mut self, site: u16, token: Token) -> Option<Reply> {
-        self.call(site, Call::Enrol { tokens: vec![token], commitment: self.commitment(site, &[token]) })
-    }
-
-    pub fn restore(&mut self, site: u16, token: Token) -> Option<Reply> {
+    pub fn enrol(&mut self, site: u16, pseudonym: Pseudonym) -> Option<Reply> {
         self.call(
             site,
-            Call::RestoreRoster { tokens: vec![token], commitment: self.commitment(site, &[token]) },
+            Call::Enrol { pseudonyms: vec![pseudonym], commitment: self.commitment(site, &[pseudonym]) },
+        )
+    }
+
+    pub fn restore(&mut self, site: u16, pseudonym: Pseudonym) -> Option<Reply> {
+        self.call(
+            site,
+            Call::RestoreRoster {
+                pseudonyms: vec![pseudonym],
+                commitment: self.commitment(site, &[pseudonym]),
+            },
         )
     }
 
@@ -184,12 +190,12 @@ impl Script {
         self.entries.iter().map(encoded_bytes).sum()
     }
 
-    pub fn offer(&mut self, site: u16, applied: Position, content: &str) {
+    pub fn offer(&mut self, site: u16, applied: LogIndex, content: &str) {
         self.say(site, offer(applied, content, 1));
     }
 
-    /// Returns the position of the duty.
-    pub fn erase(&mut self) -> Position {
+    /// Returns the log index of the pending erasure.
+    pub fn erase(&mut self) -> LogIndex {
         self.say(BYSTANDER, ToHub::Call(0, Call::Erase(vec![PATIENT])));
         self.hub.state().erasures().get(PATIENT).unwrap().accepted
     }
@@ -205,7 +211,7 @@ impl Script {
     pub fn attest(&mut self, site: u16) {
         self.say(
             site,
-            self.attestation(site, vec![Attested { tokens: vec![PATIENT], work: Work::Listed(vec![]) }]),
+            self.attestation(site, vec![Attested { pseudonyms: vec![PATIENT], work: Work::Listed(vec![]) }]),
         );
     }
 
@@ -218,7 +224,7 @@ impl Script {
         self.hub.state().status(PATIENT).unwrap().stage
     }
 
-    pub fn is_seated(&self, site: u16) -> bool {
-        self.hub.state().member(SiteId(site)).unwrap().seat.contribution.is_some()
+    pub fn is_included(&self, site: u16) -> bool {
+        self.hub.state().member(SiteId(site)).unwrap().slot.contribution.is_some()
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tamsin_client::shapes::{Erasure, IDS_MAX, State};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 
 use crate::exit::Exit;
 use crate::progress;
@@ -94,7 +94,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// The erasures, once all have reached `wanted` or the time is up.
-async fn watch(site: &Client, ids: &[Token], wanted: State, timeout: Duration) -> Result<Vec<Erasure>> {
+async fn watch(site: &Client, ids: &[Pseudonym], wanted: State, timeout: Duration) -> Result<Vec<Erasure>> {
     let (started, bar) = (Instant::now(), progress::bar("erasures", Some(ids.len() as u64)));
     loop {
         let mut erasures = Vec::new();

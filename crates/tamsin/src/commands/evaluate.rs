@@ -8,10 +8,10 @@ use rayon::prelude::*;
 use tamsin_client::{Client, retry};
 use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled};
 use tamsin_learn::{Learner, Model};
-use tamsin_lineage::Inspection;
 use tamsin_node::SiteConfig;
-use tamsin_protocol::{Course, Digest, Recipe};
+use tamsin_protocol::{Digest, ModelSpec, TrainingPlan};
 use tamsin_records::{Labels, Row, Stay, read_file};
+use tamsin_unlearn::Inspection;
 
 use crate::exit::Exit;
 use crate::progress;
@@ -65,8 +65,8 @@ pub async fn run(args: Args) -> Result<()> {
     let (version, risks) = ask(&site, cohort.stays()).await?;
     let mut models = vec![Scored { name: "served".into(), risks }];
     if args.retrain {
-        let course = retry(PATIENCE, || site.model()).await?.serving.course.into();
-        let records = Records::read(target.folder(), course)?;
+        let plan = retry(PATIENCE, || site.model()).await?.serving.plan.into();
+        let records = Records::read(target.folder(), plan)?;
         for (name, model) in [("retrained", records.retrained()?), ("pooled", records.pooled()?)] {
             let risks = cohort.stays().par_iter().flat_map_iter(|stay| model.risks(&stay.rows)).collect();
             models.push(Scored { name: name.into(), risks });
@@ -106,28 +106,28 @@ async fn ask(site: &Client, stays: &[Stay]) -> Result<(Digest, Vec<f64>)> {
 
 /// A test federation's records, read from its sites' own files.
 struct Records {
-    recipe: Recipe,
+    spec: ModelSpec,
     learner: Arc<dyn Learner>,
     sites: Vec<Inspection>,
 }
 
 impl Records {
-    fn read(folder: &Path, Course { recipe, layout }: Course) -> Result<Self> {
+    fn read(folder: &Path, TrainingPlan { spec, layout }: TrainingPlan) -> Result<Self> {
         let sites =
             Client::sites(folder).context("--retrain needs SITE to be the folder that `tamsin init` made")?;
         let configs = sites.iter().map(|site| SiteConfig::open(&folder.join(site.name())));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         // One learner for all, so that they share its workers.
-        let learner = tamsin_worker::learner(&recipe, configs.first().map(|config| config.folder.as_path()))?;
+        let learner = tamsin_worker::learner(&spec, configs.first().map(|config| config.folder.as_path()))?;
         let inspect = |config: &SiteConfig| {
             let layout = config.layout.unwrap_or(layout);
-            let course =
-                tamsin_lineage::Course { recipe: recipe.clone(), learner: Arc::clone(&learner), layout };
+            let plan =
+                tamsin_unlearn::TrainingPlan { spec: spec.clone(), learner: Arc::clone(&learner), layout };
             let shards: Vec<u32> = (0..layout.shards).collect();
-            Ok(Inspection::read(&tamsin_site::workshop_settings(config), course, &shards)?)
+            Ok(Inspection::read(&tamsin_site::engine_settings(config), plan, &shards)?)
         };
         let sites = configs.par_iter().map(inspect).collect::<Result<_>>()?;
-        Ok(Self { recipe, learner, sites })
+        Ok(Self { spec, learner, sites })
     }
 
     fn retrained(&self) -> Result<Arc<dyn Model>> {
@@ -138,13 +138,13 @@ impl Records {
     }
 
     fn pooled(&self) -> Result<Arc<dyn Model>> {
-        // In order of token, which is as good as shuffled.
+        // In order of pseudonym, which is as good as shuffled.
         let mut stays: Vec<_> = self.sites.iter().flat_map(Inspection::stays).collect();
-        stays.sort_by_key(|(token, _)| *token);
+        stays.sort_by_key(|(pseudonym, _)| *pseudonym);
         let stays: Vec<&[Row]> = stays.iter().map(|(_, rows)| rows.as_slice()).collect();
         let bar = progress::bar("records trained pooled", None);
-        Ok(match self.recipe.learner.as_str() {
-            "curvature" => tamsin_learn::curvature::pooled(&self.recipe, &stays)?,
+        Ok(match self.spec.learner.as_str() {
+            "ridge" => tamsin_learn::ridge::pooled(&self.spec, &stays)?,
             _ => train_pooled(&*self.learner, &stays, |rows| bar.inc(rows))?,
         })
     }

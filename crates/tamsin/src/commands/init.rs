@@ -7,10 +7,10 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tamsin_node::{Host, Plan};
 use tamsin_protocol::Keep;
-use tamsin_protocol::{Course, Layout, SiteId};
+use tamsin_protocol::{Layout, SiteId, TrainingPlan};
 use tamsin_worker::Identity;
 
-use crate::course::CourseArgs;
+use crate::training_plan::PlanArgs;
 
 /// Found a federation: make a folder of settings and keys for each node
 ///
@@ -38,14 +38,14 @@ pub struct Args {
     /// Keep the ledger in your own etcd cluster
     #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     etcd: Vec<String>,
-    /// Use the token key and the sites' secrets of the federation in DIR, as a test's twin must
+    /// Use the pseudonym key and the sites' secrets of the federation in DIR, as a test's twin must
     #[arg(long, value_name = "DIR", hide = true)]
     twin_of: Option<PathBuf>,
     /// Keep only each shard's last checkpoint, or one after every slice [default: what suits the learner]
     #[arg(long, help_heading = "Model", value_parser = keep())]
     checkpoints: Option<Keep>,
     #[command(flatten, next_help_heading = "Model")]
-    course: CourseArgs,
+    plan: PlanArgs,
     /// Print cluster.json
     #[arg(long, help_heading = "Output")]
     json: bool,
@@ -53,17 +53,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let Args { dir, sites, hubs, lease, base_port, hosts, etcd, twin_of, checkpoints, .. } = args;
-    let Course { recipe, layout } = args.course.course(None)?;
-    let learner = tamsin_worker::learner(&recipe, None)?;
+    let TrainingPlan { spec, layout } = args.plan.plan(None)?;
+    let learner = tamsin_worker::learner(&spec, None)?;
     anyhow::ensure!(
         checkpoints != Some(Keep::Head) || learner.reversible().is_some(),
         "{} erases by replaying slices, so it needs --checkpoints every-slice",
-        recipe.learner
+        spec.learner
     );
-    let plan = Plan { sites, hubs, layout, checkpoints, recipe, lease, base_port, hosts, etcd, twin_of };
+    let plan = Plan { sites, hubs, layout, checkpoints, spec, lease, base_port, hosts, etcd, twin_of };
     let directory = tamsin_node::init(&dir, &plan)?;
-    if let Some(worker) = &args.course.worker {
-        let identity = Identity::in_recipe(&plan.recipe)?;
+    if let Some(worker) = &args.plan.worker {
+        let identity = Identity::in_spec(&plan.spec)?;
         (1..=sites).try_for_each(|site| worker.install(&dir.join(SiteId(site).to_string()), &identity))?;
     }
     if args.json {
@@ -77,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
         directory.nodes[0].url
     );
     println!("  hubs     {hubs}");
-    println!("  learner  {}", plan.recipe.learner);
+    println!("  learner  {}", plan.spec.learner);
     if plan.hosts.is_empty() {
         println!("Start it with `tamsin up {dir}`.");
     } else {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
-use tamsin_client::shapes::{BODY_BYTES_MAX, Loaded};
+use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{Mapping, read_export};
 use tamsin_records::{CsvWriter, Format, Labels, Record, Stay, check_files, list_files, scan};
@@ -84,11 +84,11 @@ pub fn run(args: Args) -> Result<()> {
     let total = loads
         .context("the load is unfinished; it is safe to run again")?
         .into_iter()
-        .fold(Loaded::default(), add);
+        .fold(LoadReply::default(), add);
     if args.json {
         println!("{}", serde_json::to_string(&total)?);
     } else {
-        let Loaded { stored, unchanged, suppressed } = total;
+        let LoadReply { stored, unchanged, suppressed } = total;
         println!(
             "{stored} records stored, {unchanged} unchanged, {suppressed} suppressed because the patient was erased."
         );
@@ -96,8 +96,8 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn add(a: Loaded, b: Loaded) -> Loaded {
-    Loaded {
+fn add(a: LoadReply, b: LoadReply) -> LoadReply {
+    LoadReply {
         stored: a.stored + b.stored,
         unchanged: a.unchanged + b.unchanged,
         suppressed: a.suppressed + b.suppressed,
@@ -190,13 +190,13 @@ struct Upload<'a> {
     bar: &'a ProgressBar,
     body: CsvWriter<Vec<u8>>,
     last_patient: String,
-    total: Loaded,
+    total: LoadReply,
 }
 
 impl<'a> Upload<'a> {
     fn new(site: &'a Client, runtime: &'a Runtime, bar: &'a ProgressBar) -> Result<Self> {
         let body = CsvWriter::new(Vec::new())?;
-        Ok(Self { site, runtime, bar, body, last_patient: String::new(), total: Loaded::default() })
+        Ok(Self { site, runtime, bar, body, last_patient: String::new(), total: LoadReply::default() })
     }
 
     fn push(&mut self, record: Record) -> Result<()> {
@@ -219,7 +219,7 @@ impl<'a> Upload<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<Loaded> {
+    fn finish(mut self) -> Result<LoadReply> {
         if !self.last_patient.is_empty() {
             self.send()?;
         }

@@ -14,6 +14,7 @@ pub mod learner;
 mod load;
 mod missing;
 mod model;
+mod parquet_sandbox;
 mod plan;
 mod predict;
 mod recover;
@@ -21,7 +22,6 @@ mod remove;
 mod run;
 mod status;
 mod synth;
-mod taste_parquet;
 mod token;
 mod up;
 mod verify;
@@ -68,7 +68,7 @@ commands! {
     Remove => remove,
     Recover => recover,
     Synth => synth,
-    TasteParquet => taste_parquet,
+    ParquetSandbox => parquet_sandbox,
     Completions => completions,
 }
 

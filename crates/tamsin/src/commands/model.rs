@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tamsin_client::shapes::{Model, NamedCourse, Switch};
+use tamsin_client::shapes::{Model, NamedPlan, Switch};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Course;
+use tamsin_protocol::TrainingPlan;
 use tamsin_worker::Identity;
 
-use crate::course::CourseArgs;
 use crate::exit::Exit;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
+use crate::training_plan::PlanArgs;
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
 
@@ -40,7 +40,7 @@ enum Action {
         #[command(flatten)]
         target: Target,
         #[command(flatten, next_help_heading = "Model")]
-        course: CourseArgs,
+        plan: PlanArgs,
     },
     /// Serve the candidate and delete the old model's checkpoints
     Switch {
@@ -67,9 +67,9 @@ pub async fn run(args: Args) -> Result<()> {
     let now = retry(PATIENCE, || site.model()).await?;
     let model = match args.action {
         Action::Status(_) => now,
-        Action::Propose { course, .. } => {
-            let course = course.course(Some(now.serving.course.into()))?.into();
-            retry(PATIENCE, || site.propose(&course)).await?
+        Action::Propose { plan, .. } => {
+            let plan = plan.plan(Some(now.serving.plan.into()))?.into();
+            retry(PATIENCE, || site.propose(&plan)).await?
         }
         Action::Switch { wait, force, .. } => switch(&site, now, wait, force).await?,
         Action::Abandon(_) => retry(PATIENCE, || site.abandon()).await?,
@@ -83,7 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Result<Model> {
-    let recipe = now.candidate.as_ref().context("there is no candidate; see `tamsin model propose`")?.recipe;
+    let spec = now.candidate.as_ref().context("there is no candidate; see `tamsin model propose`")?.spec;
     let bar = progress::bar("sites ready", Some(now.waiting_for.len() as u64));
     while let Some(first) = now.waiting_for.first().filter(|_| !force) {
         let holdup = format!("{}: {}", first.site, first.reason);
@@ -100,7 +100,7 @@ async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Resul
         bar.set_position(bar.length().unwrap_or(0).saturating_sub(now.waiting_for.len() as u64));
     }
     bar.finish_and_clear();
-    Ok(retry(PATIENCE, || site.switch(Switch { recipe, force })).await?)
+    Ok(retry(PATIENCE, || site.switch(Switch { spec, force })).await?)
 }
 
 fn print(model: &Model) {
@@ -115,8 +115,8 @@ fn print(model: &Model) {
     }
 }
 
-fn describe(named: &NamedCourse) -> String {
-    let Course { recipe, layout } = named.course.clone().into();
-    let learner = Identity::in_recipe(&recipe).map_or(recipe.learner, |identity| identity.label());
-    format!("{:?}  {learner}, seed {}, {} x {}", named.recipe, recipe.seed, layout.shards, layout.slices)
+fn describe(named: &NamedPlan) -> String {
+    let TrainingPlan { spec, layout } = named.plan.clone().into();
+    let learner = Identity::in_spec(&spec).map_or(spec.learner, |identity| identity.label());
+    format!("{:?}  {learner}, seed {}, {} x {}", named.spec, spec.seed, layout.shards, layout.slices)
 }

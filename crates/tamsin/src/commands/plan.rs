@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rayon::prelude::*;
 use serde::Serialize;
-use tamsin_lineage::{Forecast, Scenario};
 use tamsin_protocol::Layout;
 use tamsin_terminal::flags::{count, within};
+use tamsin_unlearn::{Forecast, Scenario};
 
 use crate::progress;
 
@@ -28,7 +28,7 @@ const MLP_AUROC: [(u64, [f64; 3]); 4] = [
     (1200, [78.6, 77.3, 74.5]),
 ];
 /// Its model is the same under any layout; see docs/model-card.md.
-const CURVATURE_AUROC_COST: f64 = 0.1;
+const RIDGE_AUROC_COST: f64 = 0.1;
 /// Tried as well, for floods of requests.
 const UNMEASURED_SHARD_RECORDS: [u64; 3] = [300, 100, 40];
 
@@ -82,9 +82,9 @@ pub struct Args {
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Learner {
     /// Subtracts a patient, so nothing is replayed
-    Curvature,
+    Ridge,
     /// A learner that is merged by curvature, but replayed
-    CurvatureEverySlice,
+    RidgeEverySlice,
     /// The small networks that ship with Tamsin
     Mlp,
     /// Your own, whose accuracy has not been measured
@@ -125,8 +125,7 @@ pub fn run(args: Args) -> Result<()> {
         args.requests_a_day.max(args.storm) <= REQUESTS_MAX,
         "at most {REQUESTS_MAX} requests a day, or in a storm"
     );
-    let choices =
-        if args.learner == Learner::Curvature { vec![args.subtracting()] } else { args.replaying() };
+    let choices = if args.learner == Learner::Ridge { vec![args.subtracting()] } else { args.replaying() };
     // Accuracy comes first, as far as the promise goes; then the fewest cores; then the largest shards.
     let excess = |choice: &Choice| choice.auroc_cost.map_or(f64::INFINITY, |cost| cost.max(AUROC_COST_MAX));
     let able = choices.iter().filter(|choice| choice.keeps_up);
@@ -161,7 +160,7 @@ impl Args {
 
     /// Only the erased patients' own records are fed to the learner. At worst the storm comes all at once.
     fn subtracting(&self) -> Choice {
-        let layout = tamsin_learn::default_layout("curvature");
+        let layout = tamsin_learn::default_layout("ridge");
         let share = f64::from(self.hospitals_a_patient).min(self.sites.into()) * RECORDS_A_PATIENT as f64
             / self.records as f64;
         let on = |cores: u32| {
@@ -175,7 +174,7 @@ impl Args {
                 keeps_up,
                 longest_wait_hours,
                 least_serving: None,
-                auroc_cost: Some(CURVATURE_AUROC_COST),
+                auroc_cost: Some(RIDGE_AUROC_COST),
             }
         };
         self.on_fewest_cores(layout, on)
@@ -195,7 +194,7 @@ impl Args {
                     Learner::Mlp => aurocs
                         .map(|aurocs| (10.0 * (MLP_POOLED_AUROC - aurocs[column])).round().max(0.0) / 10.0),
                     Learner::Other => None,
-                    Learner::Curvature | Learner::CurvatureEverySlice => Some(CURVATURE_AUROC_COST),
+                    Learner::Ridge | Learner::RidgeEverySlice => Some(RIDGE_AUROC_COST),
                 };
                 // Slices with less than a patient each would only cost disk.
                 if layout.is_possible() && records / u64::from(slices) >= RECORDS_A_PATIENT {
@@ -258,7 +257,7 @@ impl Args {
             }
             Some(cost) => format!(
                 "No layout meets both the deadline and the promise of accuracy within {AUROC_COST_MAX} point.\n{choice}\n\
-                 It costs {cost:.1} points of AUROC. More cores allow larger shards; `curvature` loses nothing in small ones."
+                 It costs {cost:.1} points of AUROC. More cores allow larger shards; `ridge` loses nothing in small ones."
             ),
             None => format!(
                 "{choice}\nWhat it costs in accuracy has not been measured, and small shards can cost an ensemble several\n\

@@ -72,8 +72,8 @@ async fn a_site_that_attests_without_retraining_is_caught() -> Result<()> {
     let (cluster, stays) =
         federation(Spec::new(3).with(["--learner=mlp", "--shards=1", "--slices=2"])).await?;
     let head = async || -> Result<String> {
-        let seats = cluster.site(1).version(cluster.settle().await?).await?.sites;
-        Ok(cluster.site(1).contribution(seats[0].contribution).await?.shards[0].checkpoint.to_string())
+        let slots = cluster.site(1).version(cluster.settle().await?).await?.sites;
+        Ok(cluster.site(1).contribution(slots[0].contribution).await?.shards[0].checkpoint.to_string())
     };
     let named = |digest: &str| {
         files(&cluster, "checkpoints").into_iter().find(|(path, _)| path.to_string_lossy().contains(digest))

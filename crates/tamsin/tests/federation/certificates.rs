@@ -6,7 +6,7 @@ use std::process::Output;
 use anyhow::Result;
 use serde_json::{Value, json};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 use tamsin_records::{PatientId, Stay};
 use tamsin_testbed::synth::{Population, Settings};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, load};
@@ -24,13 +24,13 @@ pub async fn federation(spec: Spec) -> Result<(Cluster, Vec<Stay>)> {
     Ok((cluster, stays))
 }
 
-pub async fn erased(cluster: &Cluster, patient: &PatientId) -> Result<Token> {
+pub async fn erased(cluster: &Cluster, patient: &PatientId) -> Result<Pseudonym> {
     let ids = erase(cluster.site(1), std::slice::from_ref(patient)).await?;
     complete(cluster.site(1), &ids).await?;
     Ok(ids[0])
 }
 
-pub async fn certificate(site: &Client, id: Token) -> Result<Value> {
+pub async fn certificate(site: &Client, id: Pseudonym) -> Result<Value> {
     Ok(serde_json::from_slice(&retry(PATIENCE, || site.certificate(id)).await?)?)
 }
 
@@ -47,7 +47,7 @@ pub async fn text(site: &Client, path: &str) -> Result<String> {
 }
 
 /// A roll waits only a second for each site, which a busy machine can outlast.
-async fn unanimous(cluster: &Cluster, id: Token) -> Result<Value> {
+async fn unanimous(cluster: &Cluster, id: Pseudonym) -> Result<Value> {
     tamsin_testbed::eventually("every site to answer a roll", PATIENCE, || async {
         let certificate = certificate(cluster.site(2), id).await?;
         anyhow::ensure!(!certificate.to_string().contains("silent"));
@@ -61,13 +61,13 @@ async fn a_certificate_agrees_with_the_status_and_verifies_with_every_node_gone(
     let (cluster, stays) =
         federation(Spec::new(3).with(["--learner=mlp", "--shards=2", "--slices=3"])).await?;
     let before = cluster.settle().await?;
-    let seats = cluster.site(1).version(before).await?.sites;
+    let slots = cluster.site(1).version(before).await?.sites;
     let shard = cluster.site(1).placements(&[stays[0].patient.clone()]).await?[0][0].shard as usize;
-    let tainted = cluster.site(1).contribution(seats[0].contribution).await?.shards[shard].checkpoint;
+    let tainted = cluster.site(1).contribution(slots[0].contribution).await?.shards[shard].checkpoint;
 
     let id = erased(&cluster, &stays[0].patient).await?;
-    let seats = cluster.site(1).version(cluster.settle().await?).await?.sites;
-    let clean = cluster.site(1).contribution(seats[0].contribution).await?.shards[shard].checkpoint;
+    let slots = cluster.site(1).version(cluster.settle().await?).await?.sites;
+    let clean = cluster.site(1).contribution(slots[0].contribution).await?.shards[shard].checkpoint;
     let status = serde_json::to_value(cluster.site(2).erasure(id).await?)?;
     let mut certificate = unanimous(&cluster, id).await?;
     let page = text(cluster.site(2), &format!("/v1/erasures/{id}/certificate.html")).await?;
@@ -100,7 +100,7 @@ async fn a_silent_holder_withholds_the_certificate_and_a_silent_bystander_is_nam
     cluster.pause("site-3");
     let blocked = erase(cluster.site(1), &[stays[0].patient.clone()]).await?[0];
     let id = erased(&cluster, &stays[1].patient).await?;
-    for (id, status) in [(blocked, 409), (Token::default(), 404)] {
+    for (id, status) in [(blocked, 409), (Pseudonym::default(), 404)] {
         let refusal = retry(PATIENCE, || cluster.site(2).certificate(id)).await.unwrap_err();
         assert_eq!(refusal.status(), Some(status));
     }

@@ -121,12 +121,12 @@ fn the_demonstration_tells_the_whole_story() {
 fn plan_names_a_layout_or_says_that_none_keeps_both_promises() {
     let plan =
         |flags: &str| tamsin(Path::new("."), &format!("plan --full-retrain 3days --max-cores 1 {flags}"));
-    let merged = plan("--learner curvature-every-slice --deadline 30h --json").json();
+    let merged = plan("--learner ridge-every-slice --deadline 30h --json").json();
     assert_eq!(merged["recommended"]["layout"], json!({ "shards": 250, "slices": 4 }));
     assert_eq!(merged["meets_both_promises"], true);
     assert!(plan("--learner mlp").succeeds().contains("No layout meets both"));
     assert!(plan("--learner other").succeeds().contains("has not been measured"));
     assert!(plan("--deadline 1s").succeeds().contains("No layout meets 1.00 s"));
-    assert_eq!(plan("--learner curvature --json").json()["recommended"]["cores"], 1);
+    assert_eq!(plan("--learner ridge --json").json()["recommended"]["cores"], 1);
     tamsin(Path::new("."), "plan --speed 0").fails(1, "above zero");
 }

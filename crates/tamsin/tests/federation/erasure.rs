@@ -76,8 +76,8 @@ async fn a_holder_that_is_down_delays_only_its_own_patients_and_is_named() -> Re
     assert_eq!(office.certificate(ids[0]).await.unwrap_err().status(), Some(409));
     let answer = retry(PATIENCE, || office.predict(&hours)).await?;
     assert!(answer.shards_serving < answer.shards_total);
-    let seats = office.version(answer.model_version).await?.sites;
-    assert_eq!(Vec::from_iter(seats.iter().map(|seat| &seat.site)), ["site-1", "site-2"]);
+    let slots = office.version(answer.model_version).await?.sites;
+    assert_eq!(Vec::from_iter(slots.iter().map(|slot| &slot.site)), ["site-1", "site-2"]);
 
     region.start("site-3")?;
     complete(office, &ids).await?;
@@ -187,7 +187,7 @@ async fn disk_use_stays_level_through_thousands_of_erasures() -> Result<()> {
     complete(site, &ids).await?;
     assert_eq!(region.settle().await?, version);
     assert_eq!(site.status().await?.checkpoints, checkpoints_before);
-    // Sixteen times its own records have passed through; what remains of them is a token each.
+    // Sixteen times its own records have passed through; what remains of them is a pseudonym each.
     assert!(bytes() < 2 * bytes_before, "{bytes_before} bytes became {}", bytes());
     Ok(())
 }

@@ -82,7 +82,7 @@ async fn assert_twins(region: &Region, twin: &Cluster) -> Result<()> {
 }
 
 /// Kills site-1 between a replay's first checkpoint and its last, or between the deletion of a head and the
-/// writing of the amended one.
+/// writing of the updated one.
 ///
 /// The moment is short, so only the dead site's files can tell whether a kill met it. Until one has, more
 /// patients are erased, and added to `erased`.

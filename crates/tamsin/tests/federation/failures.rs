@@ -32,7 +32,7 @@ async fn until(site: &Client, what: &str, holds: impl Fn(&Status) -> bool) -> Re
     .await
 }
 
-async fn erase_fully(site: &Client, patient: &PatientId) -> Result<tamsin_protocol::Token> {
+async fn erase_fully(site: &Client, patient: &PatientId) -> Result<tamsin_protocol::Pseudonym> {
     let ids = erase(site, std::slice::from_ref(patient)).await?;
     complete(site, &ids).await?;
     Ok(ids[0])

@@ -9,7 +9,7 @@ use tamsin_node::link::Listener;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{HubConfig, Node};
 use tamsin_protocol::{
-    Charter, Course, SignedConfiguration, SignedHead, Signer, State, ToHub, ToSite, Welcome,
+    Genesis, SignedConfiguration, SignedHead, Signer, State, ToHub, ToSite, TrainingPlan, Welcome,
 };
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
@@ -25,7 +25,7 @@ async fn go_verifies_the_heads_and_proofs_that_sites_serve() -> Result<()> {
     let cosigned = async |site, path: &str| {
         let fetch = || async {
             let note = text(cluster.site(site), path).await?;
-            ensure!(note.matches('\u{2014}').count() == 4, "a site was too slow for the roll");
+            ensure!(note.matches('\u{2014}').count() == 4, "a site was too slow for the snapshot");
             Ok(note)
         };
         eventually("the hub's and all sites' signatures", PATIENCE, fetch).await
@@ -69,7 +69,7 @@ struct Session {
 
 /// A ledger of `size` entries, in which the one at `forged`, if any, differs.
 fn ledger(size: u64, forged: Option<u64>) -> Tree {
-    (1..=size).map(|position| leaf_hash(&[position as u8, u8::from(Some(position) == forged)])).collect()
+    (1..=size).map(|log_index| leaf_hash(&[log_index as u8, u8::from(Some(log_index) == forged)])).collect()
 }
 
 impl Liar {
@@ -81,7 +81,7 @@ impl Liar {
     /// The head of `ledger`, and the best proof that it has of extending a head of size `known`.
     fn head(&self, ledger: &Tree, known: u64) -> (SignedHead, Vec<Hash>) {
         let signer: Signer = Box::new(self.config.signing_key.clone());
-        let head = Head { size: ledger.len(), root: ledger.root(), floor: ledger.len(), epoch: 0 };
+        let head = Head { size: ledger.len(), root: ledger.root(), watermark: ledger.len(), epoch: 0 };
         (
             SignedHead::sign(head, &self.config.trust.origin, &signer),
             ledger.consistency(known.min(head.size), head.size),
@@ -101,9 +101,9 @@ impl Liar {
         };
         let known = hello.head.map_or(0, |signed| signed.head.size);
         let (head, proof) = self.head(ledger, known);
-        let HubConfig { trust, recipe, layout, signing_key, .. } = self.config.clone();
-        let (origin, course) = (trust.origin, Course { recipe, layout });
-        let state = State::new(&Charter { origin, sites: trust.sites, course, lease_ms: 3_000 });
+        let HubConfig { trust, spec, layout, signing_key, .. } = self.config.clone();
+        let (origin, plan) = (trust.origin, TrainingPlan { spec, layout });
+        let state = State::new(&Genesis { origin, sites: trust.sites, plan, lease_ms: 3_000 });
         let signer: Signer = Box::new(signing_key);
         let configuration = SignedConfiguration::sign(state.configuration(), state.origin(), &signer).into();
         let welcome = Welcome {
@@ -114,7 +114,7 @@ impl Liar {
             vouched: true,
             removed: false,
             configuration,
-            last_duty: 0,
+            last_erasure: 0,
             roster: Vec::new(),
         };
         outbox.send(ToSite::Welcome(Box::new(welcome))).await?;

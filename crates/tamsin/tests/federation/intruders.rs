@@ -10,8 +10,8 @@ use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{Node, SiteConfig};
 use tamsin_protocol::{
-    Attestation, Attested, Call, Contribution, Digest, Hello, Lessee, Manifest, Part, ShardHead, Signer,
-    SiteId, ToHub, ToSite, Token, Work,
+    Attestation, Attested, Call, Contribution, Digest, Hello, Incarnation, Manifest, Part, Pseudonym,
+    ShardHead, Signer, SiteId, ToHub, ToSite, Work,
 };
 use tamsin_records::{Format, Labels, PatientId};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
@@ -35,10 +35,10 @@ impl Rogue {
         tokio::spawn(wire::send_all(writer, queue));
         let mut rogue = Self { inbox: Inbox::new(reader), outbox };
         rogue.hear(|message| (message == ToSite::Greeting).then_some(())).await?;
-        let lessee = Lessee { site: SiteId(claiming), run: 1 };
+        let incarnation = Incarnation { site: SiteId(claiming), run: 1 };
         rogue
             .outbox
-            .send(ToHub::Hello(Hello { lessee, head: None, configuration: None, recovering: false }))
+            .send(ToHub::Hello(Hello { incarnation, head: None, configuration: None, recovering: false }))
             .await?;
         Ok(rogue)
     }
@@ -77,7 +77,7 @@ async fn one_honest_site(learner: &str) -> Result<Cluster> {
 
 #[tokio::test]
 async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()> {
-    let cluster = one_honest_site("curvature").await?;
+    let cluster = one_honest_site("ridge").await?;
     let (member, stranger) = (config(&cluster, 2)?.signing_key, SigningKey::from_bytes(&[1; 32]));
     Rogue::dial(&cluster, &member, 2).await?.welcomed().await?;
     for (key, claiming) in [(&member, 1), (&member, 0), (&member, 3), (&stranger, 2), (&stranger, 3)] {
@@ -87,9 +87,10 @@ async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()>
     // An entry too large for the ledger would stop the hub for everyone.
     let mut rogue = Rogue::dial(&cluster, &member, 2).await?.welcomed().await?;
     let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else { bail!("not a hub") };
-    let recipe = tamsin_protocol::Recipe { features: " ".repeat(40 << 20), ..hub.recipe };
-    let decree = tamsin_protocol::Decree::Propose(tamsin_protocol::Course { recipe, layout: hub.layout });
-    rogue.outbox.send(ToHub::Call(1, Call::Govern(decree))).await?;
+    let spec = tamsin_protocol::ModelSpec { features: " ".repeat(40 << 20), ..hub.spec };
+    let change =
+        tamsin_protocol::ConfigChange::Propose(tamsin_protocol::TrainingPlan { spec, layout: hub.layout });
+    rogue.outbox.send(ToHub::Call(1, Call::Reconfigure(change))).await?;
     assert!(rogue.hear(|message| matches!(message, ToSite::Reply(..)).then_some(())).await.is_err());
     load(cluster.site(1), &stays(21)).await?;
     Ok(())
@@ -97,15 +98,15 @@ async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()>
 
 #[tokio::test]
 async fn a_removed_hospital_that_attests_what_it_does_not_owe_is_cut_off_and_writes_nothing() -> Result<()> {
-    let cluster = one_honest_site("curvature").await?;
+    let cluster = one_honest_site("ridge").await?;
     tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
     let config = config(&cluster, 2)?;
     let mut rogue = Rogue::dial(&cluster, &config.signing_key, 2).await?;
     let head = rogue
         .hear(|message| if let ToSite::Welcome(welcome) = message { Some(welcome.head.head) } else { None });
-    let (head, junk) = (head.await?, Token([9; 16]));
+    let (head, junk) = (head.await?, Pseudonym([9; 16]));
     let signer: Signer = Box::new(config.signing_key.clone());
-    let purges = vec![Attested { tokens: vec![junk], work: Work::Listed(Vec::new()) }];
+    let purges = vec![Attested { pseudonyms: vec![junk], work: Work::Listed(Vec::new()) }];
     rogue
         .outbox
         .send(ToHub::Attest(Attestation::sign(purges, head, config.id, &config.trust.origin, &signer)))
@@ -135,11 +136,11 @@ async fn a_site_that_has_used_up_its_quota_still_attests_and_nobody_else_notices
 async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
     let cluster = one_honest_site(name).await?;
     let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else { bail!("not a hub") };
-    let (learner, stay) = (tamsin_learn::learner(&hub.recipe)?, stays(1).remove(0).rows);
+    let (learner, stay) = (tamsin_learn::learner(&hub.spec)?, stays(1).remove(0).rows);
     let mut tally = learner.tally();
     tally.insert(0, &learner.train(learner.start([0; 32])?, &[&stay], [0; 32])?)?;
     let (shards, rows) = (vec![ShardHead { slices: 2, checkpoint: Digest::default() }], stay.len() as u64);
-    let manifest = Manifest { recipe: hub.recipe.name(), shards, rows_serving: rows, rows_held: rows };
+    let manifest = Manifest { spec: hub.spec.name(), shards, rows_serving: rows, rows_held: rows };
     let honest = Contribution { manifest, parts: tally.parts([0; 32]) };
 
     let spoilt = |spoil: &dyn Fn(&mut Vec<u8>)| {
@@ -155,7 +156,7 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
         ("infinite", full_of(f32::INFINITY)),
         ("absurd", full_of(1e30)),
         ("all the world's records", claiming(Manifest { rows_held: u64::MAX, ..honest.manifest.clone() })),
-        ("another recipe", claiming(Manifest { recipe: Digest::default(), ..honest.manifest.clone() })),
+        ("another model spec", claiming(Manifest { spec: Digest::default(), ..honest.manifest.clone() })),
     ];
 
     let key = config(&cluster, 2)?.signing_key;
@@ -173,7 +174,7 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
         };
         assert!(
             offer(lie).await?.hear(verdict).await.context(fault)?,
-            "a contribution was seated that is {fault}"
+            "a contribution was included that is {fault}"
         );
     }
     assert_eq!(
@@ -193,16 +194,16 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
     .await?;
 
     // Nothing but their faults kept the others out.
-    let seated = Some(honest.name(SiteId(2)));
+    let included = Some(honest.name(SiteId(2)));
     offer(honest.clone())
         .await?
-        .hear(|message| matches!(message, ToSite::Version { yours, .. } if yours == seated).then_some(()))
+        .hear(|message| matches!(message, ToSite::Version { yours, .. } if yours == included).then_some(()))
         .await
 }
 
 #[tokio::test]
-async fn a_bad_curvature_contribution_never_reaches_a_bedside() -> Result<()> {
-    bad_contributions_are_rejected_and_reported("curvature").await
+async fn a_bad_ridge_contribution_never_reaches_a_bedside() -> Result<()> {
+    bad_contributions_are_rejected_and_reported("ridge").await
 }
 
 #[tokio::test]

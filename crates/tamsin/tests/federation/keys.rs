@@ -29,7 +29,7 @@ async fn a_site_with_a_wrong_key_or_anothers_data_refuses_and_loses_nothing() ->
     region.kill_all();
 
     let flip = |key: String| format!("{}{}", if key.starts_with('0') { '1' } else { '0' }, &key[1..]);
-    for name in ["token.key", "secret.key"] {
+    for name in ["pseudonym.key", "secret.key"] {
         let key = fs::read_to_string(region.dir().join("site-1").join(name))?;
         region.edit("site-1", name, flip)?;
         refuses(&region, "site-1", &format!("{name} does not match")).await?;

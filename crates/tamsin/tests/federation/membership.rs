@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tamsin_client::shapes::State;
 use tamsin_client::{Client, retry};
 use tamsin_node::{InvitationFile, SiteConfig};
-use tamsin_protocol::Decree;
+use tamsin_protocol::ConfigChange;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, settle};
 
 use crate::TAMSIN;
@@ -27,9 +27,9 @@ fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
     Ok(client)
 }
 
-async fn seats(site: &Client) -> Result<Vec<String>> {
+async fn slots(site: &Client) -> Result<Vec<String>> {
     let version = site.predict(&stays(1)[0].rows).await?.model_version;
-    Ok(site.version(version).await?.sites.into_iter().map(|seat| seat.site).collect())
+    Ok(site.version(version).await?.sites.into_iter().map(|slot| slot.site).collect())
 }
 
 #[tokio::test]
@@ -46,7 +46,7 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
     load(&third, &stays[5..]).await?;
     let sites = [founder.clone(), second, third.clone()];
     settle(&sites, PATIENCE).await?;
-    assert_eq!(seats(&founder).await?, ["site-1", "site-2", "site-3"]);
+    assert_eq!(slots(&founder).await?, ["site-1", "site-2", "site-3"]);
 
     // A restarted hub knows the newcomers from the ledger alone.
     cluster.kill("hub-1");
@@ -72,10 +72,10 @@ async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
     assert_eq!(fs::read_dir(cluster.scratch().join("thief"))?.count(), 0);
 
     let read = |path: &Path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
-    let token_key = read(&cluster.dir().join("site-1/token.key"));
-    assert_eq!(read(&cluster.dir().join("site-2/token.key")), token_key);
-    assert!(!read(&cluster.scratch().join("invitation-2")).contains(token_key.trim()));
-    let raw_key = hex::decode(token_key.trim())?;
+    let pseudonym_key = read(&cluster.dir().join("site-1/pseudonym.key"));
+    assert_eq!(read(&cluster.dir().join("site-2/pseudonym.key")), pseudonym_key);
+    assert!(!read(&cluster.scratch().join("invitation-2")).contains(pseudonym_key.trim()));
+    let raw_key = hex::decode(pseudonym_key.trim())?;
     let hub_files: Vec<_> =
         cluster.files().into_iter().filter(|file| file.starts_with(cluster.data("hub-1"))).collect();
     assert!(!hub_files.is_empty());
@@ -86,7 +86,7 @@ async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_newcomer_refuses_a_wrong_token_key_and_a_wrong_identity() -> Result<()> {
+async fn a_newcomer_refuses_a_wrong_pseudonym_key_and_a_wrong_identity() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
     admit(&cluster, "site-1", 2)?;
     cluster.kill("site-2");
@@ -95,10 +95,10 @@ async fn a_newcomer_refuses_a_wrong_token_key_and_a_wrong_identity() -> Result<(
 
     let inviter = SiteConfig::open(&cluster.dir().join("site-1"))?;
     let (file, mut invitation) = InvitationFile::issue(&inviter, PATIENCE);
-    invitation.masked_token_key[0] ^= 1;
+    invitation.masked_pseudonym_key[0] ^= 1;
     cluster.kill("site-1");
     let site = tamsin_site::Site::start(inviter)?;
-    let invite = || async { Ok(site.govern(Decree::Invite(invitation)).await?) };
+    let invite = || async { Ok(site.reconfigure(ConfigChange::Invite(invitation)).await?) };
     eventually("the invitation to be in the ledger", PATIENCE, invite).await?;
     fs::write(cluster.scratch().join("damaged"), serde_json::to_vec(&file)?)?;
     tamsin(cluster.dir(), "join ../new-3 --invitation ../damaged").fails(1, "not the federation's");
@@ -118,7 +118,7 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     tamsin(cluster.dir(), "remove site-1 site-9 --yes").fails(1, "no such site");
     tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
     eventually("the removal to take effect", PATIENCE, || async {
-        ensure!(seats(staying).await? == ["site-1"] && !leaving.status().await?.serving);
+        ensure!(slots(staying).await? == ["site-1"] && !leaving.status().await?.serving);
         Ok(())
     })
     .await?;
@@ -136,7 +136,7 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     cluster.start("site-2")?;
     assert_eq!(complete(staying, &ids[..1]).await?[0].reason, None);
     assert_eq!(leaving.placements(&patients[..1]).await?, [[]]);
-    assert_eq!(seats(staying).await?, ["site-1"]);
+    assert_eq!(slots(staying).await?, ["site-1"]);
     assert!(leaving.predict(&stays[0].rows).await.is_err());
 
     // Its keys are all that it needs to keep.
@@ -178,6 +178,6 @@ async fn a_ledger_that_was_lost_whole_gets_back_who_joined_and_who_left() -> Res
     complete(founder, &erase(founder, &[stays[0].patient.clone()]).await?).await?;
     assert_eq!(newcomer.placements(&[stays[0].patient.clone()]).await?, [[]]);
     settle(&[founder.clone(), newcomer], PATIENCE).await?;
-    assert_eq!(seats(founder).await?, ["site-1", "site-3"]);
+    assert_eq!(slots(founder).await?, ["site-1", "site-3"]);
     Ok(())
 }

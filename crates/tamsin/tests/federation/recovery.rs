@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tamsin_client::shapes::State;
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually, load};
 
 use crate::support::{Region, fenced, stays, tamsin};
@@ -18,7 +18,7 @@ fn lose_the_ledger(region: &Region) -> Result<()> {
 }
 
 /// The certificate's summary, and whether `verify --strict` passes it.
-async fn certified(region: &Region, id: Token) -> Result<(Value, bool)> {
+async fn certified(region: &Region, id: Pseudonym) -> Result<(Value, bool)> {
     let certificate = retry(PATIENCE, || region.site(1).certificate(id)).await?;
     fs::write(region.scratch().join("proof.json"), &certificate)?;
     let verify = |flags| tamsin(region.dir(), &format!("verify ../proof.json --trust trust.json{flags}"));
@@ -28,7 +28,7 @@ async fn certified(region: &Region, id: Token) -> Result<(Value, bool)> {
     Ok((summary, verify(" --strict").code == 0))
 }
 
-async fn waits_for(site: &Client, id: Token, absent: &str) -> Result<()> {
+async fn waits_for(site: &Client, id: Pseudonym, absent: &str) -> Result<()> {
     eventually("all but the absent site to attest", PATIENCE, || async {
         let erasure = fenced(site, id).await?;
         assert_eq!(erasure.state, State::Fenced);

@@ -92,7 +92,7 @@ async fn tap(cluster: &Cluster, name: &str) -> Result<Arc<Mutex<Vec<u8>>>> {
 
 #[tokio::test]
 async fn hubs_are_sent_no_id_no_record_and_no_key() -> Result<()> {
-    for learner in ["curvature", "mlp"] {
+    for learner in ["ridge", "mlp"] {
         let cluster =
             Cluster::init(TAMSIN, Spec::new(2).with(["--learner", learner, "--shards=2", "--slices=2"]))?;
         let taps = [tap(&cluster, "site-1").await?, tap(&cluster, "site-2").await?];
@@ -110,10 +110,10 @@ async fn hubs_are_sent_no_id_no_record_and_no_key() -> Result<()> {
             let heard = tap.lock().unwrap();
             assert!(
                 contains(&heard, &ids[0].0) && heard.len() > 4_000,
-                "the tap missed the token or the model"
+                "the tap missed the pseudonym or the model"
             );
             assert_eq!(leaks(&heard), [""; 0]);
-            for file in ["token.key", "secret.key", "identity.key"] {
+            for file in ["pseudonym.key", "secret.key", "identity.key"] {
                 let key = fs::read_to_string(cluster.dir().join(name).join(file))?;
                 assert!(!contains(&heard, &hex::decode(key.trim())?), "{file}");
             }

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tamsin_client::shapes::{Erasure, State};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 use tamsin_records::{PatientId, Stay};
 use tamsin_testbed::synth::{Population, Settings};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, load_population};
@@ -23,8 +23,8 @@ pub const SMALL_LAYOUT: [&str; 2] = ["--shards=2", "--slices=3"];
 pub const LARGER_LAYOUT: [&str; 2] = ["--shards=3", "--slices=4"];
 
 /// The ways of training that every promise must hold for.
-pub const SUBTRACTING: [&str; 2] = ["--learner=curvature", "--checkpoints=head"];
-pub const REPLAYING: [&str; 2] = ["--learner=curvature", "--checkpoints=every-slice"];
+pub const SUBTRACTING: [&str; 2] = ["--learner=ridge", "--checkpoints=head"];
+pub const REPLAYING: [&str; 2] = ["--learner=ridge", "--checkpoints=every-slice"];
 pub const MLP: [&str; 2] = ["--learner=mlp", "--checkpoints=every-slice"];
 
 pub struct Region {
@@ -123,7 +123,7 @@ impl Region {
 }
 
 /// Waits until the erasure is at least fenced.
-pub async fn fenced(site: &Client, id: Token) -> Result<Erasure> {
+pub async fn fenced(site: &Client, id: Pseudonym) -> Result<Erasure> {
     eventually("the fence", PATIENCE, || async {
         let erasure = site.erasure(id).await?;
         ensure!(erasure.state >= State::Fenced, "{erasure:?}");

@@ -167,7 +167,7 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
     );
     model(&cluster, "switch", &["--wait"]).await?;
     cluster.forget(&cluster.first(10)).await?;
-    assert_eq!(cluster.site(2).model().await?.serving.course.learner, "python");
+    assert_eq!(cluster.site(2).model().await?.serving.plan.learner, "python");
     cluster.site(2).predict(&cluster.population.held_out(0).rows).await?;
     Ok(())
 }

@@ -7,10 +7,10 @@ use super::{Promise, Verdict};
 use crate::record::*;
 
 pub(super) fn check(history: &History, verdict: &mut Verdict) {
-    let mut seats = HashMap::new();
+    let mut slots = HashMap::new();
     for (.., exchange) in &history.calls {
         if let Exchange::Version(name, Reply::Ok(version)) = exchange {
-            seats.insert(name, &version.sites);
+            slots.insert(name, &version.sites);
         }
     }
     for &(site, span, exchange) in &history.calls {
@@ -20,10 +20,10 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             Exchange::Models(Reply::Ok(told)) => told == models,
             Exchange::Sites(Reply::Ok(told)) => told == sites,
             Exchange::Predict(_, Reply::Ok(answer)) if !sites.removed.is_empty() => {
-                let mut seated = seats.get(&answer.version).into_iter().copied().flatten();
+                let mut included = slots.get(&answer.version).into_iter().copied().flatten();
                 !is_removed
-                    && seated
-                        .all(|seat| site_number(&seat.site).is_some_and(|it| sites.members.contains(&it)))
+                    && included
+                        .all(|slot| site_number(&slot.site).is_some_and(|it| sites.members.contains(&it)))
             }
             Exchange::Load(_, reply) if is_removed => !matches!(reply, Reply::Ok(_)),
             Exchange::Erase(.., reply) if is_removed => !matches!(reply, Reply::Ok(_)),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 
 use tamsin_client::shapes::State;
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 
 use super::knowledge::Knowledge;
 use crate::record::*;
@@ -13,7 +13,7 @@ use crate::record::*;
 pub(super) struct Sighting {
     pub site: Site,
     pub span: Span,
-    pub id: Token,
+    pub id: Pseudonym,
     pub state: Option<State>,
 }
 
@@ -30,7 +30,7 @@ pub(super) struct History<'a> {
     pub twin: Option<&'a [Answer]>,
     /// When each patient's erasure was first sent.
     pub requested: HashMap<Patient, Micros>,
-    pub ids: HashMap<Patient, Token>,
+    pub ids: HashMap<Patient, Pseudonym>,
     pub sightings: Vec<Sighting>,
     /// The sites that confirmed records of each patient, and since when.
     pub holders: HashMap<Patient, HashMap<Site, Micros>>,

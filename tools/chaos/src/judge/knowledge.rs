@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use tamsin_client::shapes::State;
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 
 use crate::record::*;
 
@@ -13,9 +13,9 @@ pub(super) struct Knowledge<'a> {
     /// In order.
     pub rollbacks: Vec<&'a Rollback>,
     /// When a reply first showed the erasure in the state or beyond it, for each number of earlier rollbacks.
-    reached: HashMap<(Token, State), Vec<Micros>>,
+    reached: HashMap<(Pseudonym, State), Vec<Micros>>,
     /// The sites that are known to keep a copy of each request, and since when.
-    keepers: HashMap<Token, Vec<(Site, Micros)>>,
+    keepers: HashMap<Pseudonym, Vec<(Site, Micros)>>,
 }
 
 impl<'a> Knowledge<'a> {
@@ -24,24 +24,24 @@ impl<'a> Knowledge<'a> {
         Self { rollbacks, ..Self::default() }
     }
 
-    pub(super) fn kept_by(&mut self, id: Token, site: Site, since: Micros) {
+    pub(super) fn kept_by(&mut self, id: Pseudonym, site: Site, since: Micros) {
         self.keepers.entry(id).or_default().push((site, since));
     }
 
-    pub(super) fn learn(&mut self, id: Token, state: State, span: Span) {
+    pub(super) fn learn(&mut self, id: Pseudonym, state: State, span: Span) {
         let times = self.reached.entry((id, state)).or_insert_with(|| vec![NEVER; self.rollbacks.len() + 1]);
         let time = &mut times[self.rollbacks.partition_point(|rollback| rollback.at <= span.0)];
         *time = span.1.min(*time);
     }
 
     /// When a client first knew that the erasure had reached `state`.
-    pub(super) fn first(&self, id: Token, state: State) -> Micros {
+    pub(super) fn first(&self, id: Pseudonym, state: State) -> Micros {
         self.reached.get(&(id, state)).into_iter().flatten().copied().min().unwrap_or(NEVER)
     }
 
     /// Whether what `state` promises must be true throughout `span`. A rollback excuses nothing, unless the
     /// recovery left out the only site with a copy of the request. That site brings the request back, to start afresh.
-    pub(super) fn binds(&self, id: Token, state: State, span: Span) -> bool {
+    pub(super) fn binds(&self, id: Pseudonym, state: State, span: Span) -> bool {
         self.is_known(id, state, span, |rollback| {
             let Some((absent, back)) = rollback.without else { return false };
             let mut keepers = self.keepers.get(&id).into_iter().flatten().filter(|(_, at)| *at < rollback.at);
@@ -50,7 +50,7 @@ impl<'a> Knowledge<'a> {
     }
 
     /// Whether a reply within `span` must show `state` or a later one. What a rollback lost takes its steps again.
-    pub(super) fn must_show(&self, id: Token, state: State, span: Span) -> bool {
+    pub(super) fn must_show(&self, id: Pseudonym, state: State, span: Span) -> bool {
         match state {
             State::Accepted => self.binds(id, state, span),
             _ => self.is_known(id, state, span, |_| true),
@@ -58,7 +58,7 @@ impl<'a> Knowledge<'a> {
     }
 
     /// Whether it was told before `span`, and not undone since by a rollback that lost it.
-    fn is_known(&self, id: Token, state: State, span: Span, undoes: impl Fn(&Rollback) -> bool) -> bool {
+    fn is_known(&self, id: Pseudonym, state: State, span: Span, undoes: impl Fn(&Rollback) -> bool) -> bool {
         let mut times = self.reached.get(&(id, state)).into_iter().flatten().enumerate();
         times.any(|(earlier, &since)| {
             let mut later = self.rollbacks[earlier..].iter().filter(|rollback| rollback.at < span.1);

@@ -64,7 +64,7 @@ fn versions_are_functions(history: &History, verdict: &mut Verdict) -> HashMap<D
 }
 
 fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut Verdict) -> Served {
-    let (mut seats, mut shards) = (HashMap::new(), HashMap::new());
+    let (mut slots, mut shards) = (HashMap::new(), HashMap::new());
     // Asking earlier is how we learn what a rollback is about to lose. It does not show that the answer lasts.
     let mut known_at_the_end = HashSet::<&Digest>::new();
     for &(site, span, exchange) in &history.calls {
@@ -72,7 +72,7 @@ fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut V
             known_at_the_end.extend(history.is_after_healing(span).then_some(name));
         }
         match exchange {
-            Exchange::Version(name, Reply::Ok(version)) => _ = seats.insert(*name, &version.sites),
+            Exchange::Version(name, Reply::Ok(version)) => _ = slots.insert(*name, &version.sites),
             Exchange::Contribution(name, Reply::Ok(contribution)) => {
                 shards.insert((format!("site-{site}"), *name), (site, &contribution.shards));
             }
@@ -87,12 +87,12 @@ fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut V
             || !history.has_an_end();
         let is_traced = |name| may_be_lost || known_at_the_end.contains(name);
         verdict.check(Promise::Traceable, is_traced(version), || format!("nobody knows version {version}"));
-        for seat in seats.get(version).into_iter().copied().flatten() {
-            let found = shards.get(&(seat.site.clone(), seat.contribution));
+        for slot in slots.get(version).into_iter().copied().flatten() {
+            let found = shards.get(&(slot.site.clone(), slot.contribution));
             // A removed hospital answers no client.
-            let has_left = site_number(&seat.site).is_some_and(|site| history.is_removed(site, NEVER));
-            let kept = may_be_lost || has_left || (found.is_some() && is_traced(&seat.contribution));
-            verdict.check(Promise::Traceable, kept, || format!("{seat:?} of {version} is unknown"));
+            let has_left = site_number(&slot.site).is_some_and(|site| history.is_removed(site, NEVER));
+            let kept = may_be_lost || has_left || (found.is_some() && is_traced(&slot.contribution));
+            verdict.check(Promise::Traceable, kept, || format!("{slot:?} of {version} is unknown"));
             let Some(&(site, shards)) = found else { continue };
             for shard in shards.iter().filter(|shard| shard.slices > 0) {
                 let checkpoints = served.entry((site, shard.shard, shard.slices)).or_default();
@@ -135,11 +135,11 @@ fn checkpoints_are_clean(history: &History, census: &Census, served: &Served, ve
                 format!("{} owes to (requested, fenced, patient) {owed:?}", name())
             });
             // If it keeps the promise, we know exactly whom it saw: everyone but the first `asked`.
-            if let Some(recipe) = switches_before(history, service)
+            if let Some(spec) = switches_before(history, service)
                 && service.first_reply < first_load
                 && maybe_gone.iter().all(was_fenced)
             {
-                let other = *by_records.entry((recipe, asked)).or_insert(digest);
+                let other = *by_records.entry((spec, asked)).or_insert(digest);
                 verdict.check(Promise::Exact, other == digest, || {
                     format!("{} should be of the same records as {other} ({:?})", name(), checkpoints[other])
                 });
@@ -148,7 +148,7 @@ fn checkpoints_are_clean(history: &History, census: &Census, served: &Served, ve
     }
 }
 
-/// How many switches of the model came before a checkpoint's recipe, if its times of service tell.
+/// How many switches of the model came before a checkpoint's model spec, if its times of service tell.
 fn switches_before(history: &History, service: &Service) -> Option<usize> {
     let switches =
         history.changes.windows(2).filter(|pair| pair[0].1.models.serving != pair[1].1.models.serving);

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tamsin_client::shapes::State;
-use tamsin_protocol::Token;
+use tamsin_protocol::Pseudonym;
 use tamsin_testbed::Dice;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
@@ -29,7 +29,7 @@ pub(super) const STORM_EVERY: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy)]
 pub(super) struct Erased {
     pub patient: Patient,
-    pub id: Token,
+    pub id: Pseudonym,
     pub taker: Site,
 }
 
@@ -41,7 +41,7 @@ pub(super) struct Memory {
     /// Acknowledged erasures, repeats included.
     pub erased: Vec<Erased>,
     /// Those not yet seen complete.
-    pub open: BTreeSet<Token>,
+    pub open: BTreeSet<Pseudonym>,
     /// The stays that each site has confirmed since the run began.
     pub charts: HashMap<Site, Vec<Chart>>,
     /// The sites whose removal has begun.
@@ -211,7 +211,7 @@ impl Clients {
         mut site: Site,
         patients: &[Patient],
         dice: &mut Dice,
-    ) -> Vec<Token> {
+    ) -> Vec<Pseudonym> {
         while !patients.is_empty() {
             if let Some(receipts) = self.recorder.erase(site, patients, wait).await {
                 let mut memory = lock(&self.memory);

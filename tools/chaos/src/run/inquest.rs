@@ -83,11 +83,11 @@ pub(super) async fn trace(clients: &Clients) {
         |(index, name): (usize, _)| insist(move || recorder.version(members[index % members.len()], name));
     let versions: Vec<_> =
         stream::iter(versions.into_iter().enumerate()).map(fetch).buffer_unordered(AT_ONCE).collect().await;
-    let seats = versions.iter().flatten().flatten().flat_map(|version| &version.sites);
-    let seats: HashSet<_> =
-        seats.filter_map(|seat| Some((site_number(&seat.site)?, seat.contribution))).collect();
+    let slots = versions.iter().flatten().flatten().flat_map(|version| &version.sites);
+    let slots: HashSet<_> =
+        slots.filter_map(|slot| Some((site_number(&slot.site)?, slot.contribution))).collect();
     let fetch = async |(site, name)| _ = insist(|| recorder.contribution(site, name)).await;
-    stream::iter(seats).for_each_concurrent(AT_ONCE, fetch).await;
+    stream::iter(slots).for_each_concurrent(AT_ONCE, fetch).await;
 }
 
 /// A few tries, since 503 is always an honest answer.

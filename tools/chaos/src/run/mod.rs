@@ -96,7 +96,7 @@ pub async fn run(
     let victims = take_census(&recorder, settings, expected).await?;
     let model = retry(PATIENCE, || sites[0].model()).await?;
     let founding = Arrangement {
-        models: Models { serving: model.serving.recipe, candidate: None },
+        models: Models { serving: model.serving.spec, candidate: None },
         sites: Sites { members: (1..=sites.len()).collect(), removed: Vec::new() },
     };
     recorder.write(&Event::Change(Span(0, 0), founding.clone()));
@@ -104,7 +104,7 @@ pub async fn run(
     say("Under load.");
     let clients = Clients::new(recorder, settings, victims);
     let tasks = clients.start();
-    let mut seed = model.serving.course.seed;
+    let mut seed = model.serving.plan.seed;
     match subject {
         Subject::Local(cluster, faults) if !faults.is_empty() => {
             let mut operator = Operator::new(cluster, &clients, settings, founding, &say);

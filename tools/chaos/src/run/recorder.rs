@@ -10,10 +10,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::Deserialize;
-use tamsin_client::shapes::{Loaded, Network, Presence, Receipt, State, Status, Version};
+use tamsin_client::shapes::{LoadReply, Network, Presence, Receipt, State, Status, Version};
 use tamsin_client::{Client, Error};
 use tamsin_node::Trust;
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Format, Stay};
 
 use super::lock;
@@ -145,7 +145,7 @@ impl Recorder {
         Some(answer)
     }
 
-    pub(super) async fn load(&self, site: Site, delivery: Delivery, stays: &[Stay]) -> Option<Loaded> {
+    pub(super) async fn load(&self, site: Site, delivery: Delivery, stays: &[Stay]) -> Option<LoadReply> {
         let body = Bytes::from(tamsin_records::to_csv(stays));
         self.call(site, |client| client.load(Format::Csv, body), |reply| Exchange::Load(delivery, reply))
             .await
@@ -157,7 +157,7 @@ impl Recorder {
         self.call(site, |client| client.erase(&ids, wait), exchange).await
     }
 
-    pub(super) async fn lookup(&self, site: Site, ids: &[Token]) -> Option<Vec<Option<State>>> {
+    pub(super) async fn lookup(&self, site: Site, ids: &[Pseudonym]) -> Option<Vec<Option<State>>> {
         let request = async |client: &Client| {
             let erasures = match ids {
                 [id] => match client.erasure(*id).await {
@@ -171,7 +171,7 @@ impl Recorder {
         self.call(site, request, |reply| Exchange::Lookup(ids.to_vec(), reply)).await
     }
 
-    pub(super) async fn waiting_for(&self, site: Site, id: Token) {
+    pub(super) async fn waiting_for(&self, site: Site, id: Pseudonym) {
         let request = |client| async move {
             Ok(Client::erasure(client, id)
                 .await?
@@ -186,7 +186,7 @@ impl Recorder {
     pub(super) async fn models(&self, site: Site) -> Option<Models> {
         let request = |client| async move {
             let model = Client::model(client).await?;
-            Ok(Models { serving: model.serving.recipe, candidate: model.candidate.map(|it| it.recipe) })
+            Ok(Models { serving: model.serving.spec, candidate: model.candidate.map(|it| it.spec) })
         };
         self.call(site, request, Exchange::Models).await
     }
@@ -203,7 +203,7 @@ impl Recorder {
         self.call(site, request, Exchange::Sites).await
     }
 
-    pub(super) async fn certificate(&self, site: Site, id: Token) {
+    pub(super) async fn certificate(&self, site: Site, id: Pseudonym) {
         let request = |client| async move { Ok(self.verify(&Client::certificate(client, id).await?)) };
         self.call(site, request, |reply| Exchange::Certificate(id, reply)).await;
     }
@@ -249,7 +249,7 @@ fn final_answer<T>(outcome: Result<T, Error>) -> Option<Option<T>> {
 fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
     #[derive(Deserialize)]
     struct Evidence {
-        id: Token,
+        id: Pseudonym,
         holders: Vec<Holder>,
     }
     #[derive(Deserialize)]

@@ -11,7 +11,7 @@ use crate::Target;
 fn founded() -> TempDir {
     let dir = TempDir::new().unwrap();
     let plan =
-        Plan::new(1, tamsin_learn::default_recipe("mlp", 1).unwrap(), tamsin_learn::default_layout("mlp"));
+        Plan::new(1, tamsin_learn::default_spec("mlp", 1).unwrap(), tamsin_learn::default_layout("mlp"));
     tamsin_node::init(dir.path(), &Plan { hubs: 3, ..plan }).unwrap();
     dir
 }

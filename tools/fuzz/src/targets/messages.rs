@@ -6,13 +6,14 @@ use ed25519_dalek::SigningKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_node::Trust;
-use tamsin_proof::{Certificate, Content, Evidence, Notary, Order, Signed};
+use tamsin_proof::{Certificate, Content, Evidence, ProofTask, Prover, Signed};
 use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::hub::{self, Hub, Write};
-use tamsin_protocol::site::{self, Disk, Errand, Site};
+use tamsin_protocol::site::{self, ClientRequest, Disk, Site};
 use tamsin_protocol::{
-    Charter, Contribution, Course, Decree, Digest, Entry, Holding, Layout, Lessee, Manifest, Millis, Purge,
-    Query, ReceiptKey, Recipe, ShardHead, SiteId, State, Ticket, ToHub, ToSite, Token, Wanted,
+    ConfigChange, Contribution, Digest, Entry, Genesis, Holding, Incarnation, Layout, Manifest, Millis,
+    ModelSpec, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State, Ticket, ToHub, ToSite,
+    TrainingPlan, Wanted,
 };
 
 use crate::Target;
@@ -20,15 +21,15 @@ use crate::Target;
 const ORIGIN: &str = "fuzz";
 const LEASE_MS: Millis = 1_000;
 const STEP_MS: Millis = 100;
-const PATIENT: Token = Token([7; 16]);
+const PATIENT: Pseudonym = Pseudonym([7; 16]);
 
 fn key(seed: u8) -> SigningKey {
     SigningKey::from_bytes(&[seed; 32])
 }
 
-fn course(seed: u64) -> Course {
-    let recipe = Recipe { learner: "any".into(), seed, features: String::new(), settings: String::new() };
-    Course { recipe, layout: Layout { shards: 1, slices: 1 } }
+fn plan(seed: u64) -> TrainingPlan {
+    let spec = ModelSpec { learner: "any".into(), seed, features: String::new(), settings: String::new() };
+    TrainingPlan { spec, layout: Layout { shards: 1, slices: 1 } }
 }
 
 fn first_holding() -> Holding {
@@ -39,11 +40,11 @@ fn first_holding() -> Holding {
 struct EmptyDisk;
 
 impl Disk for EmptyDisk {
-    fn holdings(&self) -> Vec<(Token, Holding)> {
+    fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
         Vec::new()
     }
 
-    fn holding(&self, _: Token) -> Option<Holding> {
+    fn holding(&self, _: Pseudonym) -> Option<Holding> {
         None
     }
 }
@@ -59,13 +60,13 @@ struct Hubs {
 impl Hubs {
     fn new() -> Self {
         let sites = vec![key(1).verifying_key()];
-        let charter = Charter { origin: ORIGIN.into(), sites, course: course(0), lease_ms: LEASE_MS };
-        let follower = State::new(&charter);
+        let genesis = Genesis { origin: ORIGIN.into(), sites, plan: plan(0), lease_ms: LEASE_MS };
+        let follower = State::new(&genesis);
         let settings = hub::Settings {
             index: 1,
             hubs: 1,
             run: 0,
-            charter,
+            genesis,
             signer: Box::new(key(0)),
             restored: false,
             receipt_key: ReceiptKey([1; 32]),
@@ -87,7 +88,7 @@ impl Hubs {
             }
             self.leader.receive(self.now, 0, message);
         }
-        if let Some(write) = self.leader.draft(self.now, self.now) {
+        if let Some(write) = self.leader.next_write(self.now, self.now) {
             if let Write::Append(_, entry) = write {
                 self.follower.apply(&Entry::from_bytes(&entry.to_bytes()).unwrap());
                 self.entries.push(entry.to_bytes());
@@ -106,52 +107,59 @@ impl Hubs {
         replies
     }
 
-    /// Nothing until the erasure is complete and the site has answered a roll call.
+    /// Nothing until the erasure is complete and the site has answered a roster snapshot.
     fn evidence(&mut self) -> Option<Evidence> {
-        let (order, position) =
-            Order::new(self.leader.state(), SiteId(1), Wanted::Certificate(PATIENT)).ok()?;
-        let (roll, entries) = (self.leader.roll(self.now, position, SiteId(1))?, self.entries.clone());
-        let source = move |position| Ok(Entry::from_bytes(&entries[position as usize - 1]).unwrap());
-        tamsin_proof::decode(&Notary::new(Box::new(source), key(0)).fulfil(order, &roll).unwrap()).ok()
+        let (batch, log_index) =
+            ProofTask::new(self.leader.state(), SiteId(1), Wanted::Certificate(PATIENT)).ok()?;
+        let (roster_snapshot, entries) =
+            (self.leader.roster_snapshot(self.now, log_index, SiteId(1))?, self.entries.clone());
+        let source = move |log_index| Ok(Entry::from_bytes(&entries[log_index as usize - 1]).unwrap());
+        tamsin_proof::decode(&Prover::new(Box::new(source), key(0)).fulfil(batch, &roster_snapshot).unwrap())
+            .ok()
     }
 }
 
-/// A site that has an errand of every kind to run, and trains in no time.
+/// A site that has a client request of every kind to run, and trains in no time.
 struct Hospital {
     rules: Site,
-    errands: Vec<Errand>,
+    requests: Vec<ClientRequest>,
     now: Millis,
 }
 
 impl Hospital {
     fn new() -> Self {
-        let lessee = Lessee { site: SiteId(1), run: 0 };
+        let incarnation = Incarnation { site: SiteId(1), run: 0 };
         let (origin, signer) = (ORIGIN.into(), Box::new(key(1)));
         let mut rules = Site::new(
-            site::Settings { lessee, origin, signer, secret: [0; 32], lease_ms: LEASE_MS },
+            site::Settings { incarnation, origin, signer, secret: [0; 32], lease_ms: LEASE_MS },
             site::Memory::default(),
         );
         rules.greeted();
-        let errands = vec![
-            Errand::Govern(Decree::Remove(SiteId(1))),
-            Errand::Govern(Decree::Switch),
-            Errand::Govern(Decree::Propose(course(1))),
-            Errand::Govern(Decree::Invite(Ticket(key(2)).invitation(ORIGIN, &key(1), [0; 32], 0))),
-            Errand::Query(Query::Version(Digest::default())),
-            Errand::Erase(vec![PATIENT]),
-            Errand::Confirm(vec![(PATIENT, first_holding())]),
-            Errand::Enrol(vec![PATIENT]),
+        let requests = vec![
+            ClientRequest::Reconfigure(ConfigChange::Remove(SiteId(1))),
+            ClientRequest::Reconfigure(ConfigChange::Switch),
+            ClientRequest::Reconfigure(ConfigChange::Propose(plan(1))),
+            ClientRequest::Reconfigure(ConfigChange::Invite(Ticket(key(2)).invitation(
+                ORIGIN,
+                &key(1),
+                [0; 32],
+                0,
+            ))),
+            ClientRequest::Query(Query::Version(Digest::default())),
+            ClientRequest::Erase(vec![PATIENT]),
+            ClientRequest::Confirm(vec![(PATIENT, first_holding())]),
+            ClientRequest::Enrol(vec![PATIENT]),
         ];
-        Self { rules, errands, now: 0 }
+        Self { rules, requests, now: 0 }
     }
 
     fn step(&mut self, messages: Vec<ToSite>) -> Vec<ToHub> {
         self.now += STEP_MS;
         messages.into_iter().for_each(|message| self.rules.receive(self.now, message, &EmptyDisk));
-        if let Some(errand) =
-            self.errands.pop_if(|_| self.now.is_multiple_of(4 * STEP_MS) && self.now > 6 * STEP_MS)
+        if let Some(request) =
+            self.requests.pop_if(|_| self.now.is_multiple_of(4 * STEP_MS) && self.now > 6 * STEP_MS)
         {
-            self.rules.submit(self.now, errand);
+            self.rules.submit(self.now, request);
         }
         self.rules.advance(self.now, &EmptyDisk);
         let mut sent = Vec::new();
@@ -160,14 +168,14 @@ impl Hospital {
                 site::Output::Send(message) => sent.push(message),
                 site::Output::Hangup => self.rules.greeted(),
                 site::Output::Recall => self.rules.recalled(Vec::new()),
-                site::Output::Install { version, .. } => self.rules.released(version.position),
-                site::Output::Erase { order, tokens } => {
-                    let shards = vec![ShardHead { slices: 1, checkpoint: Digest([order as u8; 32]) }];
+                site::Output::Install { version, .. } => self.rules.released(version.log_index),
+                site::Output::Erase { batch, pseudonyms } => {
+                    let shards = vec![ShardHead { slices: 1, checkpoint: Digest([batch as u8; 32]) }];
                     let manifest =
-                        Manifest { recipe: course(0).recipe.name(), shards, rows_serving: 1, rows_held: 1 };
+                        Manifest { spec: plan(0).spec.name(), shards, rows_serving: 1, rows_held: 1 };
                     self.rules.caught_up();
-                    self.rules.contributed(order, Arc::new(Contribution { manifest, parts: Vec::new() }));
-                    self.rules.purged(vec![Purge { tokens, retirements: Vec::new() }]);
+                    self.rules.contributed(batch, Arc::new(Contribution { manifest, parts: Vec::new() }));
+                    self.rules.purged(vec![Purge { pseudonyms, retirements: Vec::new() }]);
                 }
                 _ => {}
             }

@@ -10,7 +10,7 @@ use crate::Setup;
 /// Every target, by name, and how many mutations it gets in about a second of `cargo test`.
 pub const TARGETS: &[(&str, Setup, u64)] = &[
     ("csv", records::csv, 30_000),
-    // It exhausts memory now and then, so its mutations go to a real site, where a taster takes the blow.
+    // It exhausts memory now and then, so its mutations go to a real site, where a Parquet sandbox takes the blow.
     ("parquet", records::parquet, 0),
     ("psv", records::psv, 1_000),
     ("question", records::question, 30_000),
@@ -21,9 +21,9 @@ pub const TARGETS: &[(&str, Setup, u64)] = &[
     ("mlp-settings", || models::settings("mlp"), 1_000),
     ("mlp-contribution", || models::contribution("mlp"), 1_000),
     ("mlp-model", || models::model("mlp"), 1_000),
-    ("curvature-settings", || models::settings("curvature"), 300),
-    ("curvature-contribution", || models::contribution("curvature"), 100),
-    ("curvature-model", || models::model("curvature"), 1_000),
+    ("ridge-settings", || models::settings("ridge"), 300),
+    ("ridge-contribution", || models::contribution("ridge"), 100),
+    ("ridge-model", || models::model("ridge"), 1_000),
     ("onnx", models::onnx, 30_000),
     ("to-hub", messages::to_hub, 3_000),
     ("to-site", messages::to_site, 3_000),

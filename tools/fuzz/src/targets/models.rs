@@ -1,10 +1,10 @@
-//! Recipes, and what nodes send each other about models.
+//! Model specs, and what nodes send each other about models.
 
 use std::sync::Arc;
 
 use tamsin_learn::features::Features;
-use tamsin_learn::{Learner, Model, default_recipe, learner};
-use tamsin_protocol::{Contribution, Digest, Manifest, Part, Recipe, ShardHead};
+use tamsin_learn::{Learner, Model, default_spec, learner};
+use tamsin_protocol::{Contribution, Digest, Manifest, ModelSpec, Part, ShardHead};
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::Target;
@@ -22,28 +22,28 @@ fn check_risks(model: &dyn Model) {
 }
 
 pub fn features() -> Target {
-    Target::new([default_recipe("mlp", 1).unwrap().features], |input| {
+    Target::new([default_spec("mlp", 1).unwrap().features], |input| {
         let features = Features::parse(&String::from_utf8_lossy(input));
         features.map(|features| assert!(features.all(&stay()).iter().all(|input| input.is_finite()))).is_ok()
     })
 }
 
-/// Any site can propose a recipe, and every node then builds its learner.
+/// Any site can propose a model spec, and every node then builds its learner.
 pub fn settings(name: &str) -> Target {
-    let recipe = default_recipe(name, 1).unwrap();
-    Target::new([recipe.settings.clone()], move |input| {
-        learner(&Recipe { settings: String::from_utf8_lossy(input).into(), ..recipe.clone() }).is_ok()
+    let spec = default_spec(name, 1).unwrap();
+    Target::new([spec.settings.clone()], move |input| {
+        learner(&ModelSpec { settings: String::from_utf8_lossy(input).into(), ..spec.clone() }).is_ok()
     })
 }
 
 fn honest(name: &str) -> (Arc<dyn Learner>, Arc<Contribution>) {
-    let recipe = default_recipe(name, 1).unwrap();
-    let (learner, stay) = (learner(&recipe).unwrap(), stay());
+    let spec = default_spec(name, 1).unwrap();
+    let (learner, stay) = (learner(&spec).unwrap(), stay());
     let checkpoint = learner.train(learner.start([1; 32]).unwrap(), &[&stay], [2; 32]).unwrap();
     let mut tally = learner.tally();
     tally.insert(0, &checkpoint).unwrap();
     let (shards, rows) = (vec![ShardHead { slices: 1, checkpoint: Digest::default() }], stay.len() as u64);
-    let manifest = Manifest { recipe: recipe.name(), shards, rows_serving: rows, rows_held: rows };
+    let manifest = Manifest { spec: spec.name(), shards, rows_serving: rows, rows_held: rows };
     (learner, Arc::new(Contribution { manifest, parts: tally.parts([3; 32]) }))
 }
 

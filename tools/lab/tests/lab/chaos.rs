@@ -42,7 +42,7 @@ fn assert_tested(verdict: &Value, promise: &str) {
 
 #[test]
 fn a_learner_that_subtracts_keeps_every_promise() {
-    keeps_every_promise(OUTAGES, "--hubs 3 --learner curvature --seed 1");
+    keeps_every_promise(OUTAGES, "--hubs 3 --learner ridge --seed 1");
 }
 
 #[test]
@@ -62,17 +62,17 @@ fn changes_of_model_and_membership_break_no_promise() {
 
 #[test]
 fn recoveries_break_no_promise() {
-    assert_tested(&keeps_every_promise(RECOVERIES, "--hubs 3 --learner curvature --seed 5"), "never-early");
+    assert_tested(&keeps_every_promise(RECOVERIES, "--hubs 3 --learner ridge --seed 5"), "never-early");
 }
 
 #[test]
 fn the_model_and_the_membership_survive_a_recovery() {
-    let verdict = keeps_every_promise(CHANGES_THEN_RECOVERIES, "--hubs 1 --learner curvature --seed 6");
+    let verdict = keeps_every_promise(CHANGES_THEN_RECOVERIES, "--hubs 1 --learner ridge --seed 6");
     assert_tested(&verdict, "in-force");
 }
 
 #[test]
 fn a_removal_survives_a_recovery() {
     let faults = "remove-then-recover,remove-down-site-then-recover";
-    assert_tested(&keeps_every_promise(faults, "--hubs 1 --learner curvature --seed 2"), "in-force");
+    assert_tested(&keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 2"), "in-force");
 }

@@ -156,7 +156,7 @@ fn train(learner: &dyn Learner, stays: &[&[Row]]) -> Result<Vec<u8>> {
 
 fn contribute(tally: &dyn Tally, rows: u64, occasion: &[usize]) -> Arc<Contribution> {
     let manifest =
-        Manifest { recipe: Digest::default(), shards: Vec::new(), rows_serving: rows, rows_held: rows };
+        Manifest { spec: Digest::default(), shards: Vec::new(), rows_serving: rows, rows_held: rows };
     let noise = Digest::of("differencing", &[format!("{occasion:?}").as_bytes()]);
     Arc::new(Contribution { manifest, parts: tally.parts(noise.0) })
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use tamsin_learn::{DEFAULT_LEARNER, Learner, default_recipe};
+use tamsin_learn::{DEFAULT_LEARNER, Learner, default_spec};
 use tamsin_records::{Labels, Row, read_file};
 
 use self::attack::Scene;
@@ -65,11 +65,11 @@ fn main() -> Result<()> {
 
 /// The default learner, but for its noise.
 fn learner(noise: f64) -> Result<Arc<dyn Learner>> {
-    let mut recipe = default_recipe(DEFAULT_LEARNER, 0)?;
-    let mut settings: toml::Table = recipe.settings.parse()?;
+    let mut spec = default_spec(DEFAULT_LEARNER, 0)?;
+    let mut settings: toml::Table = spec.settings.parse()?;
     settings.insert("noise".into(), noise.into());
-    recipe.settings = settings.to_string();
-    Ok(tamsin_learn::learner(&recipe)?)
+    spec.settings = settings.to_string();
+    Ok(tamsin_learn::learner(&spec)?)
 }
 
 /// Patients with one record or a whole stay, never septic or ending septic.
@@ -109,7 +109,7 @@ mod tests {
 
         let [hub, hospital] = attack(learner(0.0).unwrap()).unwrap();
         assert!(hub.picked == 1.0 && hub.rebuilt > 0.8 && hospital.picked > 0.5, "{hub:?} {hospital:?}");
-        let shipped = tamsin_learn::learner(&default_recipe(DEFAULT_LEARNER, 0).unwrap()).unwrap();
+        let shipped = tamsin_learn::learner(&default_spec(DEFAULT_LEARNER, 0).unwrap()).unwrap();
         for success in attack(shipped).unwrap() {
             assert!(success.picked < 0.5 && success.rebuilt < 0.4, "{success:?}");
         }

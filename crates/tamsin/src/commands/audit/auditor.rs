@@ -11,10 +11,10 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tamsin_client::{Client, retry};
-use tamsin_lineage::{Course, Inspection, Placement, Retrained};
 use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
-use tamsin_protocol::{Contribution, Digest, Layout, Token};
+use tamsin_protocol::{Contribution, Digest, Layout, Pseudonym};
+use tamsin_unlearn::{Inspection, Placement, Retrained, TrainingPlan};
 
 use crate::exit::Exit;
 use crate::target::PATIENCE;
@@ -26,7 +26,7 @@ const READING_ROWS: u64 = 5_000_000;
 pub enum Choice {
     All,
     Sample(usize),
-    Erasure { id: Token, retired: BTreeSet<Digest> },
+    Erasure { id: Pseudonym, retired: BTreeSet<Digest> },
 }
 
 impl Choice {
@@ -64,10 +64,10 @@ pub struct Auditor<'a> {
 impl Auditor<'_> {
     pub async fn audit(&self) -> Result<Report> {
         let Statement { extract, annex, layout, .. } = self.challenge(false).await?;
-        let learner = tamsin_worker::learner(&annex.recipe, Some(&self.config.folder))?;
-        let course = Course { recipe: annex.recipe, learner, layout };
+        let learner = tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?;
+        let plan = TrainingPlan { spec: annex.spec, learner, layout };
         let (scope, mut pending) = self.choice.shards(layout)?;
-        let rows_held = extract.extract.seat.map_or(0, |(_, manifest)| manifest.rows_held);
+        let rows_held = extract.extract.slot.map_or(0, |(_, manifest)| manifest.rows_held);
         let shard_rows = rows_held.div_ceil(layout.shards.into());
         let at_once = (READING_ROWS / shard_rows.max(1)).max(1) as usize;
         let progress = crate::progress::bar("records retrained", Some(0));
@@ -78,7 +78,7 @@ impl Auditor<'_> {
             let shards: Vec<u32> = pending.drain(..at_once.min(pending.len())).collect();
             let is_last_try = Instant::now() >= deadline;
             progress.inc_length(shard_rows * shards.len() as u64);
-            let (mut reading, at_rest) = self.read(&course, &shards, &progress).await?;
+            let (mut reading, at_rest) = self.read(&plan, &shards, &progress).await?;
             if !at_rest {
                 let mut replays = std::mem::take(&mut reading.replays);
                 replays.retain(|replay| reading.agrees(replay) && reading.files.faults().is_empty());
@@ -121,18 +121,22 @@ impl Auditor<'_> {
     }
 
     /// Also says whether the site was at rest.
-    async fn read(&self, course: &Course, shards: &[u32], progress: &ProgressBar) -> Result<(Reading, bool)> {
+    async fn read(
+        &self,
+        plan: &TrainingPlan,
+        shards: &[u32],
+        progress: &ProgressBar,
+    ) -> Result<(Reading, bool)> {
         let before = self.challenge(true).await?;
-        let inspection =
-            Inspection::read(&tamsin_site::workshop_settings(self.config), course.clone(), shards);
+        let inspection = Inspection::read(&tamsin_site::engine_settings(self.config), plan.clone(), shards);
         let (after, inspection) = (self.challenge(false).await?, inspection?);
         ensure!(
-            (&before.annex.recipe, before.layout) == (&course.recipe, course.layout),
+            (&before.annex.spec, before.layout) == (&plan.spec, plan.layout),
             Exit::TryAgain("the site changed its learner or layout during the audit".into())
         );
         let (extract, unchanged) = (&before.extract.extract, before.annex == after.annex);
         let at_rest =
-            before.settled && after.settled && unchanged && extract.seat == after.extract.extract.seat;
+            before.settled && after.settled && unchanged && extract.slot == after.extract.extract.slot;
 
         let retrain = |&shard: &u32| inspection.retrain(shard, |rows| progress.inc(rows));
         let mut retrained: Vec<Retrained> = shards.par_iter().map(retrain).collect::<Result<_, _>>()?;
@@ -144,8 +148,8 @@ impl Auditor<'_> {
         };
         let replays = retrained.iter().filter_map(replay).collect();
 
-        let sees_all = at_rest && shards.len() == course.layout.shards as usize;
-        let contribution = match &extract.seat {
+        let sees_all = at_rest && shards.len() == plan.layout.shards as usize;
+        let contribution = match &extract.slot {
             Some((_, manifest)) if sees_all => Some(
                 Contribution { manifest: manifest.clone(), parts: inspection.parts(&retrained)? }
                     .name(extract.site),
@@ -162,13 +166,14 @@ impl Auditor<'_> {
             }
             _ => None,
         };
-        let count =
-            |test: &dyn Fn(&Token) -> bool| inspection.tokens.iter().filter(|token| test(token)).count();
+        let count = |test: &dyn Fn(&Pseudonym) -> bool| {
+            inspection.pseudonyms.iter().filter(|pseudonym| test(pseudonym)).count()
+        };
         let files = Files {
-            patients: inspection.tokens.len(),
+            patients: inspection.pseudonyms.len(),
             // Attesting follows the purge and enrolling precedes the write, so each is asked on its safe side.
-            erased_patients: count(&|token| before.annex.is_erased(token)),
-            unlisted_patients: count(&|token| !after.annex.is_listed(token)),
+            erased_patients: count(&|pseudonym| before.annex.is_erased(pseudonym)),
+            unlisted_patients: count(&|pseudonym| !after.annex.is_listed(pseudonym)),
             stray_bytes: inspection.stray_bytes as usize,
             stray_checkpoints,
         };

@@ -10,7 +10,7 @@ use indicatif::HumanCount;
 use tamsin_client::retry;
 use tamsin_client::shapes::State;
 use tamsin_launcher::{LocalFederation, PATIENCE, complete, erase, load, load_population};
-use tamsin_protocol::{Digest, Token};
+use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{PatientId, Stay};
 use tamsin_synth::Population;
 
@@ -89,13 +89,13 @@ impl Story<'_> {
         Ok(())
     }
 
-    async fn erase_one(&self) -> Result<Token> {
+    async fn erase_one(&self) -> Result<Pseudonym> {
         chapter("3. A patient asks to be erased");
         let (patient, holders) = self.traveller(|holders| holders.len() == 3 && holders[0] != 0)?;
         let names: Vec<_> = holders.iter().map(|&at| self.cluster.sites()[at].name()).collect();
         println!("   They were seen at {}, and ask at site-1, which never saw them.", names.join(", "));
         let started = Instant::now();
-        let mut id = Token::default();
+        let mut id = Pseudonym::default();
         for (state, meaning) in [
             (State::Accepted, "the request now survives any crash"),
             (State::Fenced, "no prediction anywhere owes them anything"),
@@ -116,7 +116,7 @@ impl Story<'_> {
         Ok(id)
     }
 
-    async fn verify(&self, id: Token) -> Result<()> {
+    async fn verify(&self, id: Pseudonym) -> Result<()> {
         chapter("4. Anyone can check the certificate, offline: tamsin verify");
         let (file, trust) =
             (self.cluster.scratch().join("certificate.json"), self.cluster.dir().join("trust.json"));
@@ -173,7 +173,7 @@ impl Story<'_> {
         Ok((self.population.id(patient), holders))
     }
 
-    async fn reach(&self, patient: &PatientId, state: State) -> Result<Token> {
+    async fn reach(&self, patient: &PatientId, state: State) -> Result<Pseudonym> {
         let receipts =
             retry(PATIENCE, || self.cluster.site(1).erase(slice::from_ref(patient), state)).await?;
         let receipt = receipts.first().filter(|receipt| receipt.state >= state);

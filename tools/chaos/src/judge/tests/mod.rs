@@ -95,7 +95,7 @@ fn honest() -> Vec<Value> {
         call(1, 68, json!({"placements": [[patient()], {"ok": [false]}]})),
         status(68, 9, false),
         certified(&[1], 1),
-        damaged("token.key", Some("site-1/token.key is not this federation's")),
+        damaged("pseudonym.key", Some("site-1/pseudonym.key is not this federation's")),
         json!({"healed": 100}),
         lookup(101, Some("complete")),
         predict(1, 102, 2, 0.2),
@@ -103,9 +103,9 @@ fn honest() -> Vec<Value> {
         json!({"twin": [{"version": digest(2), "risks": [0.5, 0.2]}]}),
     ];
     for name in [1, 2, 3].map(digest) {
-        let seats = json!({"sites": [{"site": "site-1", "contribution": name}]});
+        let slots = json!({"sites": [{"site": "site-1", "contribution": name}]});
         let shards = json!({"shards": [{"shard": 0, "slices": 2, "checkpoint": name}]});
-        events.push(call(2, 110, json!({"version": [name, {"ok": seats}]})));
+        events.push(call(2, 110, json!({"version": [name, {"ok": slots}]})));
         events.push(call(1, 110, json!({"contribution": [name, {"ok": shards}]})));
     }
     events

@@ -109,7 +109,7 @@ fn a_removed_hospital_that_serves_or_is_served_from() {
     check(&last_answer, &[removal(2), load(80, json!("resend"), [0, 5, 0])], &[Promise::InForce]);
     let accepted = json!({"erase": [[patient()], "accepted", {"ok": [{"id": ID, "state": "complete"}]}]});
     check(&last_answer, &[removal(2), call(2, 80, accepted)], &[Promise::InForce]);
-    // Every version has a seat for site 1.
+    // Every version has a slot for site 1.
     check(&[predict(1, 102, 2, 0.2)], &[removal(1)], &[Promise::InForce]);
 }
 

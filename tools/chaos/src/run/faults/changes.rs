@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tamsin_client::retry;
-use tamsin_client::shapes::{Course, State};
+use tamsin_client::shapes::{State, TrainingPlan};
 use tokio::time::timeout;
 
 use super::Operator;
@@ -62,11 +62,11 @@ impl Operator<'_> {
                 cluster.operate(&format!("remove {} {} --yes", home.name(), name(site))).await?;
             }
             Change::Propose => {
-                let serving = retry(patience, || home.model()).await?.serving.course;
-                let course = Course { seed: self.dice.bits() >> 32, ..serving };
-                let candidate = retry(patience, || home.propose(&course)).await?.candidate;
-                models.candidate = Some(candidate.context("the proposal left no candidate")?.recipe);
-                self.candidate_seed = Some(course.seed);
+                let serving = retry(patience, || home.model()).await?.serving.plan;
+                let plan = TrainingPlan { seed: self.dice.bits() >> 32, ..serving };
+                let candidate = retry(patience, || home.propose(&plan)).await?.candidate;
+                models.candidate = Some(candidate.context("the proposal left no candidate")?.spec);
+                self.candidate_seed = Some(plan.seed);
             }
             Change::Switch => {
                 cluster.operate(&format!("model switch {} --wait", home.name())).await?;

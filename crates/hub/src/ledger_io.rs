@@ -1,0 +1,111 @@
+//! Reads and writes the ledger, trying again until there is an outcome or an error that time will not cure.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tamsin_ledger::{Error, Ledger, Outcome};
+use tamsin_protocol::hub::Write;
+use tamsin_protocol::{Entry, LogIndex, State};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::driver::Input;
+use crate::snapshots::Snapshot;
+
+/// How often a follower reads.
+const POLL: Duration = Duration::from_millis(50);
+const RETRY: Duration = Duration::from_millis(50);
+const STAMP_EVERY: Duration = Duration::from_secs(5);
+/// A ledger that keeps failing is logged once in this many tries.
+const TRIES_PER_WARNING: u32 = 100;
+
+/// The state in the hub's snapshot, if the ledger has the very entries that it was made from.
+pub(crate) async fn restore(ledger: Arc<dyn Ledger>, path: PathBuf) -> Result<Option<State>, crate::Error> {
+    let loaded = spawn_blocking(move || Snapshot::load(&path)).await.expect("a panic ends the process");
+    let Some(Snapshot { state, fingerprint }) = loaded else { return Ok(None) };
+    let log_index = state.last_index();
+    let agrees = persist(|| ledger.read(log_index + 1)).await?.length >= log_index
+        && ledger.fingerprint(log_index).is_ok_and(|found| found == fingerprint);
+    if agrees {
+        tracing::info!(log_index, "starting from this hub's snapshot");
+    } else {
+        tracing::warn!(log_index, "passing over this hub's snapshot, which the ledger does not agree with");
+    }
+    Ok(agrees.then_some(state))
+}
+
+pub(crate) async fn read(
+    ledger: Arc<dyn Ledger>,
+    from: LogIndex,
+    caught_up: bool,
+) -> Result<Input, crate::Error> {
+    if caught_up {
+        sleep(POLL).await;
+    }
+    let page = persist(|| ledger.read(from)).await?;
+    let entries = page.entries.iter().map(|bytes| Entry::from_bytes(bytes)).collect::<Result<_, _>>()?;
+    Ok(Input::Read { entries, length: page.length, heartbeat: page.heartbeat })
+}
+
+pub(crate) async fn write(ledger: Arc<dyn Ledger>, write: Write) -> Result<Input, crate::Error> {
+    let outcome = match write {
+        Write::Touch(length) => persist(|| ledger.touch(length)).await,
+        Write::Append(log_index, entry) => {
+            let bytes = Bytes::from(entry.to_bytes());
+            persist(|| ledger.append(log_index, bytes.clone())).await
+        }
+    };
+    Ok(match outcome? {
+        Outcome::Written => Input::Written,
+        Outcome::Overtaken => Input::Overtaken,
+    })
+}
+
+/// Keeps `data_dir` distinguishable from every backup of it but those of the last moments.
+pub(crate) async fn keep_stamping(data_dir: PathBuf) {
+    loop {
+        let dir = data_dir.clone();
+        if let Ok(Err(error)) = spawn_blocking(move || tamsin_ledger::stamp_as_current(&dir)).await {
+            tracing::debug!(%error, "cannot stamp this hub's folder");
+        }
+        sleep(STAMP_EVERY).await;
+    }
+}
+
+async fn persist<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> F) -> Result<T, Error> {
+    let mut tries = 0;
+    loop {
+        tries += 1;
+        match attempt().await {
+            Ok(outcome) => return Ok(outcome),
+            Err(error) if !error.is_transient() => return Err(error),
+            Err(error) if tries % TRIES_PER_WARNING == 0 => {
+                tracing::warn!(%error, "the ledger is not answering")
+            }
+            Err(error) => tracing::debug!(%error, "the ledger did not answer"),
+        }
+        sleep(RETRY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_ledger::{Backend, ENTRY_BYTES_MAX, Settings};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_entry_that_is_too_large_is_not_tried_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = Settings { dir: dir.path().into(), backend: Backend::Embedded };
+        let ledger = tamsin_ledger::open(settings).await.unwrap();
+        let (entry, tries) = (Bytes::from(vec![0; ENTRY_BYTES_MAX + 1]), std::cell::Cell::new(0));
+        let attempt = || {
+            assert_eq!(tries.replace(1), 0, "it was tried again");
+            ledger.append(1, entry.clone())
+        };
+        assert!(matches!(persist(attempt).await, Err(Error::TooLarge { .. })));
+    }
+}

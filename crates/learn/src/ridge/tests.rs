@@ -1,0 +1,282 @@
+//! That `ridge` gives the same bits by every route, and refuses what training could not have made.
+
+use proptest::prelude::*;
+use tamsin_protocol::Manifest;
+
+use super::*;
+use crate::features::DEFAULT_FEATURES;
+use crate::fixtures::{FEATURES, absurd_stay, stay};
+use crate::metrics;
+
+const SETTINGS: &str = r#"
+    septic_weight = 3
+    ridge = 10
+    noise = 0.1
+    bend = [{ inputs = ["Temp.last"], own_unit = true, knots = [34, 35, 37, 39], height = 1 }]
+    factor.pulse = { of = ["HR.last", "HR.rise"], span = [-2, 2], onto = [-2, 2] }
+    factor.warmth = { of = ["Temp.last"], span = [-3, 3], onto = [-2, 2] }"#;
+
+fn spec(features: &str, settings: &str) -> ModelSpec {
+    ModelSpec { learner: "ridge".into(), seed: 0, features: features.into(), settings: settings.into() }
+}
+
+fn small() -> Ridge {
+    Ridge::new(&spec(FEATURES, SETTINGS)).unwrap()
+}
+
+fn shipped() -> Ridge {
+    Ridge::new(&spec(DEFAULT_FEATURES, DEFAULT_SETTINGS)).unwrap()
+}
+
+fn stays(seeds: impl IntoIterator<Item = u8>) -> Vec<Vec<Row>> {
+    seeds.into_iter().map(stay).collect()
+}
+
+fn borrowed(stays: &[Vec<Row>]) -> Vec<&[Row]> {
+    stays.iter().map(Vec::as_slice).collect()
+}
+
+fn trained(learner: &Ridge, stays: &[Vec<Row>]) -> Vec<u8> {
+    learner.train(learner.start([0; 32]).unwrap(), &borrowed(stays), [0; 32]).unwrap()
+}
+
+fn contribution(rows: u64, parts: Vec<Part>) -> Contribution {
+    let manifest = Manifest { spec: Digest::default(), shards: vec![], rows_serving: rows, rows_held: rows };
+    Contribution { manifest, parts }
+}
+
+/// The checked contribution of a site that holds `stays`.
+fn site(learner: &Ridge, stays: &[Vec<Row>]) -> Arc<Contribution> {
+    let checkpoint = trained(learner, stays);
+    let mut tally = learner.tally();
+    tally.insert(0, &checkpoint).unwrap();
+    let rows = stays.iter().map(|stay| stay.len() as u64).sum();
+    let contribution = contribution(rows, tally.parts(blake3::hash(&checkpoint).into()));
+    learner.check(&contribution).unwrap();
+    Arc::new(contribution)
+}
+
+fn merged(learner: &Ridge, sites: &[Arc<Contribution>]) -> Arc<dyn Model> {
+    learner.model(&learner.merger().merge(sites).unwrap()).unwrap()
+}
+
+/// Short digests of a checkpoint, a contribution, a model and its risks.
+fn digests(learner: &Ridge) -> [String; 4] {
+    let stays = stays(1..9);
+    let sites = [site(learner, &stays), site(learner, &stays[5..])];
+    let model = learner.merger().merge(&sites).unwrap();
+    let risks = learner.model(&model).unwrap().risks(&stay(0));
+    let risks: Vec<u8> = risks.into_iter().flat_map(f64::to_le_bytes).collect();
+    [&trained(learner, &stays)[..], sites[0].parts[0].bytes(), model[0].bytes(), &risks]
+        .map(|bytes| format!("{:?}", Digest::of("golden", &[bytes])))
+}
+
+#[test]
+fn golden_digests_pin_the_arithmetic() {
+    let golden =
+        [["3c12301f", "a5b65a25", "0d2768e8", "de9a3d0a"], ["84d1f1e0", "0406e099", "953b982b", "4ab847d4"]];
+    assert_eq!(
+        [digests(&small()), digests(&shipped())],
+        golden,
+        "if the code changed, change the identity too"
+    );
+}
+
+#[test]
+fn every_instruction_set_gives_the_same_bits() {
+    let others = [
+        Some(Arch::Scalar),
+        #[cfg(target_arch = "x86_64")]
+        pulp::x86::V3::try_new().map(Arch::V3),
+    ];
+    for arch in others.into_iter().flatten() {
+        let mut learner = shipped();
+        Arc::get_mut(&mut learner.form).unwrap().arch = arch;
+        assert_eq!(digests(&learner), digests(&shipped()), "{arch:?}");
+    }
+}
+
+#[test]
+fn every_kernel_sums_exactly_at_the_largest_values() {
+    let (side, weight, hours) = (75, -255, 1501);
+    let value = |hour: usize, column: usize| [127, -127, ((hour + column) % 128) as i64][column % 3];
+    for kernel in Kernel::available() {
+        let mut cells = vec![[0; 8]; triangle::cells(side)];
+        let mut batch = Batch::new(kernel, side, weight);
+        for hour in 0..hours {
+            batch.push(&(0..side).map(|column| value(hour, column) as f32).collect::<Vec<_>>(), &mut cells);
+        }
+        batch.flush(&mut cells);
+        for row in 0..side {
+            for (column, cell) in cells[triangle::row(row)].iter().enumerate() {
+                let sum: i64 = (0..hours).map(|hour| value(hour, row) * value(hour, column)).sum();
+                assert_eq!(i64::from_le_bytes(*cell), sum * i64::from(weight), "{kernel:?}");
+            }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn updating_equals_training_from_nothing(kept: Vec<u8>, erased: Vec<u8>, added: Vec<u8>, slices in 1..5_usize) {
+        let learner = small();
+        let [kept, erased, added] = [kept, erased, added].map(|seeds| stays(seeds.into_iter().take(12)));
+        let held = [borrowed(&erased), borrowed(&kept)].concat();
+        let train = |checkpoint, slice| learner.train(checkpoint, slice, [1; 32]).unwrap();
+        let before = held.chunks(held.len() / slices + 1).fold(learner.start([1; 32]).unwrap(), train);
+        let updated = learner.update(before, &borrowed(&erased), &borrowed(&added)).unwrap();
+        prop_assert_eq!(updated, trained(&learner, &[added, kept].concat()));
+    }
+
+    #[test]
+    fn whatever_passes_the_check_merges_to_a_probability(damage: Vec<(prop::sample::Index, u8)>) {
+        let learner = small();
+        let sound = site(&learner, &stays(0..4));
+        let mut bytes = sound.parts[0].bytes().to_vec();
+        damage.iter().take(2).for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
+        let damaged = contribution(200, vec![Part::new(bytes)]);
+        if learner.check(&damaged).is_ok() {
+            prop_assert!((0.0..1.0).contains(&merged(&learner, &[sound, Arc::new(damaged)]).risk(&stay(9))));
+        }
+    }
+}
+
+#[test]
+fn a_contribution_owes_nothing_to_the_layout_or_to_a_removed_shard() {
+    let (learner, stays) = (small(), stays(0..6));
+    let (mut whole, mut sharded) = (learner.tally(), learner.tally());
+    whole.insert(0, &trained(&learner, &stays[..4])).unwrap();
+    for (shard, stays) in (0..).zip(stays.chunks(2)) {
+        sharded.insert(shard, &trained(&learner, stays)).unwrap();
+    }
+    assert_ne!(sharded.parts([1; 32]), whole.parts([1; 32]));
+    sharded.remove(2, &trained(&learner, &stays[4..])).unwrap();
+    assert_eq!(sharded.parts([1; 32]), whole.parts([1; 32]));
+    assert_ne!(whole.parts([2; 32]), whole.parts([1; 32]));
+}
+
+#[test]
+fn a_merge_owes_nothing_to_earlier_merges() {
+    let learner = small();
+    let sites = [1, 2, 3].map(|seed| site(&learner, &[stay(seed)]));
+    let mut merger = learner.merger();
+    for chosen in [&[0, 1][..], &[0, 2], &[2, 2, 1], &[2], &[], &[0, 1, 2]] {
+        let sites: Vec<_> = chosen.iter().map(|site| sites[*site].clone()).collect();
+        assert_eq!(merger.merge(&sites).unwrap(), learner.merger().merge(&sites).unwrap());
+    }
+}
+
+#[test]
+fn small_sites_learn_a_bent_signal_as_well_as_the_pool() {
+    let (learner, all, unseen) = (small(), stays(0..60), stays(100..140));
+    let sites: Vec<_> = all.chunks(2).map(|stays| site(&learner, stays)).collect();
+    for model in [merged(&learner, &sites), pooled(&spec(FEATURES, SETTINGS), &borrowed(&all)).unwrap()] {
+        let risks: Vec<f64> = unseen.iter().flat_map(|stay| model.risks(stay)).collect();
+        let labels = || unseen.iter().flatten().map(|row| row.label == Some(true));
+        assert!(metrics::areas(risks.iter().copied().zip(labels())).unwrap().auroc > 0.99);
+        let predicted_over_observed =
+            risks.iter().sum::<f64>() / labels().filter(|septic| *septic).count() as f64;
+        assert!((0.85..1.15).contains(&predicted_over_observed), "{predicted_over_observed}");
+    }
+}
+
+#[test]
+fn a_batch_has_the_bits_of_single_predictions() {
+    let (learner, unseen) = (shipped(), stay(9));
+    let model = merged(&learner, &[site(&learner, &stays(0..3))]);
+    let singly = (1..=unseen.len()).map(|hours| model.risk(&unseen[..hours]));
+    assert!(singly.eq(model.risks(&unseen)));
+}
+
+#[test]
+fn the_first_driver_is_the_abnormal_measurement() {
+    let learner = small();
+    let model = merged(&learner, &[site(&learner, &stays(0..30))]);
+    let mut feverish = stay(99);
+    feverish[49].values[2] = 40.0;
+    let drivers = model.drivers(&feverish);
+    assert_eq!(drivers.iter().map(|driver| &driver.measurement).collect::<Vec<_>>(), ["Temp", "HR"]);
+    assert!(drivers[0].effect > 2.0);
+}
+
+#[test]
+fn any_federation_gives_a_probability() {
+    let learner = shipped();
+    let labelled = |label| stay(1).into_iter().map(|row| Row { label: Some(label), ..row }).collect();
+    let holdings = [
+        vec![],
+        vec![stay(1)[..1].to_vec()],
+        vec![labelled(true)],
+        vec![labelled(false)],
+        vec![absurd_stay()],
+    ];
+    let federations = holdings.iter().map(|stays| vec![site(&learner, stays)]);
+    for sites in federations.chain([vec![]]) {
+        let model = merged(&learner, &sites);
+        let risks = [model.risks(&stay(2)), model.risks(&absurd_stay())].concat();
+        assert!(risks.iter().all(|risk| *risk > 0.0 && *risk < 1.0));
+    }
+}
+
+#[test]
+fn half_a_billion_records_do_not_overflow() {
+    let learner = shipped();
+    let mut checkpoint = trained(&learner, &[stay(1)]);
+    let times = 10_000_000;
+    for cell in &mut checkpoint.as_chunks_mut().0[1..] {
+        *cell = (i64::from_le_bytes(*cell) * times).to_le_bytes();
+    }
+    let mut tally = learner.tally();
+    tally.insert(0, &checkpoint).unwrap();
+    let huge = contribution(50 * times as u64, tally.parts([0; 32]));
+    learner.check(&huge).unwrap();
+    let risks = merged(&learner, &[Arc::new(huge)]).risks(&stay(1));
+    let labels = stay(1).into_iter().map(|row| row.label == Some(true));
+    assert!(metrics::areas(risks.into_iter().zip(labels)).unwrap().auroc > 0.9);
+}
+
+#[test]
+fn a_contribution_that_no_records_could_make_is_refused() {
+    let learner = small();
+    let sound = site(&learner, &stays(0..4)).parts[0].bytes().to_vec();
+    let patched = |at: usize, patch: &[u8]| [&sound[..at], patch, &sound[at + patch.len()..]].concat();
+    let cell = |index: usize, value: i16| patched(17 + 2 * index, &value.to_le_bytes());
+    for (bytes, complaint) in [
+        (patched(6, b"02"), "format is unknown"),
+        (sound[..sound.len() - 1].to_vec(), "its size"),
+        (patched(8, &[201]), "not its manifest's"),
+        (patched(15, &[1]), "absurdly large"),
+        (patched(16, &[30]), "total weight"),
+        ([&sound[..16], &[30], &vec![0; sound.len() - 17]].concat(), "absurdly large"),
+        (patched(16, &[255]), "absurdly large"),
+        (cell(0, 1), "total weight"),
+        (cell(triangle::diagonal(3), -1000), "sum of squares"),
+        (cell(1, i16::MIN), "sum of products"),
+    ] {
+        let error = learner.check(&contribution(200, vec![Part::new(bytes)])).unwrap_err();
+        assert!(error.to_string().contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn foreign_checkpoints_and_models_are_refused() {
+    let learner = small();
+    assert!(learner.train(trained(&shipped(), &[]), &[], [0; 32]).is_err());
+    assert!(learner.update(trained(&learner, &[]), &[&stay(1)], &[]).is_err());
+    let mut fit = Fit::read(&learner.form, &learner.merger().merge(&[]).unwrap()).unwrap();
+    assert!(shipped().model(&[fit.write()]).is_err());
+    fit.weights[1] = f64::NAN;
+    assert!(learner.model(&[fit.write()]).is_err());
+}
+
+#[test]
+fn mistakes_in_the_settings_are_named() {
+    for (right, wrong, complaint) in [
+        ("ridge = 10", "ridge = nan", "`ridge` must be"),
+        ("HR.rise", "HR.fall", "no input \"HR.fall\""),
+        ("35, 37", "37, 35", "not a rising span"),
+    ] {
+        let error = Ridge::new(&spec(FEATURES, &SETTINGS.replace(right, wrong))).err().unwrap();
+        assert!(error.to_string().contains(complaint), "{error}");
+    }
+}

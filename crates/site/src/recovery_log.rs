@@ -1,0 +1,307 @@
+//! The site's own memory of the ledger: its newest head and configuration, and notes of the erasure requests
+//! that it has seen and the patients whom it has enrolled.
+//!
+//! The head exposes a ledger that was rolled back; the rest is what such a ledger is recovered
+//! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record hit.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::site::{Memory, Note};
+use tamsin_protocol::{Receipt, SignedHead, encoded_bytes};
+
+use crate::StartError;
+
+/// The first byte of every record.
+const FORMAT: u8 = 2;
+pub(crate) const CONFIGURATION: &str = "configuration";
+pub(crate) const LOSSES: &str = "losses";
+const CHECKSUM_BYTES: usize = 8;
+const NOTE_BYTES: usize = 48;
+/// Notes that nobody waits for are synced once there are this many bytes of them.
+const UNSYNCED_BYTES_MAX: usize = 64 << 10;
+/// A block each, so that a torn write of one slot cannot touch another.
+const SLOT_BYTES: usize = 4_096;
+/// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
+const LAZY_SLOT: u64 = 2;
+/// Room that is set aside for requests, so that a full disk refuses none: a month's worth at 2,000 a day.
+const RESERVE_BYTES: u64 = 60_000 * NOTE_BYTES as u64;
+
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    sequence: u64,
+    head: SignedHead,
+    /// The bytes of notes that were not durable yet. The head counts only if they turned out to be.
+    unsynced: Range<u64>,
+}
+
+pub(crate) struct RecoveryLog {
+    heads: File,
+    notes: File,
+    notes_path: PathBuf,
+    /// How much of the file is durable.
+    notes_end: u64,
+    /// The records after that. A failed sync may drop them from the cache, so they are then written again.
+    unsynced: Vec<u8>,
+    /// How much of `unsynced` has been written.
+    written_bytes: usize,
+    /// Counts heads written. Sizes cannot order them, because a recovery makes the ledger shorter.
+    sequence: u64,
+    durable_slot: u64,
+}
+
+impl RecoveryLog {
+    pub(crate) fn open(data_dir: &Path) -> Result<(Self, Memory), StartError> {
+        let dir = data_dir.join("recovery_log");
+        Self::open_in(&dir).map_err(|error| StartError::RecoveryLog(dir, error))
+    }
+
+    fn open_in(dir: &Path) -> io::Result<(Self, Memory)> {
+        fs::create_dir_all(dir)?;
+        let open =
+            |path: &Path| File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let (heads_path, notes_path) = (dir.join("heads"), dir.join("notes"));
+        let (heads, notes) = (open(&heads_path)?, open(&notes_path)?);
+        // What an earlier run wrote and did not sync is about to be relied on.
+        heads.sync_all()?;
+        notes.sync_all()?;
+        dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())?;
+
+        let slots: Vec<Option<Slot>> =
+            fs::read(&heads_path)?.chunks(SLOT_BYTES).map(decode).collect::<io::Result<_>>()?;
+        let sequence_in = |slot: usize| Some(slots.get(slot)?.as_ref()?.sequence);
+        let is_intact = |offset| {
+            let mut record = [0; NOTE_BYTES];
+            notes.read_exact_at(&mut record, offset).is_ok() && matches!(decode::<Note>(&record), Ok(Some(_)))
+        };
+        let whole =
+            slots.iter().flatten().filter(|slot| slot.unsynced.clone().step_by(NOTE_BYTES).all(is_intact));
+        let head = whole.max_by_key(|slot| slot.sequence).map(|slot| slot.head);
+        let recovery_log = Self {
+            notes_end: notes.metadata()?.len().next_multiple_of(NOTE_BYTES as u64),
+            unsynced: Vec::new(),
+            written_bytes: 0,
+            sequence: (0..slots.len()).filter_map(sequence_in).max().unwrap_or(0),
+            durable_slot: u64::from(sequence_in(1) > sequence_in(0)),
+            heads,
+            notes,
+            notes_path,
+        };
+        let roster = recovery_log
+            .notes()?
+            .filter_map(|note| if let Note::Enrolled(pseudonym) = note { Some(pseudonym) } else { None });
+        let memory = Memory {
+            head,
+            configuration: read_whole(dir, CONFIGURATION)?,
+            losses: read_whole(dir, LOSSES)?.unwrap_or_default(),
+            roster: roster.collect(),
+        };
+        recovery_log.top_up_reserve();
+        Ok((recovery_log, memory))
+    }
+
+    fn top_up_reserve(&self) {
+        let heads_bytes = (LAZY_SLOT + 1) * SLOT_BYTES as u64;
+        for (file, start, bytes) in
+            [(&self.heads, 0, heads_bytes), (&self.notes, self.notes_end, RESERVE_BYTES)]
+        {
+            // This fails on a disk that is full already, and on file systems that set no room aside.
+            _ = fallocate(file, FallocateFlags::KEEP_SIZE, start, bytes);
+        }
+    }
+
+    /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests after the
+    /// saved head, so no head is written until those of every earlier call are, even of one that failed.
+    pub(crate) fn save(&mut self, head: SignedHead, notes: &[Note], durable: bool) -> io::Result<()> {
+        self.unsynced.extend(notes.iter().flat_map(|note| encode(note, NOTE_BYTES)));
+        let start = std::mem::take(&mut self.written_bytes);
+        self.notes.write_all_at(&self.unsynced[start..], self.notes_end + start as u64)?;
+        if self.unsynced.len() > if durable { 0 } else { UNSYNCED_BYTES_MAX } {
+            self.notes.sync_data()?;
+            self.notes_end += std::mem::take(&mut self.unsynced).len() as u64;
+            self.top_up_reserve();
+        }
+        self.written_bytes = self.unsynced.len();
+        self.sequence += 1;
+        let slot = if durable { 1 - self.durable_slot } else { LAZY_SLOT };
+        let unsynced = self.notes_end..self.notes_end + self.unsynced.len() as u64;
+        let record = encode(&Slot { sequence: self.sequence, head, unsynced }, SLOT_BYTES);
+        self.heads.write_all_at(&record, slot * SLOT_BYTES as u64)?;
+        if durable {
+            self.heads.sync_data()?;
+            self.durable_slot = slot;
+        }
+        Ok(())
+    }
+
+    /// Every intact request that was handed to [`Self::save`], even if that failed.
+    pub(crate) fn requests(&self) -> io::Result<Vec<Receipt>> {
+        let request = |note| if let Note::ErasureRequest(request) = note { Some(request) } else { None };
+        Ok(self.notes()?.filter_map(request).collect())
+    }
+
+    fn notes(&self) -> io::Result<impl Iterator<Item = Note> + use<>> {
+        let mut bytes = fs::read(&self.notes_path)?;
+        bytes.resize(self.notes_end as usize, 0);
+        bytes.extend(&self.unsynced);
+        let notes = bytes.chunks(NOTE_BYTES).filter_map(|record| decode(record).transpose());
+        Ok(notes.collect::<io::Result<Vec<Note>>>()?.into_iter())
+    }
+}
+
+/// What was last written under this name, if it is intact.
+fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<T>> {
+    match fs::read(dir.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        record => decode(&record?),
+    }
+}
+
+/// Durably replaces [`CONFIGURATION`] or [`LOSSES`].
+pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let path = data_dir.join("recovery_log").join(name);
+    let mut draft = File::create(path.with_extension("new"))?;
+    draft.write_all(&encode(value, encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES))?;
+    draft.sync_all()?;
+    fs::rename(path.with_extension("new"), &path)?;
+    File::open(path.with_file_name(""))?.sync_all()
+}
+
+fn encode(value: &impl Serialize, record_bytes: usize) -> Vec<u8> {
+    let mut record = vec![0; record_bytes];
+    let (body, checksum) = record.split_at_mut(record_bytes - CHECKSUM_BYTES);
+    postcard::to_slice(&(FORMAT, value), body).expect("a record has room for the largest value");
+    checksum.copy_from_slice(&blake3::hash(body).as_bytes()[..CHECKSUM_BYTES]);
+    record
+}
+
+/// Nothing for a record that is torn or damaged; an error for an intact one that cannot be understood.
+fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
+    let intact = record
+        .split_last_chunk::<CHECKSUM_BYTES>()
+        .filter(|(body, checksum)| blake3::hash(body).as_bytes().starts_with(*checksum));
+    match intact {
+        None => Ok(None),
+        Some(([FORMAT, rest @ ..], _)) => postcard::from_bytes(rest).map(Some).map_err(io::Error::other),
+        Some(_) => Err(io::Error::other(format!("it is not in format {FORMAT}; a newer release wrote it"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use tamsin_protocol::{ErasureRequest, Pseudonym, ReceiptKey};
+    use tamsin_transparency::{Hash, Head};
+
+    use super::*;
+
+    fn head(size: u64) -> SignedHead {
+        let signature = ed25519_dalek::Signature::from_bytes(&[7; 64]);
+        SignedHead { head: Head { size, root: Hash([1; 32]), ..Head::default() }, signature }
+    }
+
+    fn request(number: u8) -> Note {
+        Note::ErasureRequest(
+            ReceiptKey([0; 32])
+                .issue(ErasureRequest { pseudonym: Pseudonym([number; 16]), accepted_ms: u64::MAX }),
+        )
+    }
+
+    fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {
+        Ok(RecoveryLog::open(data_dir).unwrap().0.requests()?.into_iter().map(Note::ErasureRequest).collect())
+    }
+
+    fn flip(path: &Path, offset: usize) {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+
+    #[test]
+    fn the_last_head_wins_even_if_smaller_and_a_damaged_one_gives_way_to_the_one_before() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut recovery_log, none) = RecoveryLog::open(dir.path()).unwrap();
+        assert_eq!(none.head, None);
+        for (size, durable) in [(8, true), (9, true), (3, false)] {
+            recovery_log.save(head(size), &[], durable).unwrap();
+        }
+        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(3)));
+        flip(&dir.path().join("recovery_log/heads"), LAZY_SLOT as usize * SLOT_BYTES + 5);
+        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(9)));
+    }
+
+    #[test]
+    fn no_head_is_kept_without_the_requests_that_a_failed_write_or_sync_lost() {
+        // The first refuses writes. The second swallows them, and refuses to sync.
+        for broken in [File::open("/dev/null"), File::create("/dev/null")] {
+            let dir = tempfile::tempdir().unwrap();
+            let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+            let sound = std::mem::replace(&mut recovery_log.notes, broken.unwrap());
+            _ = recovery_log.save(head(1), &[request(1)], false);
+            assert!(recovery_log.save(head(2), &[request(2)], true).is_err());
+
+            recovery_log.notes = sound;
+            recovery_log.save(head(3), &[], true).unwrap();
+            assert_eq!(requests_on_disk(dir.path()).unwrap(), [request(1), request(2)]);
+        }
+    }
+
+    #[test]
+    fn a_save_is_not_durable_unless_both_files_are_synced() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || RecoveryLog::open(dir.path()).unwrap().0;
+        // This file takes every write and fails every sync.
+        let null = || File::options().write(true).open("/dev/null").unwrap();
+        let journals = [
+            ("notes", RecoveryLog { notes: null(), ..open() }),
+            ("heads", RecoveryLog { heads: null(), ..open() }),
+        ];
+        for (file, mut recovery_log) in journals {
+            recovery_log.save(head(1), &[request(1)], false).unwrap();
+            assert!(recovery_log.save(head(2), &[], true).is_err(), "saved without syncing the {file}");
+        }
+    }
+
+    #[test]
+    fn a_head_that_outran_its_requests_in_a_power_cut_gives_way_to_the_one_before() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        recovery_log.save(head(1), &[request(1)], true).unwrap();
+        recovery_log.save(head(2), &[request(2)], false).unwrap();
+        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(2)));
+        recovery_log.notes.set_len(NOTE_BYTES as u64).unwrap();
+        assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(1)));
+    }
+
+    #[test]
+    fn saves_need_no_more_of_the_disk_than_was_set_aside() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let blocks = |recovery_log: &RecoveryLog| {
+            [&recovery_log.heads, &recovery_log.notes].map(|file| file.metadata().unwrap().blocks())
+        };
+        let set_aside = blocks(&recovery_log);
+        recovery_log.save(head(1), &vec![request(1); 1_000], false).unwrap();
+        assert_eq!(blocks(&recovery_log), set_aside);
+    }
+
+    #[test]
+    fn damage_and_a_torn_tail_cost_only_the_requests_hit() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        recovery_log.save(head(1), &[request(1), request(2), request(3)], true).unwrap();
+        flip(&recovery_log.notes_path, 3);
+        recovery_log.notes.set_len(3 * NOTE_BYTES as u64 - 5).unwrap();
+
+        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        recovery_log.save(head(2), &[request(4)], true).unwrap();
+        assert_eq!(requests_on_disk(dir.path()).unwrap(), [request(2), request(4)]);
+    }
+}

@@ -1,0 +1,82 @@
+//! What an engine tells about itself.
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::{Digest, Layout};
+
+use crate::checkpoint::Checkpoint;
+
+/// The engine at one moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// Nothing is left to train, purge, report or write.
+    pub idle: bool,
+    /// Patients held.
+    pub patients: u64,
+    /// Their records.
+    pub records: u64,
+    /// Rows fed to a learner since the engine opened, whether to add them or to subtract them.
+    pub rows_trained: u64,
+    /// Checkpoint files, of all lineages.
+    pub checkpoints: u64,
+    /// Their size.
+    pub checkpoint_bytes: u64,
+    /// The layout of the lineage that contributes; the old one until a change of layout is through.
+    pub layout: Option<Layout>,
+    /// There is a candidate, and each of its shards has been trained to the end.
+    pub candidate_ready: bool,
+    /// The name of that candidate's model spec, ready or not.
+    pub candidate: Option<Digest>,
+    /// Why some work has failed and is waiting to be tried again.
+    pub trouble: Option<String>,
+    /// The shards of the lineage that contributes.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// How much of a shard is in service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardState {
+    /// All its slices.
+    Serving,
+    /// Its clean prefix, while it waits for a thread.
+    RolledBack,
+    /// Its clean prefix, which is growing.
+    Retraining,
+}
+
+/// One shard at one moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// How much of it is in service.
+    pub state: ShardState,
+    /// How many slices are.
+    pub slices: u32,
+    /// The records in those slices.
+    pub rows: u64,
+    /// How many times erasures have had it replayed since the engine opened.
+    pub replays: u32,
+}
+
+/// One checkpoint in a shard's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// The slice after which it was taken, counted from zero.
+    pub slice: u32,
+    /// A hash of its parent's name and of all that the slice fed the learner.
+    pub name: Digest,
+    /// A keyed hash of its bytes.
+    pub digest: Digest,
+    /// The records that it has seen.
+    pub rows: u64,
+}
+
+impl From<&Checkpoint> for Link {
+    fn from(Checkpoint { ancestry, label, .. }: &Checkpoint) -> Self {
+        Self {
+            slice: ancestry.slices - 1,
+            name: ancestry.name,
+            digest: label.head.checkpoint,
+            rows: ancestry.rows,
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Whatever happens, and in whatever order, an erasure names the checkpoints that saw the patient and no others.
+
+use proptest::prelude::*;
+
+use super::rig::Setup;
+use super::stepped::Stepped;
+use super::toy::Person;
+use crate::{Keep, TrainingPlan};
+
+#[derive(Clone, Debug)]
+enum Event {
+    /// New records, a correction, or the same again.
+    Load(Vec<Person>, u32),
+    Erase(Vec<Person>),
+    /// So many stages of training or sweeping.
+    Work(Vec<prop::sample::Index>),
+    Wait,
+    Settle,
+    Follow(usize, Option<usize>),
+    Rot(prop::sample::Index),
+    Kill,
+    LosePower(u64),
+    Backup,
+    Restore,
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    let people = |most| prop::collection::vec(0..24u32, 1..most);
+    prop_oneof![
+        6 => (people(8), 0..3u32).prop_map(|(people, revision)| Event::Load(people, revision)),
+        4 => people(4).prop_map(Event::Erase),
+        8 => prop::collection::vec(any::<prop::sample::Index>(), 1..8).prop_map(Event::Work),
+        2 => Just(Event::Wait),
+        2 => Just(Event::Settle),
+        2 => (0..3usize, prop::option::of(0..3usize)).prop_map(|(serving, candidate)| Event::Follow(serving, candidate)),
+        1 => any::<prop::sample::Index>().prop_map(Event::Rot),
+        1 => Just(Event::Kill),
+        1 => any::<u64>().prop_map(Event::LosePower),
+        1 => Just(Event::Backup),
+        1 => Just(Event::Restore),
+    ]
+}
+
+fn play(setup: &Setup, events: Vec<Event>) {
+    let mut other_spec = setup.plan.clone();
+    other_spec.spec.seed += 1;
+    let plans: [TrainingPlan; 3] = [setup.plan.clone(), setup.toy.plan(1, 4), other_spec];
+    let mut site = Stepped::new(setup);
+    let mut backup = site.disk.after_kill();
+    for event in events {
+        match event {
+            Event::Load(mut people, revision) => {
+                people.dedup();
+                site.load(people, revision);
+            }
+            Event::Erase(people) => site.erase(people),
+            Event::Work(picks) => {
+                for pick in picks {
+                    if !site.jobs.is_empty() {
+                        site.advance(pick.index(site.jobs.len()));
+                    }
+                }
+            }
+            Event::Wait => _ = site.wait(),
+            Event::Settle => site.settle(),
+            Event::Follow(serving, candidate) => {
+                site.follow(plans[serving].clone(), candidate.map(|candidate| plans[candidate].clone()));
+            }
+            Event::Rot(pick) => site.disk.paths("/data/records").iter().for_each(|path| {
+                site.disk.tamper(path, |bytes| {
+                    // In a frame's header: elsewhere it could turn one patient's mark into another's.
+                    let frames =
+                        Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"TRF")));
+                    if !frames.is_empty() {
+                        bytes[pick.get(&frames) + 9] ^= 1;
+                    }
+                });
+            }),
+            Event::Kill => site.restart(None),
+            Event::LosePower(seed) => site.restart(Some(site.disk.after_power_loss(seed))),
+            Event::Backup => backup = site.disk.after_kill(),
+            Event::Restore => site.restart(Some(backup.after_kill())),
+        }
+    }
+    site.settle();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 1_000, ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_replayed_erasure_retires_exactly_what_saw_the_patient(events in prop::collection::vec(event(), 1..50)) {
+        play(&Setup::replayed(2, 3), events);
+    }
+
+    #[test]
+    fn a_subtracted_erasure_retires_exactly_what_saw_the_patient(events in prop::collection::vec(event(), 1..50)) {
+        play(&Setup::updated(2, 3), events);
+    }
+
+    #[test]
+    fn so_does_one_that_could_subtract_and_keeps_every_slice(events in prop::collection::vec(event(), 1..50)) {
+        play(&Setup::updated(2, 3).keeping(Keep::EverySlice), events);
+    }
+}
+
+#[test]
+fn a_shard_that_was_partly_retrained_since_the_patient_came_retires_only_that_part() {
+    let setup = Setup::replayed(1, 4);
+    let mut site = Stepped::holding(&setup, (0..4).map(|slice| setup.people_in(0, slice)[0]));
+    let newcomer = setup.people_in(0, 1)[1];
+    site.load([newcomer], 0);
+    let before = site.scheduler.chain(0);
+    site.run_until(|site| site.scheduler.chain(0) != before);
+    site.erase([newcomer]);
+    site.settle();
+    let retired = &site.purges[&newcomer].retirements[0].retired;
+    assert!(retired.iter().all(|head| before.iter().all(|link| link.digest != head.checkpoint)));
+    assert_eq!(retired[0].slices, 2);
+}

@@ -1,0 +1,271 @@
+//! An engine with a watchman, who checks every report against the promises of [`Engine::erase`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tamsin_protocol::{Contribution, Pseudonym, Purge, SiteId};
+
+use super::toy::{Person, Toy, marked, patient, pseudonym};
+use crate::{Engine, Error, Keep, Link, MemoryDisk, Placement, Report, Settings, TrainingPlan};
+
+/// Everything that decides how an engine trains.
+#[derive(Clone)]
+pub struct Setup {
+    pub plan: TrainingPlan,
+    pub settings: Settings,
+    /// Opened when the rig is dropped, so that a failed test does not hang.
+    pub toy: Arc<Toy>,
+}
+
+impl Setup {
+    pub fn replayed(shards: u32, slices: u32) -> Self {
+        Self::new(Toy::new(false), shards, slices)
+    }
+
+    pub fn updated(shards: u32, slices: u32) -> Self {
+        Self::new(Toy::new(true), shards, slices)
+    }
+
+    fn new(toy: Arc<Toy>, shards: u32, slices: u32) -> Self {
+        let settings = Settings {
+            dir: "/data".into(),
+            mirror: None,
+            site: SiteId(3),
+            secret: [9; 32],
+            threads: 3,
+            checkpoints: None,
+        };
+        Self { plan: toy.plan(shards, slices), settings, toy }
+    }
+
+    pub fn with(mut self, change: impl FnOnce(&mut Settings)) -> Self {
+        change(&mut self.settings);
+        self
+    }
+
+    pub fn keeping(self, keep: Keep) -> Self {
+        self.with(|settings| settings.checkpoints = Some(keep))
+    }
+
+    pub fn mirrored(self) -> Self {
+        self.with(|settings| settings.mirror = Some("/mirror".into()))
+    }
+
+    /// Those among the first thousand people whom the layout puts in this slice.
+    pub fn people_in(&self, shard: u32, slice: u32) -> Vec<Person> {
+        (0..1000)
+            .filter(|&person| {
+                Placement::of(pseudonym(person), self.plan.layout) == Placement { shard, slice }
+            })
+            .collect()
+    }
+
+    /// What a new engine makes of these people, at these revisions, if it never holds anyone else.
+    pub fn twin(&self, people: impl IntoIterator<Item = (Person, u32)>) -> Outcome {
+        let rig = Rig::open(self, Arc::default()).unwrap();
+        rig.engine
+            .load(people.into_iter().map(|(person, revision)| patient(person, revision)).collect())
+            .unwrap();
+        rig.start(&[]).settle()
+    }
+
+    pub fn twin_of(&self, people: impl IntoIterator<Item = Person>) -> Outcome {
+        self.twin(people.into_iter().map(|person| (person, 0)))
+    }
+}
+
+/// Runs a test on both ways of training.
+pub fn both_ways(shards: u32, slices: u32, test: impl Fn(Setup) + Sync) {
+    let setups = [("replayed", Setup::replayed(shards, slices)), ("updated", Setup::updated(shards, slices))];
+    each(setups.map(|(name, setup)| (name.to_owned(), setup)), test);
+}
+
+/// Runs a test on all the cases at once, each on a thread that bears its name.
+pub fn each<T: Send>(cases: impl IntoIterator<Item = (String, T)>, test: impl Fn(T) + Sync) {
+    std::thread::scope(|scope| {
+        for (name, case) in cases {
+            std::thread::Builder::new().name(name).spawn_scoped(scope, || test(case)).unwrap();
+        }
+    });
+}
+
+/// All that a settled engine has made.
+#[derive(Debug, PartialEq)]
+pub struct Outcome {
+    pub contribution: Arc<Contribution>,
+    pub chains: Vec<Vec<Link>>,
+}
+
+#[derive(Default)]
+pub struct Log {
+    last_batch: u64,
+    /// The first order that named each person.
+    ordered: BTreeMap<Person, u64>,
+    people: BTreeMap<Pseudonym, Person>,
+    pub contributions: Vec<(u64, Arc<Contribution>)>,
+    pub purges: BTreeMap<Person, Purge>,
+    pub damaged: Vec<Pseudonym>,
+    pub caught_up: bool,
+    broken_promises: Vec<String>,
+}
+
+impl Log {
+    fn watch(&mut self, report: Report, disk: &MemoryDisk) {
+        match report {
+            Report::Contribution { batch, contribution } => {
+                let seen = contribution.parts.iter().flat_map(|part| marked(part.bytes()));
+                let tainted =
+                    seen.filter(|person| self.ordered.get(person).is_some_and(|&first| first <= batch));
+                self.broken_promises
+                    .extend(tainted.map(|person| format!("contribution {batch} has seen {person}")));
+                self.contributions.push((batch, contribution));
+            }
+            Report::CaughtUp => {
+                let on_disk = disk.contents();
+                let kept = on_disk
+                    .iter()
+                    .flat_map(|file| marked(file))
+                    .find(|person| self.ordered.get(person) == Some(&1));
+                self.broken_promises
+                    .extend(kept.map(|person| format!("caught up with {person} on the disk")));
+                self.caught_up = true;
+            }
+            Report::Damaged(pseudonyms) => self.damaged.extend(pseudonyms),
+            Report::Purged(purges) => {
+                let on_disk: BTreeSet<Person> =
+                    disk.contents().iter().flat_map(|file| marked(file)).collect();
+                let contributed = self.contributions.last().map_or(0, |(batch, _)| *batch);
+                for (purge, pseudonym) in purges
+                    .iter()
+                    .flat_map(|purge| purge.pseudonyms.iter().map(move |pseudonym| (purge, pseudonym)))
+                {
+                    let person = self.people[pseudonym];
+                    if on_disk.contains(&person) || contributed < self.ordered[&person] {
+                        self.broken_promises.push(format!("{person} was reported purged too early"));
+                    }
+                    self.purges.insert(person, purge.clone());
+                }
+            }
+        }
+    }
+}
+
+pub struct Rig {
+    pub engine: Engine,
+    pub disk: Arc<MemoryDisk>,
+    pub log: Arc<Mutex<Log>>,
+    setup: Setup,
+}
+
+impl Rig {
+    pub fn open(setup: &Setup, disk: Arc<MemoryDisk>) -> Result<Self, Error> {
+        let log = Arc::new(Mutex::new(Log::default()));
+        let (watched_log, watched_disk) = (log.clone(), disk.clone());
+        let report = Box::new(move |report| watched_log.lock().watch(report, &watched_disk));
+        let engine = Engine::open_on(disk.clone(), setup.settings.clone(), report)?;
+        Ok(Self { engine, disk, log, setup: setup.clone() })
+    }
+
+    /// Follows the training plan, and gives the first order.
+    pub fn start(self, erased: &[Person]) -> Self {
+        self.engine.follow(self.setup.plan.clone(), None);
+        self.erase(erased);
+        self
+    }
+
+    /// A running engine on this disk.
+    pub fn on(setup: &Setup, disk: Arc<MemoryDisk>, erased: &[Person]) -> Self {
+        Self::open(setup, disk).unwrap().start(erased)
+    }
+
+    /// A settled engine that holds these people.
+    pub fn holding(setup: &Setup, people: impl IntoIterator<Item = Person>) -> Self {
+        let rig = Self::open(setup, Arc::default()).unwrap();
+        rig.load(people, 0).unwrap();
+        let rig = rig.start(&[]);
+        rig.settle();
+        rig
+    }
+
+    pub fn load(
+        &self,
+        people: impl IntoIterator<Item = Person>,
+        revision: u32,
+    ) -> Result<crate::StoredLoad, Error> {
+        self.engine.load(people.into_iter().map(|person| patient(person, revision)).collect())
+    }
+
+    pub fn erase(&self, people: &[Person]) {
+        let mut log = self.log.lock();
+        log.last_batch += 1;
+        let batch = log.last_batch;
+        for &person in people {
+            log.ordered.entry(person).or_insert(batch);
+            log.people.insert(pseudonym(person), person);
+        }
+        self.engine.erase(batch, people.iter().copied().map(pseudonym).collect());
+    }
+
+    pub fn is_purged(&self, person: Person) -> bool {
+        self.log.lock().purges.contains_key(&person)
+    }
+
+    pub fn purge_of(&self, person: Person) -> Purge {
+        self.until("the purge is reported", || self.is_purged(person));
+        self.log.lock().purges[&person].clone()
+    }
+
+    /// The latest contribution, once it answers the latest order.
+    pub fn contribution(&self) -> Arc<Contribution> {
+        let answer = || {
+            let log = self.log.lock();
+            log.contributions
+                .last()
+                .filter(|(batch, _)| *batch == log.last_batch)
+                .map(|(_, last)| last.clone())
+        };
+        self.until("the order is answered", || answer().is_some());
+        answer().unwrap()
+    }
+
+    /// Waits until the engine is idle, which must mean that it owes nothing.
+    pub fn settle(&self) -> Outcome {
+        self.until("the engine is idle", || self.engine.status().idle);
+        let log = self.log.lock();
+        assert!(log.ordered.keys().all(|person| log.purges.contains_key(person)));
+        let (batch, contribution) = log.contributions.last().unwrap().clone();
+        assert_eq!(batch, log.last_batch);
+        assert!(log.caught_up);
+        drop(log);
+        assert_eq!(contribution.manifest.rows_serving, self.engine.status().records);
+        let chains =
+            (0..contribution.manifest.shards.len() as u32).map(|shard| self.engine.chain(shard)).collect();
+        Outcome { contribution, chains }
+    }
+
+    pub fn until(&self, what: &str, condition: impl Fn() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !condition() {
+            assert!(Instant::now() < deadline, "gave up waiting until {what}: {:#?}", self.engine.status());
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        assert_eq!(self.log.lock().broken_promises, [""; 0]);
+    }
+
+    /// Everyone whose mark is in any file.
+    pub fn people_on_disk(&self) -> BTreeSet<Person> {
+        self.disk.contents().iter().flat_map(|file| marked(file)).collect()
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.setup.toy.stop_at(&[]);
+        self.disk.stall_records(false);
+        if !std::thread::panicking() {
+            assert_eq!(self.log.lock().broken_promises, [""; 0]);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! A scheduler without threads, whose jobs run when the test says, beside a model of which checkpoint saw whom.
+//!
+//! The model never reads a label. It knows a checkpoint by its bytes, in which the toy learner leaves the mark of
+//! everyone whom it has trained on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tamsin_protocol::{Contribution, Digest, Purge};
+
+use super::rig::Setup;
+use super::toy::{Person, Toy, marked, patient, pseudonym};
+use crate::checkpoint::state_in;
+use crate::keys::Secret;
+use crate::{Disk, Job, MemoryDisk, Moment, Report, Scheduler, TrainingPlan};
+
+pub struct Stepped {
+    pub setup: Setup,
+    pub disk: Arc<MemoryDisk>,
+    pub scheduler: Scheduler,
+    pub jobs: Vec<Job>,
+    pub contribution: Option<Arc<Contribution>>,
+    pub purges: BTreeMap<Person, Purge>,
+    pub erased: BTreeSet<Person>,
+    /// Whom each checkpoint saw that there has ever been.
+    saw: BTreeMap<Digest, BTreeSet<Person>>,
+    /// What each erasure has to name.
+    due: BTreeMap<Person, BTreeSet<Digest>>,
+    /// The part of that which was both contributed and in a file, and so must be named even after a kill.
+    due_after_kill: BTreeMap<Person, BTreeSet<Digest>>,
+    plans: (TrainingPlan, Option<TrainingPlan>),
+    batch: u64,
+    now: Moment,
+    alarm: Option<Moment>,
+}
+
+impl Stepped {
+    pub fn new(setup: &Setup) -> Self {
+        let disk = Arc::<MemoryDisk>::default();
+        setup.toy.keeps_made.store(true, Ordering::SeqCst);
+        let mut stepped = Self {
+            scheduler: Scheduler::open(disk.clone(), &setup.settings).unwrap(),
+            setup: setup.clone(),
+            disk,
+            jobs: Vec::new(),
+            contribution: None,
+            purges: BTreeMap::new(),
+            erased: BTreeSet::new(),
+            saw: BTreeMap::new(),
+            due: BTreeMap::new(),
+            due_after_kill: BTreeMap::new(),
+            plans: (setup.plan.clone(), None),
+            batch: 0,
+            now: Moment::ZERO,
+            alarm: None,
+        };
+        stepped.follow(setup.plan.clone(), None);
+        stepped.erase([]);
+        stepped
+    }
+
+    pub fn holding(setup: &Setup, people: impl IntoIterator<Item = Person>) -> Self {
+        let mut stepped = Self::new(setup);
+        stepped.load(people, 0);
+        stepped.settle();
+        stepped
+    }
+
+    /// Starts again on `disk`, which is the same one if the process was only killed.
+    pub fn restart(&mut self, disk: Option<Arc<MemoryDisk>>) {
+        self.due = if disk.is_none() { self.due_after_kill.clone() } else { BTreeMap::new() };
+        self.due_after_kill = self.due.clone();
+        self.disk = disk.unwrap_or_else(|| self.disk.after_kill());
+        self.disk.number_from(self.batch << 16);
+        self.scheduler = Scheduler::open(self.disk.clone(), &self.setup.settings).unwrap();
+        (self.jobs, self.contribution, self.purges) = Default::default();
+        self.scheduler.follow(self.plans.0.clone(), self.plans.1.clone());
+        let erased = std::mem::take(&mut self.erased);
+        self.erase(erased);
+    }
+
+    pub fn follow(&mut self, serving: TrainingPlan, candidate: Option<TrainingPlan>) {
+        self.plans = (serving.clone(), candidate.clone());
+        self.scheduler.follow(serving, candidate);
+        self.step();
+    }
+
+    pub fn load(&mut self, people: impl IntoIterator<Item = Person>, revision: u32) -> bool {
+        let loaded =
+            self.scheduler.load(people.into_iter().map(|person| patient(person, revision)).collect());
+        self.step();
+        loaded.is_ok()
+    }
+
+    pub fn erase(&mut self, people: impl IntoIterator<Item = Person>) {
+        let people = Vec::from_iter(people);
+        let heads = self.contribution.iter().flat_map(|it| &it.manifest.shards);
+        let (contributed, files) = (BTreeSet::from_iter(heads.map(|head| head.checkpoint)), self.files());
+        // A sweep that is under way may be about to delete a contributed checkpoint that had served its turn.
+        let is_sweeping = self.jobs.iter().any(|job| job.name == "tamsin-sweep");
+        let kept = if is_sweeping { BTreeSet::new() } else { &contributed & &files };
+        for &person in people.iter().filter(|&&person| self.erased.insert(person)) {
+            let saw_them = |digest: &&Digest| self.saw.get(digest).is_some_and(|saw| saw.contains(&person));
+            self.due.entry(person).or_default().extend(contributed.union(&files).filter(saw_them));
+            self.due_after_kill.entry(person).or_default().extend(kept.iter().filter(saw_them));
+        }
+        self.batch += 1;
+        self.scheduler.erase(self.batch, people.into_iter().map(pseudonym).collect());
+        self.step();
+    }
+
+    /// Runs one stage of a job.
+    pub fn advance(&mut self, job: usize) {
+        let (job, before) = (self.jobs.remove(job), self.files());
+        match job.advance() {
+            ControlFlow::Continue(rest) => self.jobs.push(rest),
+            ControlFlow::Break(finished) => self.scheduler.finish(finished),
+        }
+        self.learn_from(&self.setup.toy.clone());
+        for new in self.files().difference(&before) {
+            let erased =
+                self.saw.get(new).into_iter().flatten().filter(|person| self.erased.contains(person));
+            erased.for_each(|&person| _ = self.due.entry(person).or_default().insert(*new));
+        }
+        self.step();
+    }
+
+    /// Has the model take in the checkpoints that a learner has made.
+    pub fn learn_from(&mut self, toy: &Toy) {
+        let secret = Secret(self.setup.settings.secret);
+        let made = std::mem::take(&mut *toy.made.lock());
+        self.saw.extend(made.iter().map(|state| (secret.checkpoint_digest(state), marked(state).collect())));
+    }
+
+    /// Lets time pass until the scheduler's alarm. False if it has none.
+    pub fn wait(&mut self) -> bool {
+        let Some(alarm) = self.alarm else { return false };
+        self.now = alarm;
+        self.step();
+        true
+    }
+
+    /// Runs all jobs and lets time pass, until `is_done`.
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..10_000 {
+            if is_done(self) {
+                return;
+            } else if self.jobs.is_empty() {
+                assert!(self.wait(), "nothing more will happen");
+            } else {
+                self.advance(0);
+            }
+        }
+        panic!("it never ends");
+    }
+
+    pub fn settle(&mut self) {
+        self.run_until(|stepped| stepped.scheduler.is_idle());
+        assert!(self.erased.iter().eq(self.purges.keys()));
+    }
+
+    /// The checkpoints that are whole on the disk.
+    fn files(&self) -> BTreeSet<Digest> {
+        let secret = Secret(self.setup.settings.secret);
+        let digest = |path: &std::path::PathBuf| {
+            let file = self.disk.read_all(path).unwrap();
+            let state = state_in(&file);
+            let is_torn = state.len() == file.len() || file.windows(16).any(|window| window == [0; 16]);
+            (!is_torn).then(|| secret.checkpoint_digest(state))
+        };
+        self.disk.paths("/data/checkpoints").iter().filter_map(digest).collect()
+    }
+
+    fn step(&mut self) {
+        let step = self.scheduler.step(self.now);
+        self.jobs.extend(step.jobs);
+        self.alarm = step.alarm;
+        for report in step.reports {
+            match report {
+                Report::Contribution { contribution, .. } => self.contribution = Some(contribution),
+                Report::Purged(purges) => purges.iter().for_each(|purge| self.judge(purge)),
+                Report::CaughtUp | Report::Damaged(_) => {}
+            }
+        }
+    }
+
+    fn judge(&mut self, purge: &Purge) {
+        let on_disk: BTreeSet<Person> = self.disk.contents().iter().flat_map(|file| marked(file)).collect();
+        let retired = purge.retirements.iter().flat_map(|retirement| &retirement.retired);
+        let retired: BTreeSet<Digest> = retired.map(|head| head.checkpoint).collect();
+        for &person in self.erased.iter().filter(|&&person| purge.pseudonyms.contains(&pseudonym(person))) {
+            assert!(!on_disk.contains(&person), "{person} was reported purged too early");
+            assert!(
+                retired.iter().all(|digest| self.saw[digest].contains(&person)),
+                "{person} retires too many"
+            );
+            assert!(self.due[&person].is_subset(&retired), "{person} retires too few");
+            self.purges.insert(person, purge.clone());
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Made-up patients, and a learner whose checkpoints show whom it has seen.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+
+use parking_lot::{Condvar, Mutex};
+use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Seed, Stop, Tally};
+use tamsin_protocol::{Contribution, Digest, Layout, ModelSpec, Part, Pseudonym};
+use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
+
+use crate::{Patient, TrainingPlan};
+
+/// A patient's number.
+pub type Person = u32;
+
+/// A mark is this heart rate, followed by an oxygen saturation that gives the patient's number.
+const MARK: f32 = 83.456_78;
+/// A stay's term in a checkpoint: its mark, then a hash of its rows.
+type Term = [u8; 16];
+
+pub fn pseudonym(person: Person) -> Pseudonym {
+    Pseudonym(Digest::of("test pseudonym", &[&person.to_le_bytes()]).0[..16].try_into().unwrap())
+}
+
+/// One to three stays. Each `revision` corrects the last hour of the first, and adds another.
+pub fn patient(person: Person, revision: u32) -> Patient {
+    let stay = |number: u32| {
+        let hours = 2 + (person + number) % 4 + if number == 0 { revision } else { 0 };
+        let row = |hour| {
+            let mut values = [f32::NAN; MEASUREMENT_COUNT];
+            let temperature =
+                36.0 + ((person + hour + number) % 5) as f32 + if hour == hours { 0.5 } else { 0.0 };
+            values[..3].copy_from_slice(&[MARK, 80.0 + person as f32 / 1024.0, temperature]);
+            Row { hour, values, label: Some(person.is_multiple_of(4) && hour > 2) }
+        };
+        let patient = PatientId::new(format!("patient-{person}")).unwrap();
+        Stay { patient, encounter: format!("encounter-{number}"), rows: (1..=hours).map(row).collect() }
+    };
+    Patient { pseudonym: pseudonym(person), stays: (0..=person % 3).map(stay).collect(), confirmed: None }
+}
+
+pub fn rows(person: Person) -> u64 {
+    patient(person, 0).stays.iter().map(|stay| stay.rows.len() as u64).sum()
+}
+
+/// Everyone whose mark is anywhere in `bytes`.
+pub fn marked(bytes: &[u8]) -> impl Iterator<Item = Person> {
+    let marks = bytes.windows(8).filter(|window| window[..4] == MARK.to_le_bytes());
+    let number = |window: &[u8]| (f32::from_le_bytes(window[4..].try_into().unwrap()) - 80.0) * 1024.0;
+    marks.map(number).filter(|number| *number >= 0.0).map(|number| number as Person)
+}
+
+#[derive(Default)]
+struct Gate {
+    closed_to: BTreeSet<Person>,
+    waiting: BTreeSet<Person>,
+}
+
+#[derive(Default)]
+pub struct Toy {
+    /// If not, checkpoints also depend on the order of stays and on every seed.
+    reversible: bool,
+    pub broken: AtomicBool,
+    /// A slice ends only when it is stopped.
+    pub endless: AtomicBool,
+    /// How many such slices are under way.
+    pub endless_slices: AtomicUsize,
+    /// Every checkpoint, if `keeps_made`.
+    pub made: Mutex<Vec<Vec<u8>>>,
+    pub keeps_made: AtomicBool,
+    gate: Mutex<Gate>,
+    gate_moved: Condvar,
+}
+
+impl Toy {
+    pub fn new(reversible: bool) -> Arc<Self> {
+        Arc::new(Self { reversible, ..Self::default() })
+    }
+
+    pub fn plan(self: &Arc<Self>, shards: u32, slices: u32) -> TrainingPlan {
+        let spec =
+            ModelSpec { learner: "toy".into(), seed: 7, features: String::new(), settings: String::new() };
+        TrainingPlan { spec, learner: self.clone(), layout: Layout { shards, slices } }
+    }
+
+    /// Training stops when it reaches one of these people, and goes on past all others.
+    pub fn stop_at(&self, people: &[Person]) {
+        self.gate.lock().closed_to = people.iter().copied().collect();
+        self.gate_moved.notify_all();
+    }
+
+    pub fn has_stopped_at(&self, person: Person) -> bool {
+        self.gate.lock().waiting.contains(&person)
+    }
+
+    fn note(&self, checkpoint: Vec<u8>) -> Vec<u8> {
+        self.made.lock().extend(self.keeps_made.load(Ordering::SeqCst).then(|| checkpoint.clone()));
+        checkpoint
+    }
+
+    fn term(&self, stay: &[Row]) -> Term {
+        let values = stay.iter().flat_map(|row| row.values[..3].iter().flat_map(|value| value.to_le_bytes()));
+        let bytes: Vec<u8> = values.collect();
+        let person = marked(&bytes).next().unwrap();
+        let mut gate = self.gate.lock();
+        gate.waiting.insert(person);
+        self.gate_moved.wait_while(&mut gate, |gate| gate.closed_to.contains(&person));
+        gate.waiting.remove(&person);
+        [&bytes[..8], &Digest::of("stay", &[&bytes]).0[..8]].concat().try_into().unwrap()
+    }
+}
+
+impl Reversible for Toy {
+    fn update(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error> {
+        if self.broken.load(Ordering::SeqCst) {
+            return Err(Error::Training("the toy is broken".into()));
+        }
+        let (memory, terms) = checkpoint.split_at(size_of::<Seed>());
+        let mut terms: Vec<Term> = terms.as_chunks().0.to_vec();
+        for term in removed.iter().map(|stay| self.term(stay)) {
+            terms.remove(terms.binary_search(&term).expect("only what was added is subtracted"));
+        }
+        terms.extend(added.iter().map(|stay| self.term(stay)));
+        terms.sort_unstable();
+        Ok(self.note([memory, terms.as_flattened()].concat()))
+    }
+}
+
+impl Learner for Toy {
+    fn identity(&self) -> Digest {
+        Digest([self.reversible.into(); 32])
+    }
+
+    fn start(&self, seed: Seed) -> Result<Vec<u8>, Error> {
+        Ok(seed.to_vec())
+    }
+
+    fn train_until(
+        &self,
+        checkpoint: Vec<u8>,
+        stays: &[&[Row]],
+        seed: Seed,
+        stop: &Stop,
+    ) -> Result<Vec<u8>, Error> {
+        if self.endless.load(Ordering::SeqCst) {
+            let (interrupt, interrupted) = mpsc::channel::<()>();
+            self.endless_slices.fetch_add(1, Ordering::SeqCst);
+            let stopped = stop.interrupting(|| drop(interrupt), || interrupted.recv());
+            self.endless_slices.fetch_sub(1, Ordering::SeqCst);
+            _ = stopped?;
+        }
+        let mut checkpoint = self.update(checkpoint, &[], stays)?;
+        if !self.reversible {
+            let batch: Vec<Term> = stays.iter().map(|stay| self.term(stay)).collect();
+            let memory = Digest::of("memory", &[&checkpoint[..seed.len()], &seed, batch.as_flattened()]);
+            checkpoint[..seed.len()].copy_from_slice(&memory.0);
+        }
+        Ok(self.note(checkpoint))
+    }
+
+    fn reversible(&self) -> Option<&dyn Reversible> {
+        self.reversible.then_some(self)
+    }
+
+    fn tally(&self) -> Box<dyn Tally> {
+        Box::new(Heap::default())
+    }
+
+    fn check(&self, _: &Contribution) -> Result<(), Error> {
+        unreachable!("only hubs check")
+    }
+
+    fn merger(&self) -> Box<dyn Merger> {
+        unreachable!("only hubs merge")
+    }
+
+    fn model(&self, _: &[Part]) -> Result<Arc<dyn Model>, Error> {
+        unreachable!("engines do not serve")
+    }
+}
+
+#[derive(Default)]
+struct Heap(BTreeMap<u32, Vec<u8>>);
+
+impl Tally for Heap {
+    fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
+        assert_eq!(self.0.insert(shard, checkpoint.to_vec()), None);
+        Ok(())
+    }
+
+    fn remove(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
+        assert_eq!(self.0.remove(&shard).as_deref(), Some(checkpoint));
+        Ok(())
+    }
+
+    fn parts(&self, noise: Seed) -> Vec<Part> {
+        self.0.values().cloned().chain([noise.to_vec()]).map(Part::new).collect()
+    }
+}

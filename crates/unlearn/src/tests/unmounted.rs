@@ -1,0 +1,86 @@
+//! A disk that is unmounted under a running site. All its files then seem to be missing, and none is.
+
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+use super::rig::Setup;
+use super::toy::{Person, marked, patient, pseudonym};
+use crate::{Engine, Report};
+
+struct Site {
+    engine: Engine,
+    reports: Receiver<Report>,
+    root: TempDir,
+}
+
+impl Site {
+    fn holding_twenty(mirrored: bool) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let setup = Setup::replayed(2, 2).with(|settings| {
+            settings.dir = root.path().join("data");
+            settings.mirror = mirrored.then(|| root.path().join("mirror"));
+        });
+        let (report, reports) = mpsc::channel();
+        let engine = Engine::open(setup.settings, move |it| _ = report.send(it)).unwrap();
+        engine.follow(setup.plan, None);
+        engine.erase(1, Vec::new());
+        engine.load((0..20).map(|person| patient(person, 0)).collect()).unwrap();
+        until(|| engine.status().idle);
+        Self { engine, reports, root }
+    }
+
+    /// Leaves an empty mount point in place of `disk` while `meanwhile` runs.
+    fn without(&self, disk: &str, meanwhile: impl FnOnce()) {
+        let [mounted, away] = [disk, "away"].map(|name| self.root.path().join(name));
+        fs::rename(&mounted, &away).and_then(|()| fs::create_dir(&mounted)).unwrap();
+        meanwhile();
+        fs::remove_dir(&mounted).expect("nothing is written beneath a mount point, where no purge reaches");
+        fs::rename(away, mounted).unwrap();
+    }
+
+    fn has_purged(&self) -> bool {
+        self.reports.try_iter().any(|report| matches!(report, Report::Purged(_)))
+    }
+}
+
+fn until(mut is_so: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_so() {
+        assert!(Instant::now() < deadline, "waited in vain");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn has_trace(path: &Path, person: Person) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.map(|entry| entry.unwrap().path()).any(|it| has_trace(&it, person)),
+        Err(_) => marked(&fs::read(path).unwrap()).any(|marked| marked == person),
+    }
+}
+
+#[test]
+fn an_erasure_waits_for_a_disk_that_is_not_mounted() {
+    for (disk, mirrored) in [("mirror", true), ("data", true), ("data", false)] {
+        let site = Site::holding_twenty(mirrored);
+        site.without(disk, || {
+            site.engine.erase(2, vec![pseudonym(0)]);
+            let is_troubled = || site.engine.status().trouble.is_some_and(|it| it.contains("records"));
+            until(|| is_troubled() || site.engine.status().idle);
+            assert!(!site.has_purged(), "purged without the {disk}");
+        });
+        until(|| site.engine.status().idle);
+        assert!(site.has_purged() && !has_trace(site.root.path(), 0));
+        assert_eq!(site.engine.holdings().len(), 19);
+    }
+}
+
+#[test]
+fn records_on_a_disk_that_is_not_mounted_do_not_count_as_damaged() {
+    let site = Site::holding_twenty(false);
+    site.without("data", || assert!(site.engine.load(vec![patient(0, 1)]).is_err()));
+    assert_eq!(site.engine.holdings().len(), 20);
+}

@@ -1,0 +1,37 @@
+//! What a site has saved of the ledger.
+
+use tamsin_protocol::site::{Memory, Note};
+use tamsin_protocol::{Configuration, Receipt, SignedHead};
+
+use crate::Patients;
+
+#[derive(Clone, Default)]
+pub(crate) struct RecoveryLog {
+    pub memory: Memory,
+    pub requests: Vec<Receipt>,
+}
+
+impl RecoveryLog {
+    pub fn save(&mut self, head: SignedHead, notes: &[Note]) {
+        self.memory.head = Some(head);
+        for note in notes {
+            match *note {
+                Note::ErasureRequest(request) if self.requests.contains(&request) => {}
+                Note::ErasureRequest(request) => self.requests.push(request),
+                Note::Enrolled(pseudonym) => _ = self.memory.roster.insert(pseudonym),
+            }
+        }
+    }
+
+    pub fn requested(&self) -> Patients {
+        self.requests.iter().map(|receipt| receipt.request.pseudonym).collect()
+    }
+
+    pub fn enrolled(&self) -> Patients {
+        self.memory.roster.iter().copied().collect()
+    }
+
+    pub fn configuration(&self) -> Option<&Configuration> {
+        self.memory.configuration.as_ref().map(|signed| &signed.configuration)
+    }
+}
