@@ -1,5 +1,5 @@
-//! The privacy office's console. Its files are public and built into the binary; all that it shows, it asks
-//! the guarded routes for.
+//! The privacy office's console. Its files are public and built into the binary; all that it shows,
+//! it asks the guarded routes for.
 
 use axum::Router;
 use axum::http::header::{
@@ -13,21 +13,42 @@ use sha2::{Digest, Sha256};
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 const FILES: [(&str, &str, &str); 12] = [
-    ("", "text/html; charset=utf-8", include_str!("../console/index.html")),
-    ("console.css", "text/css; charset=utf-8", include_str!("../console/console.css")),
-    ("icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
+    (
+        "",
+        "text/html; charset=utf-8",
+        include_str!("../console/index.html"),
+    ),
+    (
+        "console.css",
+        "text/css; charset=utf-8",
+        include_str!("../console/console.css"),
+    ),
+    (
+        "icon.svg",
+        "image/svg+xml",
+        include_str!("../console/icon.svg"),
+    ),
     ("chain.js", SCRIPT, include_str!("../console/chain.js")),
     ("dom.js", SCRIPT, include_str!("../console/dom.js")),
     ("erase.js", SCRIPT, include_str!("../console/erase.js")),
     ("erasure.js", SCRIPT, include_str!("../console/erasure.js")),
     ("main.js", SCRIPT, include_str!("../console/main.js")),
     ("network.js", SCRIPT, include_str!("../console/network.js")),
-    ("registry.js", SCRIPT, include_str!("../console/registry.js")),
-    ("requests.js", SCRIPT, include_str!("../console/requests.js")),
+    (
+        "registry.js",
+        SCRIPT,
+        include_str!("../console/registry.js"),
+    ),
+    (
+        "requests.js",
+        SCRIPT,
+        include_str!("../console/requests.js"),
+    ),
     ("site.js", SCRIPT, include_str!("../console/site.js")),
 ];
 
-/// Nothing from elsewhere, no framing, and nothing inline but the style of the printable certificate.
+/// Nothing from elsewhere, no framing, and nothing inline but the style of the printable
+/// certificate.
 fn policy() -> String {
     let print_style = BASE64_STANDARD.encode(Sha256::digest(tamsin_proof::PRINT_STYLE));
     format!(
@@ -38,7 +59,9 @@ fn policy() -> String {
 
 pub fn routes() -> Router {
     let to_console = || get(async || Redirect::temporary("/console/"));
-    let mut router = Router::new().route("/", to_console()).route("/console", to_console());
+    let mut router = Router::new()
+        .route("/", to_console())
+        .route("/console", to_console());
     for (name, media_type, text) in FILES {
         let headers = [
             (CONTENT_TYPE, media_type),
@@ -46,8 +69,10 @@ pub fn routes() -> Router {
             (REFERRER_POLICY, "no-referrer"),
             (CACHE_CONTROL, "no-cache"),
         ];
-        router = router
-            .route(&format!("/console/{name}"), get((headers, [(CONTENT_SECURITY_POLICY, policy())], text)));
+        router = router.route(
+            &format!("/console/{name}"),
+            get((headers, [(CONTENT_SECURITY_POLICY, policy())], text)),
+        );
     }
     router
 }

@@ -1,4 +1,5 @@
-//! Reads the parts of a request, within bounds. Axum's own extractors are not used: their errors quote the input.
+//! Reads the parts of a request, within bounds. Axum's own extractors are not used: their errors
+//! quote the input.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -48,12 +49,16 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        let wrong = |_| Refusal::Malformed("a query parameter has a wrong value; see /openapi.json".into());
-        Query::try_from_uri(&parts.uri).map(|Query(params)| Self(params)).map_err(wrong)
+        let wrong =
+            |_| Refusal::Malformed("a query parameter has a wrong value; see /openapi.json".into());
+        Query::try_from_uri(&parts.uri)
+            .map(|Query(params)| Self(params))
+            .map_err(wrong)
     }
 }
 
-/// The route's one path parameter. Text that is no name names nothing, so it is unknown rather than malformed.
+/// The route's one path parameter. Text that is no name names nothing, so it is unknown rather than
+/// malformed.
 pub struct Named<T>(pub T);
 
 impl<S: Send + Sync, T: FromStr> FromRequestParts<S> for Named<T> {
@@ -61,7 +66,9 @@ impl<S: Send + Sync, T: FromStr> FromRequestParts<S> for Named<T> {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
         let text = Path::<String>::from_request_parts(parts, state).await.ok();
-        text.and_then(|text| text.parse().ok()).map(Self).ok_or(Refusal::Unknown("name"))
+        text.and_then(|text| text.parse().ok())
+            .map(Self)
+            .ok_or(Refusal::Unknown("name"))
     }
 }
 
@@ -90,11 +97,18 @@ impl Upload {
             bytes.extend_from_slice(&chunk);
         }
         lane.widen(&mut room, bytes.len() * weight).await?;
-        Ok(Self { bytes: bytes.into(), room })
+        Ok(Self {
+            bytes: bytes.into(),
+            room,
+        })
     }
 
-    /// Small bodies are parsed on the spot, since changing threads would cost more than the parsing.
-    pub async fn parse<T: Send + 'static>(self, parse: fn(&[u8]) -> Result<T>) -> Result<(T, Room)> {
+    /// Small bodies are parsed on the spot, since changing threads would cost more than the
+    /// parsing.
+    pub async fn parse<T: Send + 'static>(
+        self,
+        parse: fn(&[u8]) -> Result<T>,
+    ) -> Result<(T, Room)> {
         let Self { bytes, room } = self;
         if bytes.len() <= SMALL_BODY_BYTES {
             return Ok((parse(&bytes)?, room));
@@ -103,10 +117,17 @@ impl Upload {
     }
 }
 
-/// The media type with its parameters, which is empty if none is stated; `None` if the body is compressed.
+/// The media type with its parameters, which is empty if none is stated; `None` if the body is
+/// compressed.
 fn media_type(headers: &HeaderMap) -> Option<&str> {
-    let plain = headers.get(CONTENT_ENCODING).is_none_or(|encoding| encoding == "identity");
-    headers.get(CONTENT_TYPE).map_or(Ok(""), |value| value.to_str()).ok().filter(|_| plain)
+    let plain = headers
+        .get(CONTENT_ENCODING)
+        .is_none_or(|encoding| encoding == "identity");
+    headers
+        .get(CONTENT_TYPE)
+        .map_or(Ok(""), |value| value.to_str())
+        .ok()
+        .filter(|_| plain)
 }
 
 /// Takes a body that claims to be JSON.
@@ -116,8 +137,14 @@ impl<S: Sync> FromRequest<S> for Upload {
     async fn from_request(request: Request, _: &S) -> Result<Self> {
         // A form is what curl and urllib call any body whose type they were not told.
         const TAKEN: [&str; 3] = ["application/json", "application/x-www-form-urlencoded", ""];
-        let essence = media_type(request.headers()).and_then(|text| text.split(';').next()).map(str::trim);
-        if !essence.is_some_and(|essence| TAKEN.iter().any(|taken| essence.eq_ignore_ascii_case(taken))) {
+        let essence = media_type(request.headers())
+            .and_then(|text| text.split(';').next())
+            .map(str::trim);
+        if !essence.is_some_and(|essence| {
+            TAKEN
+                .iter()
+                .any(|taken| essence.eq_ignore_ascii_case(taken))
+        }) {
             return Err(Refusal::WrongMediaType("application/json"));
         }
         Self::read(request, 1).await
@@ -131,7 +158,10 @@ impl<S: Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Object<T>
     type Rejection = Refusal;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
-        let (value, room) = Upload::from_request(request, state).await?.parse(parse_object).await?;
+        let (value, room) = Upload::from_request(request, state)
+            .await?
+            .parse(parse_object)
+            .await?;
         Ok(Self(value, room))
     }
 }
@@ -168,8 +198,9 @@ impl<S: Sync> FromRequest<S> for Patients {
 pub fn check_ids(patient_ids: Vec<String>) -> Result<Vec<PatientId>> {
     limit_ids(patient_ids.len())?;
     let checked = patient_ids.into_iter().enumerate().map(|(index, id)| {
-        PatientId::new(id)
-            .ok_or_else(|| Refusal::Invalid(format!("patient_ids[{index}] must have 1 to 128 bytes")))
+        PatientId::new(id).ok_or_else(|| {
+            Refusal::Invalid(format!("patient_ids[{index}] must have 1 to 128 bytes"))
+        })
     });
     checked.collect()
 }
@@ -186,8 +217,14 @@ pub fn limit_ids(count: usize) -> Result<()> {
 /// Reads a CSV or Parquet body.
 pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
     let format = media_type(request.headers()).and_then(Format::from_media_type);
-    let format = format.ok_or(Refusal::WrongMediaType("text/csv or application/vnd.apache.parquet"))?;
-    let weight = if format == Format::Parquet { PARQUET_WEIGHT } else { 1 };
+    let format = format.ok_or(Refusal::WrongMediaType(
+        "text/csv or application/vnd.apache.parquet",
+    ))?;
+    let weight = if format == Format::Parquet {
+        PARQUET_WEIGHT
+    } else {
+        1
+    };
     let lane = pass(request.extensions())?.lane.clone();
     let Upload { bytes, mut room } = Upload::read(request, weight).await?;
     if format == Format::Parquet {
@@ -198,7 +235,8 @@ pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
         // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
         let (bytes, max_rows) = (bytes.clone(), room.bytes() / ROW_BYTES_MIN);
         let parsed;
-        (parsed, room) = pools::bulk(move || (parse_within(max_rows, format, bytes, labels), room)).await;
+        (parsed, room) =
+            pools::bulk(move || (parse_within(max_rows, format, bytes, labels), room)).await;
         match parsed {
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
                 lane.widen(&mut room, BODY_BYTES_MAX).await?

@@ -29,10 +29,12 @@ pub async fn serve_hub(listener: TcpListener, hub: Hub, config: &HubConfig) -> !
 async fn readiness(State(watched): Watched) -> Result<&'static str> {
     let (hub, config) = &*watched;
     match health_of(hub).await? {
-        Health { caught_up: false, .. } => Err(unavailable("this hub has not caught up with the ledger")),
-        Health { halted: true, .. } => {
-            Err(unavailable("the ledger was rolled back, and is not yet recovered"))
-        }
+        Health {
+            caught_up: false, ..
+        } => Err(unavailable("this hub has not caught up with the ledger")),
+        Health { halted: true, .. } => Err(unavailable(
+            "the ledger was rolled back, and is not yet recovered",
+        )),
         health if 2 * health.hubs_voting as usize <= config.trust.hubs.len() => {
             Err(unavailable("no quorum is voting"))
         }
@@ -43,21 +45,33 @@ async fn readiness(State(watched): Watched) -> Result<&'static str> {
 async fn scrape(State(watched): Watched) -> Result<Scrape> {
     let (hub, config) = &*watched;
     let health = health_of(hub).await?;
-    let mut scrape = Scrape::new(&config.data_dir, config.trust.hubs.len(), health.hubs_voting);
+    let mut scrape = Scrape::new(
+        &config.data_dir,
+        config.trust.hubs.len(),
+        health.hubs_voting,
+    );
     scrape.gauge("leading", "Whether this hub leads", health.leading);
     scrape.gauge(
         "halted",
         "Whether the ledger was found rolled back and is not yet recovered",
         health.halted,
     );
-    scrape.gauge("ledger_last_index", "Entries of the ledger that this hub has read", health.log_index);
+    scrape.gauge(
+        "ledger_last_index",
+        "Entries of the ledger that this hub has read",
+        health.log_index,
+    );
     let integrity = health.integrity;
     scrape.gauge(
         "ledger_damaged",
         "Whether this hub's archive has damage that is not yet repaired",
         integrity.damaged,
     );
-    scrape.counter("ledger_scrubs", "Times that this hub has verified its whole archive", integrity.passes);
+    scrape.counter(
+        "ledger_scrubs",
+        "Times that this hub has verified its whole archive",
+        integrity.passes,
+    );
     scrape.counter(
         "ledger_repairs",
         "Segments of this hub's archive that were repaired from other hubs",
@@ -71,7 +85,9 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
 }
 
 async fn health_of(hub: &Hub) -> Result<Health> {
-    hub.health().await.ok_or_else(|| unavailable("this hub is stopping"))
+    hub.health()
+        .await
+        .ok_or_else(|| unavailable("this hub is stopping"))
 }
 
 fn unavailable(reason: &str) -> Refusal {

@@ -1,8 +1,8 @@
 //! Who may call a group of routes, and how much of the site that group may occupy.
 //!
-//! Each lane has bounds of its own, so a flood of loads cannot crowd out an erasure, nor a storm of erasures
-//! a prediction. Within a lane, a body has room only for the bytes that it has sent, and one that comes slowly
-//! keeps its place only until somebody else wants it.
+//! Each lane has bounds of its own, so a flood of loads cannot crowd out an erasure, nor a storm of
+//! erasures a prediction. Within a lane, a body has room only for the bytes that it has sent, and
+//! one that comes slowly keeps its place only until somebody else wants it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -45,8 +45,8 @@ pub struct Lane {
     roles: &'static [Role],
     requests: Arc<Semaphore>,
     shared: Arc<Semaphore>,
-    /// Room for one body of any size. Its holder needs no more, so half-read bodies never wait for each other
-    /// in a circle.
+    /// Room for one body of any size. Its holder needs no more, so half-read bodies never wait for
+    /// each other in a circle.
     reserve: Arc<Semaphore>,
     /// How many requests wait for a place or for room.
     waiting: watch::Sender<usize>,
@@ -59,7 +59,8 @@ pub struct Pass {
     pub lane: Arc<Lane>,
 }
 
-/// A share of a lane's memory, given back on drop. Every request starts with enough for a small body.
+/// A share of a lane's memory, given back on drop. Every request starts with enough for a small
+/// body.
 #[derive(Default)]
 pub struct Room(Option<OwnedSemaphorePermit>);
 
@@ -81,7 +82,8 @@ impl Drop for Room {
     }
 }
 
-/// glibc keeps what a thread has freed for that thread, and tables are read on one thread after another.
+/// glibc keeps what a thread has freed for that thread, and tables are read on one thread after
+/// another.
 #[allow(unsafe_code, reason = "the allocator has no other interface")]
 fn return_freed_memory() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -104,7 +106,11 @@ impl Lane {
     }
 
     /// Lets requests reach `routes` only through this lane.
-    pub fn guard<S: Clone + Send + Sync + 'static>(self, gate: Arc<Gate>, routes: Router<S>) -> Router<S> {
+    pub fn guard<S: Clone + Send + Sync + 'static>(
+        self,
+        gate: Arc<Gate>,
+        routes: Router<S>,
+    ) -> Router<S> {
         routes.route_layer(from_fn_with_state((gate, Arc::new(self)), admit))
     }
 
@@ -146,14 +152,20 @@ impl Lane {
             Poll::Ready(taken) => taken,
             Poll::Pending => {
                 let _waiting = Waiting::new(&self.waiting);
-                timeout(patience, turn).await.map_err(|_| Refusal::Overloaded)?
+                timeout(patience, turn)
+                    .await
+                    .map_err(|_| Refusal::Overloaded)?
             }
         };
         taken.map_err(|_| Refusal::Overloaded)
     }
 
     pub fn role_names(&self) -> String {
-        self.roles.iter().map(Role::to_string).collect::<Vec<_>>().join(" or ")
+        self.roles
+            .iter()
+            .map(Role::to_string)
+            .collect::<Vec<_>>()
+            .join(" or ")
     }
 }
 
@@ -186,12 +198,24 @@ async fn admit(
     if let Some(connection) = request.extensions().get::<Arc<Standing>>() {
         connection.vouch();
     }
-    let place = lane.wait(PLACE_PATIENCE, lane.requests.clone().acquire_owned()).await?;
-    request.extensions_mut().insert(Pass { caller, lane: lane.clone() });
+    let place = lane
+        .wait(PLACE_PATIENCE, lane.requests.clone().acquire_owned())
+        .await?;
+    request.extensions_mut().insert(Pass {
+        caller,
+        lane: lane.clone(),
+    });
     Ok(pace::deliver(next.run(request).await, lane, place))
 }
 
 fn bearer(request: &Request) -> Option<&str> {
-    let (scheme, token) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+    let (scheme, token) = request
+        .headers()
+        .get(AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    scheme
+        .eq_ignore_ascii_case("bearer")
+        .then_some(token.trim())
 }

@@ -1,7 +1,8 @@
 //! A node's HTTP interface: routes, console, metrics and webhooks.
 //!
-//! A request passes the `server` (TLS, connections), its `lane` (token, role, room), `extract` (a bounded,
-//! checked body) and one of the `routes`, which asks the [`Site`]. Any of them may answer with a `problem`.
+//! A request passes the `server` (TLS, connections), its `lane` (token, role, room), `extract` (a
+//! bounded, checked body) and one of the `routes`, which asks the [`Site`]. Any of them may answer
+//! with a `problem`.
 
 mod console;
 mod extract;
@@ -36,7 +37,9 @@ use tokio::net::TcpListener;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Its port is taken.
-    #[error("cannot listen on {0}: {1}; stop what uses that port, or change `listen` under [https]")]
+    #[error(
+        "cannot listen on {0}: {1}; stop what uses that port, or change `listen` under [https]"
+    )]
     Listen(SocketAddr, std::io::Error),
     /// Its `fhir.toml` is wrong.
     #[error(transparent)]
@@ -59,8 +62,12 @@ struct Parts {
 /// Serves a site's clients and delivers its webhooks. Returns only if it cannot start.
 pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     let mapping = Mapping::of_site(&site.config().folder)?;
-    let app =
-        Arc::new(Parts { site, mapping, requests: Default::default(), webhook_failing: Arc::default() });
+    let app = Arc::new(Parts {
+        site,
+        mapping,
+        requests: Default::default(),
+        webhook_failing: Arc::default(),
+    });
     let config = app.site.config();
     if let Some(settings) = &config.webhook {
         tokio::spawn(webhook::Courier::new(&app.site, settings)?.run(app.webhook_failing.clone()));
@@ -72,9 +79,15 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     }
     let document = bytes::Bytes::from(openapi::document());
     let router = router
-        .route_layer(from_fn_with_state(app.requests.clone(), metrics::time_request))
+        .route_layer(from_fn_with_state(
+            app.requests.clone(),
+            metrics::time_request,
+        ))
         .with_state(app.clone())
-        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
+        .route(
+            "/openapi.json",
+            get(([(CONTENT_TYPE, "application/json")], document)),
+        )
         .merge(console::routes());
     server::serve(listener, &config.tls, router).await
 }

@@ -1,4 +1,5 @@
-//! Prometheus metrics. Labels are routes as written in the code and statuses, so no id can get into one.
+//! Prometheus metrics. Labels are routes as written in the code and statuses, so no id can get into
+//! one.
 
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
@@ -18,8 +19,9 @@ use tamsin_protocol::overview::Backlog;
 
 pub const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-const BUCKETS_SECONDS: [f64; 12] =
-    [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 1.0, 5.0, 30.0];
+const BUCKETS_SECONDS: [f64; 12] = [
+    0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 1.0, 5.0, 30.0,
+];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct Outcome {
@@ -33,7 +35,9 @@ pub struct Requests(Family<Outcome, Histogram, fn() -> Histogram>);
 
 impl Default for Requests {
     fn default() -> Self {
-        Self(Family::new_with_constructor(|| Histogram::new(BUCKETS_SECONDS)))
+        Self(Family::new_with_constructor(|| {
+            Histogram::new(BUCKETS_SECONDS)
+        }))
     }
 }
 
@@ -45,8 +49,14 @@ pub async fn time_request(
 ) -> Response {
     let start = Instant::now();
     let response = next.run(request).await;
-    let outcome = Outcome { route: route.as_str().into(), status: response.status().as_u16() };
-    requests.0.get_or_create(&outcome).observe(start.elapsed().as_secs_f64());
+    let outcome = Outcome {
+        route: route.as_str().into(),
+        status: response.status().as_u16(),
+    };
+    requests
+        .0
+        .get_or_create(&outcome)
+        .observe(start.elapsed().as_secs_f64());
     response
 }
 
@@ -58,10 +68,22 @@ impl Scrape {
     pub fn new(data_dir: &Path, hubs: usize, hubs_voting: u32) -> Self {
         let mut scrape = Self(Registry::with_prefix("tamsin"));
         scrape.gauge("hubs", "Hubs in the federation", hubs as u64);
-        scrape.gauge("hubs_voting", "Hubs that are up, caught up and voting", hubs_voting);
+        scrape.gauge(
+            "hubs_voting",
+            "Hubs that are up, caught up and voting",
+            hubs_voting,
+        );
         if let Ok(disk) = rustix::fs::statvfs(data_dir) {
-            scrape.gauge("disk_size_bytes", "Size of the data folder's disk", disk.f_blocks * disk.f_frsize);
-            scrape.gauge("disk_free_bytes", "Room left on it", disk.f_bavail * disk.f_frsize);
+            scrape.gauge(
+                "disk_size_bytes",
+                "Size of the data folder's disk",
+                disk.f_blocks * disk.f_frsize,
+            );
+            scrape.gauge(
+                "disk_free_bytes",
+                "Room left on it",
+                disk.f_bavail * disk.f_frsize,
+            );
         }
         scrape
     }
@@ -77,16 +99,37 @@ impl Scrape {
     }
 
     pub fn requests(&mut self, requests: &Requests) {
-        self.add("http_request_seconds", "Time from a request's head to its reply", requests.0.clone());
+        self.add(
+            "http_request_seconds",
+            "Time from a request's head to its reply",
+            requests.0.clone(),
+        );
     }
 
     pub fn backlog(&mut self, backlog: &Backlog) {
-        let oldest_ms =
-            backlog.oldest_accepted_ms.map_or(0, |accepted_ms| backlog.as_of_ms.saturating_sub(accepted_ms));
-        self.gauge("erasures_open", "Erasures that are not complete, across the network", backlog.open);
-        self.gauge("erasures_overdue", "Open erasures past their 72 hours", backlog.overdue);
-        self.gauge("oldest_open_erasure_seconds", "Age of the oldest open erasure", oldest_ms / 1000);
-        self.counter("erasures_completed", "Erasures completed, across the network", backlog.complete);
+        let oldest_ms = backlog.oldest_accepted_ms.map_or(0, |accepted_ms| {
+            backlog.as_of_ms.saturating_sub(accepted_ms)
+        });
+        self.gauge(
+            "erasures_open",
+            "Erasures that are not complete, across the network",
+            backlog.open,
+        );
+        self.gauge(
+            "erasures_overdue",
+            "Open erasures past their 72 hours",
+            backlog.overdue,
+        );
+        self.gauge(
+            "oldest_open_erasure_seconds",
+            "Age of the oldest open erasure",
+            oldest_ms / 1000,
+        );
+        self.counter(
+            "erasures_completed",
+            "Erasures completed, across the network",
+            backlog.complete,
+        );
     }
 
     fn add(&mut self, name: &str, help: &str, metric: impl Metric) {

@@ -3,7 +3,9 @@
 use tamsin_client::shapes::{Notice, Problem};
 use tamsin_records::{MEASUREMENTS, PatientId};
 use utoipa::openapi::path::Operation;
-use utoipa::openapi::schema::{AdditionalProperties, ArrayBuilder, ObjectBuilder, Schema, SchemaType, Type};
+use utoipa::openapi::schema::{
+    AdditionalProperties, ArrayBuilder, ObjectBuilder, Schema, SchemaType, Type,
+};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa::{PartialSchema, ToSchema};
@@ -27,7 +29,10 @@ struct Front;
 pub fn document() -> String {
     let mut document = <Front as utoipa::OpenApi>::openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme(SCHEME, bearer);
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_scheme(SCHEME, bearer);
     document.merge(routes::public().into_openapi());
     for (lane, routes) in routes::lanes() {
         let mut part = routes.into_openapi();
@@ -43,7 +48,10 @@ pub fn document() -> String {
             response.content.insert(problem::MEDIA_TYPE.into(), body);
         }
     }
-    document.to_pretty_json().expect("the document has only strings as keys") + "\n"
+    document
+        .to_pretty_json()
+        .expect("the document has only strings as keys")
+        + "\n"
 }
 
 fn operations(document: &mut OpenApi) -> impl Iterator<Item = &mut Operation> {
@@ -51,7 +59,14 @@ fn operations(document: &mut OpenApi) -> impl Iterator<Item = &mut Operation> {
         .paths
         .paths
         .values_mut()
-        .flat_map(|path| [&mut path.get, &mut path.post, &mut path.put, &mut path.delete])
+        .flat_map(|path| {
+            [
+                &mut path.get,
+                &mut path.post,
+                &mut path.put,
+                &mut path.delete,
+            ]
+        })
         .flatten()
 }
 
@@ -60,8 +75,16 @@ fn describe_guard(document: &mut OpenApi, roles: &str) {
     for operation in operations(document) {
         operation.security = Some(vec![SecurityRequirement::new(SCHEME, [""; 0])]);
         may_refuse(operation, 401, "The token is absent, unknown or revoked.");
-        may_refuse(operation, 403, &format!("The token lacks the role {roles}."));
-        may_refuse(operation, 503, "Not done, and safe to retry after `Retry-After` seconds.");
+        may_refuse(
+            operation,
+            403,
+            &format!("The token lacks the role {roles}."),
+        );
+        may_refuse(
+            operation,
+            503,
+            "Not done, and safe to retry after `Retry-After` seconds.",
+        );
         if operation.parameters.is_some() || operation.request_body.is_some() {
             may_refuse(operation, 400, "The request cannot be read.");
         }
@@ -69,14 +92,22 @@ fn describe_guard(document: &mut OpenApi, roles: &str) {
             may_refuse(operation, 408, "The body stalled.");
             may_refuse(operation, 413, "The body is over 64 MiB.");
             may_refuse(operation, 415, "The body has another media type.");
-            may_refuse(operation, 422, "The body breaks a rule, and none of it was applied.");
+            may_refuse(
+                operation,
+                422,
+                "The body breaks a rule, and none of it was applied.",
+            );
         }
     }
 }
 
 fn may_refuse(operation: &mut Operation, status: u16, when: &str) {
     let response = ResponseBuilder::new().description(when);
-    operation.responses.responses.entry(status.to_string()).or_insert(response.into());
+    operation
+        .responses
+        .responses
+        .entry(status.to_string())
+        .or_insert(response.into());
 }
 
 /// Stands in the document for what [`tamsin_records::parse_question`] reads.
@@ -88,17 +119,33 @@ impl PartialSchema for Question {
     fn schema() -> RefOr<Schema> {
         let number = |kind: SchemaType| ObjectBuilder::new().schema_type(kind);
         let mut hour = ObjectBuilder::new()
-            .description(Some("One hour. A measurement that is absent or null is missing."))
-            .property("hour", number(Type::Integer.into()).minimum(Some(0)).maximum(Some(u32::MAX)))
+            .description(Some(
+                "One hour. A measurement that is absent or null is missing.",
+            ))
+            .property(
+                "hour",
+                number(Type::Integer.into())
+                    .minimum(Some(0))
+                    .maximum(Some(u32::MAX)),
+            )
             .required("hour")
             .additional_properties(Some(AdditionalProperties::FreeForm(false)));
         for name in MEASUREMENTS {
-            hour = hour.property(name, number([Type::Number, Type::Null].into_iter().collect()));
+            hour = hour.property(
+                name,
+                number([Type::Number, Type::Null].into_iter().collect()),
+            );
         }
         for name in ["patient_id", "encounter_id", "SepsisLabel"] {
-            hour = hour.property(name, number(SchemaType::AnyValue).description(Some("Ignored.")));
+            hour = hour.property(
+                name,
+                number(SchemaType::AnyValue).description(Some("Ignored.")),
+            );
         }
-        let hours = ArrayBuilder::new().items(hour).min_items(Some(1)).description(Some("Oldest first."));
+        let hours = ArrayBuilder::new()
+            .items(hour)
+            .min_items(Some(1))
+            .description(Some("Oldest first."));
         ObjectBuilder::new()
             .description(Some("One stay so far."))
             .property("hours", hours)

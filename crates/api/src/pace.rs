@@ -20,8 +20,8 @@ use crate::problem::{Refusal, Result};
 /// A client that does nothing for this long is gone.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 
-/// A client that falls more than the slack behind this pace must give way to whoever waits. Being ahead earns
-/// nothing, or a burst would buy minutes of dripping.
+/// A client that falls more than the slack behind this pace must give way to whoever waits. Being
+/// ahead earns nothing, or a burst would buy minutes of dripping.
 const BYTES_A_SECOND: f64 = (256 << 10) as f64;
 const SLACK: Duration = Duration::from_secs(3);
 
@@ -58,10 +58,14 @@ impl<'a> Pace<'a> {
     }
 }
 
-/// Makes a large reply keep its `place` until it has been read, so that unread ones cannot pile up in memory.
-/// If the reader is in the way, the reply is cut short of its declared length.
+/// Makes a large reply keep its `place` until it has been read, so that unread ones cannot pile up
+/// in memory. If the reader is in the way, the reply is cut short of its declared length.
 pub fn deliver(response: Response, lane: Arc<Lane>, place: OwnedSemaphorePermit) -> Response {
-    let Some(length) = response.body().size_hint().exact().filter(|&bytes| bytes > SMALL_BODY_BYTES as u64)
+    let Some(length) = response
+        .body()
+        .size_hint()
+        .exact()
+        .filter(|&bytes| bytes > SMALL_BODY_BYTES as u64)
     else {
         return response;
     };
@@ -71,7 +75,13 @@ pub fn deliver(response: Response, lane: Arc<Lane>, place: OwnedSemaphorePermit)
     // A stalled connection does not poll its body, so only a task of its own can give up on it.
     tokio::spawn(async move {
         let (_place, mut pace) = (place, Pace::new(&lane));
-        for chunk in body.collect().await.ok()?.to_bytes().chunks(SMALL_BODY_BYTES) {
+        for chunk in body
+            .collect()
+            .await
+            .ok()?
+            .to_bytes()
+            .chunks(SMALL_BODY_BYTES)
+        {
             // A copy, because a slice would keep the whole reply alive.
             let copy = Ok::<_, Infallible>(Bytes::copy_from_slice(chunk));
             pace.wait(sender.send(copy)).await.ok()?.ok()?;
@@ -79,5 +89,8 @@ pub fn deliver(response: Response, lane: Arc<Lane>, place: OwnedSemaphorePermit)
         }
         Some(())
     });
-    Response::from_parts(head, Body::from_stream(stream::poll_fn(move |cx| receiver.poll_recv(cx))))
+    Response::from_parts(
+        head,
+        Body::from_stream(stream::poll_fn(move |cx| receiver.poll_recv(cx))),
+    )
 }

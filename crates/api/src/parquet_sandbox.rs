@@ -1,8 +1,8 @@
 //! Has another process try a Parquet body first.
 //!
-//! A few bytes can make the Parquet library ask for gigabytes or recurse off its stack. Either ends the
-//! process, and neither can be caught. Decoding is deterministic, so what the Parquet sandbox survives within tight
-//! limits, the site survives too.
+//! A few bytes can make the Parquet library ask for gigabytes or recurse off its stack. Either ends
+//! the process, and neither can be caught. Decoding is deterministic, so what the Parquet sandbox
+//! survives within tight limits, the site survives too.
 
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
@@ -24,10 +24,16 @@ const STACK_BYTES: usize = 512 << 10;
 pub(crate) fn check(body: &[u8]) -> Result<()> {
     let try_parsing = || {
         let mut command = Command::new(this_program()?);
-        let mut parquet_sandbox =
-            command.arg(TASTE_COMMAND).stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        let mut parquet_sandbox = command
+            .arg(TASTE_COMMAND)
+            .stdin(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()?;
         // Writing fails only if the Parquet sandbox has ended, and then its status tells.
-        _ = parquet_sandbox.stdin.take().map(|mut input| input.write_all(body));
+        _ = parquet_sandbox
+            .stdin
+            .take()
+            .map(|mut input| input.write_all(body));
         parquet_sandbox.wait()
     };
     match try_parsing() {
@@ -45,18 +51,33 @@ pub(crate) fn check(body: &[u8]) -> Result<()> {
 
 /// On Linux this is the very code that is running, even after an upgrade has replaced the file.
 fn this_program() -> io::Result<PathBuf> {
-    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+    if cfg!(target_os = "linux") {
+        Ok("/proc/self/exe".into())
+    } else {
+        std::env::current_exe()
+    }
 }
 
 /// The Parquet sandbox's side: limits this process for good, and decodes its standard input.
 pub fn parquet_sandbox() -> io::Result<()> {
-    for (resource, most) in [(Resource::Data, MEMORY_BYTES), (Resource::Cpu, PROCESSOR_SECONDS)] {
+    for (resource, most) in [
+        (Resource::Data, MEMORY_BYTES),
+        (Resource::Cpu, PROCESSOR_SECONDS),
+    ] {
         // It fails if the operator's limit is lower already.
-        _ = setrlimit(resource, Rlimit { current: Some(most), maximum: Some(most) });
+        _ = setrlimit(
+            resource,
+            Rlimit {
+                current: Some(most),
+                maximum: Some(most),
+            },
+        );
     }
     let mut body = Vec::new();
     io::stdin().read_to_end(&mut body)?;
     let decoder = std::thread::Builder::new().stack_size(STACK_BYTES);
     let decoding = decoder.spawn(|| tamsin_records::rehearse_parquet(body.into()))?;
-    decoding.join().map_err(|_| io::Error::other("the decoder panicked"))
+    decoding
+        .join()
+        .map_err(|_| io::Error::other("the decoder panicked"))
 }

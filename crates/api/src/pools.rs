@@ -37,5 +37,7 @@ pub fn detached(work: impl FnOnce() + Send + 'static) {
 
 /// Runs work that must not queue behind tables, such as reading a storm's ids.
 pub async fn urgent<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(work).await.expect("the work neither panics nor is cancelled")
+    tokio::task::spawn_blocking(work)
+        .await
+        .expect("the work neither panics nor is cancelled")
 }

@@ -13,7 +13,9 @@ pub const MEDIA_TYPE: &str = "application/problem+json";
 pub enum Refusal {
     #[error("{0}")]
     Malformed(String),
-    #[error("send `Authorization: Bearer TOKEN` with a token of this site; `tamsin token` makes one")]
+    #[error(
+        "send `Authorization: Bearer TOKEN` with a token of this site; `tamsin token` makes one"
+    )]
     Unauthenticated,
     #[error("this route needs a token with the role {0}")]
     Forbidden(String),
@@ -35,7 +37,9 @@ pub enum Refusal {
     Invalid(String),
     #[error(transparent)]
     Records(#[from] tamsin_records::Error),
-    #[error("this site has too many requests of this kind in hand; nothing was done, so try again shortly")]
+    #[error(
+        "this site has too many requests of this kind in hand; nothing was done, so try again shortly"
+    )]
     Overloaded,
     #[error(transparent)]
     Site(#[from] tamsin_site::Error),
@@ -68,13 +72,17 @@ impl Refusal {
             Self::TooSlow => (StatusCode::REQUEST_TIMEOUT, "too-slow"),
             Self::Site(Site::NotComplete) => (StatusCode::CONFLICT, "not-complete"),
             Self::NotPrefetched(_) => (StatusCode::PRECONDITION_FAILED, "not-prefetched"),
-            Self::TooLarge | Self::Records(Records::TooLarge) => (StatusCode::PAYLOAD_TOO_LARGE, "too-large"),
+            Self::TooLarge | Self::Records(Records::TooLarge) => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "too-large")
+            }
             Self::WrongMediaType(_) => (StatusCode::UNSUPPORTED_MEDIA_TYPE, "wrong-media-type"),
             Self::Invalid(_) | Self::Records(_) | Self::Site(Site::Invalid(_)) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "invalid")
             }
             Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
-            Self::Site(Site::Unavailable { .. }) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Self::Site(Site::Unavailable { .. }) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
         }
     }
 }
@@ -97,8 +105,12 @@ impl IntoResponse for Refusal {
         let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(problem)).into_response();
         let headers = response.headers_mut();
         match status {
-            StatusCode::UNAUTHORIZED => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
-            StatusCode::SERVICE_UNAVAILABLE => headers.insert(RETRY_AFTER, HeaderValue::from_static("1")),
+            StatusCode::UNAUTHORIZED => {
+                headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))
+            }
+            StatusCode::SERVICE_UNAVAILABLE => {
+                headers.insert(RETRY_AFTER, HeaderValue::from_static("1"))
+            }
             _ => None,
         };
         response

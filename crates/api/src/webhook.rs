@@ -1,8 +1,9 @@
-//! Tells the privacy office's own systems when erasures complete or are at risk, signed as Standard Webhooks says.
+//! Tells the privacy office's own systems when erasures complete or are at risk, signed as Standard
+//! Webhooks says.
 //!
-//! Nothing is queued. The ledger already lists erasures in order of acceptance and of completion, so the site
-//! keeps a bookmark in each list and moves it once the receiver has answered. A crash, a restored backup or an
-//! emptied disk can therefore repeat a notice, but never lose one.
+//! Nothing is queued. The ledger already lists erasures in order of acceptance and of completion,
+//! so the site keeps a bookmark in each list and moves it once the receiver has answered. A crash,
+//! a restored backup or an emptied disk can therefore repeat a notice, but never lose one.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -53,21 +54,35 @@ pub struct Courier {
 
 impl Courier {
     pub fn new(site: &Site, settings: &Webhook) -> Result<Self, Error> {
-        let (folder, path) = (&site.config().folder, site.config().data_dir.join(BOOKMARKS_FILE));
+        let (folder, path) = (
+            &site.config().folder,
+            site.config().data_dir.join(BOOKMARKS_FILE),
+        );
         let url = Url::parse(&settings.url).ok().filter(is_private_enough);
-        let url =
-            url.ok_or_else(|| Error::Webhook("its url must be https, or http to this machine".into()))?;
-        let mut client =
-            reqwest::Client::builder().timeout(REPLY_LIMIT).redirect(reqwest::redirect::Policy::none());
+        let url = url.ok_or_else(|| {
+            Error::Webhook("its url must be https, or http to this machine".into())
+        })?;
+        let mut client = reqwest::Client::builder()
+            .timeout(REPLY_LIMIT)
+            .redirect(reqwest::redirect::Policy::none());
         if url.scheme() == "https" {
-            let file = folder.join(settings.ca.as_deref().unwrap_or(Path::new(SYSTEM_AUTHORITIES)));
-            let authorities =
-                Certificate::from_pem_bundle(read(&file)?.as_bytes()).map_err(|e| unusable(&file, e))?;
-            client = authorities.into_iter().fold(client, reqwest::ClientBuilder::add_root_certificate);
+            let file = folder.join(
+                settings
+                    .ca
+                    .as_deref()
+                    .unwrap_or(Path::new(SYSTEM_AUTHORITIES)),
+            );
+            let authorities = Certificate::from_pem_bundle(read(&file)?.as_bytes())
+                .map_err(|e| unusable(&file, e))?;
+            client = authorities
+                .into_iter()
+                .fold(client, reqwest::ClientBuilder::add_root_certificate);
         }
         Ok(Self {
             site: site.clone(),
-            client: client.build().map_err(|error| Error::Webhook(error.to_string()))?,
+            client: client
+                .build()
+                .map_err(|error| Error::Webhook(error.to_string()))?,
             url,
             key: read_key(&folder.join(&settings.secret))?,
             at_risk_after: settings.at_risk_after,
@@ -80,7 +95,10 @@ impl Courier {
     pub async fn run(mut self, failing: Arc<AtomicBool>) {
         let mut pause = POLL;
         loop {
-            let rounds = [self.deliver(Happening::AtRisk).await, self.deliver(Happening::Complete).await];
+            let rounds = [
+                self.deliver(Happening::AtRisk).await,
+                self.deliver(Happening::Complete).await,
+            ];
             let failure = rounds.iter().find_map(|round| round.as_ref().err());
             failing.store(failure.is_some(), Ordering::Relaxed);
             pause = match failure {
@@ -101,17 +119,32 @@ impl Courier {
             Happening::Complete => Feed::Complete,
             Happening::AtRisk => Feed::OpenFor(self.at_risk_after.as_millis() as u64),
         };
-        let query = Query::Feed { feed, after: *self.bookmark(kind), limit: ERASURES_PER_NOTICE };
+        let query = Query::Feed {
+            feed,
+            after: *self.bookmark(kind),
+            limit: ERASURES_PER_NOTICE,
+        };
         // Without a hub there is nothing to tell, and other alarms are ringing.
-        let Ok(Answer::Feed(erasures, Some(reached))) = self.site.ask(query).await else { return Ok(0) };
+        let Ok(Answer::Feed(erasures, Some(reached))) = self.site.ask(query).await else {
+            return Ok(0);
+        };
         let (site, timestamp) = (self.site.config().id.to_string(), Timestamp::now());
-        self.post(&Notice { kind, timestamp, site, erasures: erasures.iter().map(shown).collect() }).await?;
+        self.post(&Notice {
+            kind,
+            timestamp,
+            site,
+            erasures: erasures.iter().map(shown).collect(),
+        })
+        .await?;
         *self.bookmark(kind) = Some(reached);
 
         // Unsynced on purpose: losing this write only repeats a notice.
         let (text, draft) = (json(&self.bookmarks), self.path.with_extension("new"));
-        let saving =
-            async { tokio::fs::write(&draft, text).await.and(tokio::fs::rename(&draft, &self.path).await) };
+        let saving = async {
+            tokio::fs::write(&draft, text)
+                .await
+                .and(tokio::fs::rename(&draft, &self.path).await)
+        };
         if let Err(error) = saving.await {
             tracing::warn!(%error, "cannot note which webhooks were sent, so a restart will repeat some");
         }
@@ -126,20 +159,40 @@ impl Courier {
     }
 
     async fn post(&self, notice: &Notice) -> Result<(), String> {
-        // A retry may name more erasures than the first try did. It then has another id, lest it be dropped as seen.
-        let ids: Vec<u8> = notice.erasures.iter().flat_map(|erasure| erasure.id.0).collect();
-        let id =
-            Digest::of("tamsin webhook 1", &[notice.site.as_bytes(), &json(&notice.kind), &ids]).to_string();
+        // A retry may name more erasures than the first try did. It then has another id, lest it be
+        // dropped as seen.
+        let ids: Vec<u8> = notice
+            .erasures
+            .iter()
+            .flat_map(|erasure| erasure.id.0)
+            .collect();
+        let id = Digest::of(
+            "tamsin webhook 1",
+            &[notice.site.as_bytes(), &json(&notice.kind), &ids],
+        )
+        .to_string();
         let (seconds, body) = (notice.timestamp.0 / 1000, json(notice));
-        let signature =
-            self.key.clone().chain_update(format!("{id}.{seconds}.")).chain_update(&body).finalize();
+        let signature = self
+            .key
+            .clone()
+            .chain_update(format!("{id}.{seconds}."))
+            .chain_update(&body)
+            .finalize();
         let request = (self.client.post(self.url.clone()))
             .header("content-type", "application/json")
             .header("webhook-id", id)
             .header("webhook-timestamp", seconds)
-            .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())));
+            .header(
+                "webhook-signature",
+                format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())),
+            );
         // The URL may carry a credential, so it stays out of the log.
-        match request.body(body).send().await.map_err(reqwest::Error::without_url) {
+        match request
+            .body(body)
+            .send()
+            .await
+            .map_err(reqwest::Error::without_url)
+        {
             Ok(response) if response.status().is_success() => Ok(()),
             Ok(response) => Err(format!("the receiver answered {}", response.status())),
             Err(error) => Err(format!("{error:?}")),
@@ -153,12 +206,15 @@ fn json(value: &impl Serialize) -> Vec<u8> {
 
 fn is_private_enough(url: &Url) -> bool {
     url.scheme() == "https"
-        || url.scheme() == "http" && matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
+        || url.scheme() == "http"
+            && matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
 }
 
 fn read_key(path: &Path) -> Result<Hmac<Sha256>, Error> {
     let text = read(path)?;
-    let key = BASE64_STANDARD.decode(text.trim().trim_start_matches("whsec_")).ok();
+    let key = BASE64_STANDARD
+        .decode(text.trim().trim_start_matches("whsec_"))
+        .ok();
     key.filter(|key| key.len() >= SECRET_BYTES_MIN)
         .and_then(|key| Hmac::new_from_slice(&key).ok())
         .ok_or_else(|| unusable(path, "expected what `openssl rand -base64 32` prints"))
@@ -166,12 +222,19 @@ fn read_key(path: &Path) -> Result<Hmac<Sha256>, Error> {
 
 /// A file that is missing or torn counts as the start of both lists.
 fn read_bookmarks(path: &Path) -> Result<Bookmarks, Error> {
-    let saved: serde_json::Value = read(path).ok().and_then(|text| text.parse().ok()).unwrap_or_default();
+    let saved: serde_json::Value = read(path)
+        .ok()
+        .and_then(|text| text.parse().ok())
+        .unwrap_or_default();
     match saved["format"].as_u64() {
-        Some(format) if format != u64::from(FORMAT) => {
-            Err(unusable(path, format!("it has format {format}, and this release reads format {FORMAT}")))
-        }
-        _ => Ok(Bookmarks { format: FORMAT, ..serde_json::from_value(saved).unwrap_or_default() }),
+        Some(format) if format != u64::from(FORMAT) => Err(unusable(
+            path,
+            format!("it has format {format}, and this release reads format {FORMAT}"),
+        )),
+        _ => Ok(Bookmarks {
+            format: FORMAT,
+            ..serde_json::from_value(saved).unwrap_or_default()
+        }),
     }
 }
 

@@ -19,7 +19,8 @@ use crate::shapes::*;
 /// Long enough for the largest load at a busy site.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// A client of one node. Clones share its connections. No call is repeated unless you [`retry`](crate::retry) it.
+/// A client of one node. Clones share its connections. No call is repeated unless you
+/// [`retry`](crate::retry) it.
 #[derive(Clone, Debug)]
 pub struct Client {
     name: Arc<str>,
@@ -42,36 +43,63 @@ impl Client {
     /// A client of the node at `url`, which trusts only the authority in the PEM file `ca`.
     pub fn new(url: &str, ca: &Path) -> Result<Self, Error> {
         if !reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "https") {
-            return Err(Error::Setup(format!("expected a URL like https://127.0.0.1:7100, not {url:?}")));
+            return Err(Error::Setup(format!(
+                "expected a URL like https://127.0.0.1:7100, not {url:?}"
+            )));
         }
         let malformed = |_| Error::Setup(format!("{} is not a PEM certificate", ca.display()));
         let authority = Certificate::from_pem(read(ca)?.as_bytes()).map_err(malformed)?;
         // A proxy named in the environment is for the internet, not for a hospital's own site.
-        let builder = reqwest::Client::builder().no_proxy().add_root_certificate(authority);
-        let http = builder.connect_timeout(Duration::from_secs(10)).build().map_err(malformed)?;
+        let builder = reqwest::Client::builder()
+            .no_proxy()
+            .add_root_certificate(authority);
+        let http = builder
+            .connect_timeout(Duration::from_secs(10))
+            .build()
+            .map_err(malformed)?;
         let url: Arc<str> = url.trim_end_matches('/').into();
-        Ok(Self { name: url.clone(), url, http, authorization: None, timeout: TIMEOUT })
+        Ok(Self {
+            name: url.clone(),
+            url,
+            http,
+            authorization: None,
+            timeout: TIMEOUT,
+        })
     }
 
     /// The node of this name in `dir/cluster.json`, with its admin token if it has one.
     pub fn named(dir: &Path, name: &str) -> Result<Self, Error> {
         let directory = directory(dir)?;
-        let listing = directory.nodes.iter().find(|node| node.name == name).ok_or_else(|| {
-            Error::Setup(format!("{} lists no node named {name:?}", dir.join("cluster.json").display()))
-        })?;
+        let listing = directory
+            .nodes
+            .iter()
+            .find(|node| node.name == name)
+            .ok_or_else(|| {
+                Error::Setup(format!(
+                    "{} lists no node named {name:?}",
+                    dir.join("cluster.json").display()
+                ))
+            })?;
         Self::listed(dir, &directory, listing)
     }
 
     /// Every site in `dir/cluster.json`, in order, with its admin token.
     pub fn sites(dir: &Path) -> Result<Vec<Self>, Error> {
         let directory = directory(dir)?;
-        let sites = directory.nodes.iter().filter(|node| node.role == NodeRole::Site);
-        sites.map(|listing| Self::listed(dir, &directory, listing)).collect()
+        let sites = directory
+            .nodes
+            .iter()
+            .filter(|node| node.role == NodeRole::Site);
+        sites
+            .map(|listing| Self::listed(dir, &directory, listing))
+            .collect()
     }
 
     fn listed(dir: &Path, directory: &Directory, listing: &Listing) -> Result<Self, Error> {
-        let client =
-            Self { name: listing.name.as_str().into(), ..Self::new(&listing.url, &dir.join(&directory.ca))? };
+        let client = Self {
+            name: listing.name.as_str().into(),
+            ..Self::new(&listing.url, &dir.join(&directory.ca))?
+        };
         match &listing.token_file {
             Some(path) => client.with_token_file(&dir.join(path)),
             None => Ok(client),
@@ -83,7 +111,10 @@ impl Client {
         let mut header = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|_| Error::Setup("an access token is one line of plain text".into()))?;
         header.set_sensitive(true);
-        Ok(Self { authorization: Some(header), ..self.clone() })
+        Ok(Self {
+            authorization: Some(header),
+            ..self.clone()
+        })
     }
 
     /// The same client, calling as the holder of the token in this file.
@@ -93,7 +124,10 @@ impl Client {
 
     /// The same client, giving up on each call after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self {
+            timeout,
+            ..self.clone()
+        }
     }
 
     /// Such as `site-3`, or else the URL.
@@ -111,7 +145,8 @@ impl Client {
 impl Client {
     /// Stores records, and returns once they are durable.
     pub async fn load(&self, format: Format, body: impl Into<Bytes>) -> Result<LoadReply, Error> {
-        self.post_bytes("/v1/records", format.media_type(), body.into()).await
+        self.post_bytes("/v1/records", format.media_type(), body.into())
+            .await
     }
 
     /// Stores stays that fit in one request.
@@ -126,12 +161,18 @@ impl Client {
 
     /// The same, with the measurements that drove it.
     pub async fn explain(&self, hours: &[Row]) -> Result<Prediction, Error> {
-        self.post_bytes("/v1/predict?explain=true", "application/json", to_question(hours).into()).await
+        self.post_bytes(
+            "/v1/predict?explain=true",
+            "application/json",
+            to_question(hours).into(),
+        )
+        .await
     }
 
     /// The risk for a body that is already JSON.
     pub async fn predict_json(&self, body: Bytes) -> Result<Prediction, Error> {
-        self.post_bytes("/v1/predict", "application/json", body).await
+        self.post_bytes("/v1/predict", "application/json", body)
+            .await
     }
 
     /// A risk for each row of a table.
@@ -140,7 +181,8 @@ impl Client {
         format: Format,
         body: impl Into<Bytes>,
     ) -> Result<BatchPrediction, Error> {
-        self.post_bytes("/v1/predict/batch", format.media_type(), body.into()).await
+        self.post_bytes("/v1/predict/batch", format.media_type(), body.into())
+            .await
     }
 
     /// A risk for each row of each stay, in order.
@@ -148,10 +190,18 @@ impl Client {
         self.predict_batch(Format::Csv, to_csv(stays)).await
     }
 
-    /// Asks for up to [`IDS_MAX`] erasures. The site replies when all have reached `wait`, or after 30 s.
+    /// Asks for up to [`IDS_MAX`] erasures. The site replies when all have reached `wait`, or after
+    /// 30 s.
     pub async fn erase(&self, patients: &[PatientId], wait: State) -> Result<Vec<Receipt>, Error> {
-        let query = if wait == State::Accepted { String::new() } else { format!("?wait={wait}") };
-        Ok(self.post::<Receipts>(&format!("/v1/erasures{query}"), &exposed(patients)).await?.erasures)
+        let query = if wait == State::Accepted {
+            String::new()
+        } else {
+            format!("?wait={wait}")
+        };
+        Ok(self
+            .post::<Receipts>(&format!("/v1/erasures{query}"), &exposed(patients))
+            .await?
+            .erasures)
     }
 
     /// One erasure's progress.
@@ -161,18 +211,27 @@ impl Client {
 
     /// The progress of up to [`IDS_MAX`] erasures, in order.
     pub async fn lookup(&self, ids: &[Pseudonym]) -> Result<Vec<Option<Erasure>>, Error> {
-        let lookup = Lookup { ids: ids.iter().map(Pseudonym::to_string).collect() };
-        Ok(self.post::<Erasures>("/v1/erasures/lookup", &lookup).await?.erasures)
+        let lookup = Lookup {
+            ids: ids.iter().map(Pseudonym::to_string).collect(),
+        };
+        Ok(self
+            .post::<Erasures>("/v1/erasures/lookup", &lookup)
+            .await?
+            .erasures)
     }
 
     /// A complete erasure's certificate, as a file for `tamsin verify`.
     pub async fn certificate(&self, id: Pseudonym) -> Result<Bytes, Error> {
-        self.get_bytes(&format!("/v1/erasures/{id}/certificate")).await
+        self.get_bytes(&format!("/v1/erasures/{id}/certificate"))
+            .await
     }
 
     /// Where this site keeps each of up to [`IDS_MAX`] patients.
     pub async fn placements(&self, patients: &[PatientId]) -> Result<Vec<Vec<Placement>>, Error> {
-        Ok(self.post::<Placements>("/v1/placements", &exposed(patients)).await?.placements)
+        Ok(self
+            .post::<Placements>("/v1/placements", &exposed(patients))
+            .await?
+            .placements)
     }
 
     /// Which of up to [`IDS_MAX`] patients must be sent again.
@@ -180,11 +239,18 @@ impl Client {
         self.post("/v1/records/missing", &exposed(patients)).await
     }
 
-    /// Gives up the missing records of up to [`IDS_MAX`] patients, or else of all. Says of how many it did.
+    /// Gives up the missing records of up to [`IDS_MAX`] patients, or else of all. Says of how many
+    /// it did.
     pub async fn write_off(&self, patients: Option<&[PatientId]>) -> Result<u64, Error> {
         let patient_ids = exposed(patients.unwrap_or_default()).patient_ids;
-        let whose = WriteOff { patient_ids, all: patients.is_none() };
-        Ok(self.post::<WrittenOff>("/v1/records/write-off", &whose).await?.written_off)
+        let whose = WriteOff {
+            patient_ids,
+            all: patients.is_none(),
+        };
+        Ok(self
+            .post::<WrittenOff>("/v1/records/write-off", &whose)
+            .await?
+            .written_off)
     }
 
     /// What a version was merged from.
@@ -204,12 +270,19 @@ impl Client {
 
     /// Removes a hospital from the federation, for good.
     pub async fn remove(&self, site: SiteId) -> Result<(), Error> {
-        self.send(self.request(Method::DELETE, &format!("/v1/sites/{site}"))).await.map(drop)
+        self.send(self.request(Method::DELETE, &format!("/v1/sites/{site}")))
+            .await
+            .map(drop)
     }
 }
 
 fn exposed(patients: &[PatientId]) -> PatientIds {
-    PatientIds { patient_ids: patients.iter().map(|patient| patient.expose().to_owned()).collect() }
+    PatientIds {
+        patient_ids: patients
+            .iter()
+            .map(|patient| patient.expose().to_owned())
+            .collect(),
+    }
 }
 
 /// Any other route.
@@ -225,21 +298,36 @@ impl Client {
     }
 
     /// Posts JSON, and reads JSON.
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
         self.json(self.request(Method::POST, path).json(body)).await
     }
 
     /// A request with this client's token and timeout.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url)).timeout(self.timeout);
-        self.authorization.iter().fold(request, |request, token| request.header(AUTHORIZATION, token))
+        let request = self
+            .http
+            .request(method, format!("{}{path}", self.url))
+            .timeout(self.timeout);
+        self.authorization.iter().fold(request, |request, token| {
+            request.header(AUTHORIZATION, token)
+        })
     }
 
     /// The body of a successful reply.
     pub async fn send(&self, request: RequestBuilder) -> Result<Bytes, Error> {
-        let reply = request.send().await.map_err(|error| self.unreachable(&error))?;
+        let reply = request
+            .send()
+            .await
+            .map_err(|error| self.unreachable(&error))?;
         let status = reply.status();
-        let body = reply.bytes().await.map_err(|error| self.unreachable(&error))?;
+        let body = reply
+            .bytes()
+            .await
+            .map_err(|error| self.unreachable(&error))?;
         if status.is_success() {
             return Ok(body);
         }
@@ -252,7 +340,10 @@ impl Client {
             row: None,
             column: None,
         });
-        Err(Error::Refused { site: self.name.to_string(), problem: Box::new(problem) })
+        Err(Error::Refused {
+            site: self.name.to_string(),
+            problem: Box::new(problem),
+        })
     }
 
     async fn post_bytes<T: DeserializeOwned>(
@@ -261,18 +352,31 @@ impl Client {
         kind: &'static str,
         body: Bytes,
     ) -> Result<T, Error> {
-        self.json(self.request(Method::POST, path).header(CONTENT_TYPE, kind).body(body)).await
+        self.json(
+            self.request(Method::POST, path)
+                .header(CONTENT_TYPE, kind)
+                .body(body),
+        )
+        .await
     }
 
-    pub(crate) async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        serde_json::from_slice(&self.send(request).await?)
-            .map_err(|error| Error::Garbled { site: self.name.to_string(), reason: error.to_string() })
+    pub(crate) async fn json<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<T, Error> {
+        serde_json::from_slice(&self.send(request).await?).map_err(|error| Error::Garbled {
+            site: self.name.to_string(),
+            reason: error.to_string(),
+        })
     }
 
     fn unreachable(&self, error: &dyn std::error::Error) -> Error {
         match error.source() {
             Some(cause) => self.unreachable(cause),
-            None => Error::Unreachable { site: self.name.to_string(), reason: error.to_string() },
+            None => Error::Unreachable {
+                site: self.name.to_string(),
+                reason: error.to_string(),
+            },
         }
     }
 }

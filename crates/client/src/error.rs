@@ -17,7 +17,8 @@ pub enum Error {
         /// What it said.
         problem: Box<Problem>,
     },
-    /// No whole answer came. The request may or may not have been carried out; every route is safe to repeat.
+    /// No whole answer came. The request may or may not have been carried out; every route is safe
+    /// to repeat.
     #[error("no answer from {site} ({reason}); is it running, and is this its address?")]
     Unreachable {
         /// The site's name.
@@ -67,7 +68,8 @@ where
     loop {
         match call().await {
             Err(error) if error.is_transient() && started.elapsed() < patience => {
-                let pause = (started.elapsed() / 4).clamp(Duration::from_millis(20), Duration::from_secs(2));
+                let pause = (started.elapsed() / 4)
+                    .clamp(Duration::from_millis(20), Duration::from_secs(2));
                 let percent = 50 + RandomState::new().hash_one(()) as u32 % 100;
                 tokio::time::sleep(pause * percent / 100).await;
             }

@@ -22,8 +22,8 @@ where
                 return Err(error.context(format!("waited {patience:?} for {what}")));
             }
             Err(_) => {
-                let pause =
-                    (started.elapsed() / 50).clamp(Duration::from_millis(5), Duration::from_millis(200));
+                let pause = (started.elapsed() / 50)
+                    .clamp(Duration::from_millis(5), Duration::from_millis(200));
                 tokio::time::sleep(pause).await;
             }
         }

@@ -43,18 +43,24 @@ impl Percentiles {
         waits_ms.sort_unstable();
         let longest_ms = *waits_ms.last()?;
         let percentile = |percent: usize| waits_ms[(waits_ms.len() * percent).div_ceil(100) - 1];
-        Some(Self { median_ms: percentile(50), p99_ms: percentile(99), longest_ms })
+        Some(Self {
+            median_ms: percentile(50),
+            p99_ms: percentile(99),
+            longest_ms,
+        })
     }
 }
 
 impl Erasure {
     /// From accepted to complete, if it is.
     pub fn wait_ms(&self) -> Option<u64> {
-        self.completed_at.map(|completed| completed.0.saturating_sub(self.accepted_at.0))
+        self.completed_at
+            .map(|completed| completed.0.saturating_sub(self.accepted_at.0))
     }
 
     /// Whether it was complete only after it was due, or is due by `now` and still open.
     pub fn is_late(&self, now: Timestamp) -> bool {
-        self.completed_at.map_or(now >= self.due_at, |completed| completed > self.due_at)
+        self.completed_at
+            .map_or(now >= self.due_at, |completed| completed > self.due_at)
     }
 }

@@ -25,15 +25,46 @@ pub struct TrainingPlan {
 
 impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
     fn from(plan: tamsin_protocol::TrainingPlan) -> Self {
-        let (ModelSpec { learner, seed, features, settings }, Layout { shards, slices }) =
-            (plan.spec, plan.layout);
-        Self { learner, seed, features, settings, shards, slices }
+        let (
+            ModelSpec {
+                learner,
+                seed,
+                features,
+                settings,
+            },
+            Layout { shards, slices },
+        ) = (plan.spec, plan.layout);
+        Self {
+            learner,
+            seed,
+            features,
+            settings,
+            shards,
+            slices,
+        }
     }
 }
 
 impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
-    fn from(TrainingPlan { learner, seed, features, settings, shards, slices }: TrainingPlan) -> Self {
-        Self { spec: ModelSpec { learner, seed, features, settings }, layout: Layout { shards, slices } }
+    fn from(
+        TrainingPlan {
+            learner,
+            seed,
+            features,
+            settings,
+            shards,
+            slices,
+        }: TrainingPlan,
+    ) -> Self {
+        Self {
+            spec: ModelSpec {
+                learner,
+                seed,
+                features,
+                settings,
+            },
+            layout: Layout { shards, slices },
+        }
     }
 }
 
@@ -92,7 +123,8 @@ impl Client {
 
     /// `DELETE /v1/model/candidate`
     pub async fn abandon(&self) -> Result<Model, Error> {
-        self.json(self.request(Method::DELETE, "/v1/model/candidate")).await
+        self.json(self.request(Method::DELETE, "/v1/model/candidate"))
+            .await
     }
 
     /// `POST /v1/model/switch`

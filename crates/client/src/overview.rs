@@ -24,7 +24,8 @@ pub struct Preview {
     pub patients: Vec<PatientPreview>,
 }
 
-/// What erasing one patient would mean at this site. Other holders are named only once it is requested.
+/// What erasing one patient would mean at this site. Other holders are named only once it is
+/// requested.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PatientPreview {
     /// The id that the erasure has, or would have.
@@ -43,7 +44,8 @@ pub struct PatientPreview {
 pub struct ErasurePage {
     /// The length of the whole list.
     pub total: u64,
-    /// The overdue, the blocked and the other open ones, each oldest first; then the complete, newest first.
+    /// The overdue, the blocked and the other open ones, each oldest first; then the complete,
+    /// newest first.
     pub erasures: Vec<Erasure>,
 }
 

@@ -1,4 +1,5 @@
-//! The JSON that a site takes and gives. The server, the client and the OpenAPI document all come from here.
+//! The JSON that a site takes and gives. The server, the client and the OpenAPI document all come
+//! from here.
 
 use std::fmt;
 
@@ -95,7 +96,9 @@ pub struct PatientIds {
 }
 
 /// How far an erasure has come. It only moves forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum State {
     /// Durable: it survives any crash.
@@ -164,7 +167,8 @@ pub struct Erasure {
     pub state: State,
     /// The sites that it waits for, such as `site-3`.
     pub waiting_for: Vec<String>,
-    /// Present while it waits for a hospital that has been removed, or whose patients are not known, and says so.
+    /// Present while it waits for a hospital that has been removed, or whose patients are not
+    /// known, and says so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// When it became durable.
@@ -224,7 +228,8 @@ pub struct Placements {
 /// Whose records a site needs again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Missing {
-    /// In request order: whether the site lacks a row or a correction that it acknowledged, or cannot tell.
+    /// In request order: whether the site lacks a row or a correction that it acknowledged, or
+    /// cannot tell.
     pub missing: Vec<bool>,
     /// Of how many patients that is so, whether or not the request named them.
     pub patients_missing: u64,
@@ -292,7 +297,8 @@ pub struct Status {
     pub site: String,
     /// Whether a prediction would be answered now.
     pub serving: bool,
-    /// Nothing is left to train, purge or publish, and the version served has this site's latest contribution.
+    /// Nothing is left to train, purge or publish, and the version served has this site's latest
+    /// contribution.
     pub settled: bool,
     /// The version being served.
     #[schema(value_type = Option<String>)]
@@ -303,7 +309,8 @@ pub struct Status {
     pub records: u64,
     /// True while the site lacks records that it once confirmed.
     pub records_missing: bool,
-    /// Records fed to the learner since the process began, each counted once for each time it was trained.
+    /// Records fed to the learner since the process began, each counted once for each time it was
+    /// trained.
     pub rows_trained: u64,
     /// Checkpoints on disk.
     pub checkpoints: u64,

@@ -6,8 +6,12 @@ use tamsin_records::{MEASUREMENTS, Stay};
 
 use crate::utility;
 
-const AGE_BANDS: [(f32, &str); 4] =
-    [(80.0, "80 and over"), (65.0, "65 to 79"), (45.0, "45 to 64"), (0.0, "under 45")];
+const AGE_BANDS: [(f32, &str); 4] = [
+    (80.0, "80 and over"),
+    (65.0, "65 to 79"),
+    (45.0, "45 to 64"),
+    (0.0, "under 45"),
+];
 const SEXES: [&str; 2] = ["female", "male"];
 const UNKNOWN: &str = "not recorded";
 
@@ -61,7 +65,12 @@ impl Cohort {
     /// Everyone, and then each group that has anyone in it.
     pub(crate) fn groups(&self) -> Vec<Group> {
         let sexes = self.classify("Gender", |gender| Some(SEXES[usize::from(gender == 1.0)]));
-        let ages = self.classify("Age", |age| AGE_BANDS.iter().find(|band| age >= band.0).map(|band| band.1));
+        let ages = self.classify("Age", |age| {
+            AGE_BANDS
+                .iter()
+                .find(|band| age >= band.0)
+                .map(|band| band.1)
+        });
         let mut groups = Vec::new();
         for (index, name) in self.hospitals.iter().enumerate() {
             groups.push(self.group("hospital", name, |stay| self.admitted_to[stay] == index));
@@ -69,7 +78,12 @@ impl Cohort {
         for name in SEXES.into_iter().chain([UNKNOWN]) {
             groups.push(self.group("sex", name, |stay| sexes[stay] == name));
         }
-        for name in AGE_BANDS.map(|band| band.1).into_iter().rev().chain([UNKNOWN]) {
+        for name in AGE_BANDS
+            .map(|band| band.1)
+            .into_iter()
+            .rev()
+            .chain([UNKNOWN])
+        {
             groups.push(self.group("age", name, |stay| ages[stay] == name));
         }
         groups.retain(|group| group.patients > 0);
@@ -78,11 +92,25 @@ impl Cohort {
     }
 
     /// Each stay's class by the first value that it has of `measurement`.
-    fn classify(&self, measurement: &str, class: impl Fn(f32) -> Option<&'static str>) -> Vec<&'static str> {
-        let column = MEASUREMENTS.iter().position(|name| *name == measurement).expect("a known measurement");
-        let first =
-            |stay: &Stay| stay.rows.iter().map(|row| row.values[column]).find(|value| !value.is_nan());
-        self.stays.iter().map(|stay| first(stay).and_then(&class).unwrap_or(UNKNOWN)).collect()
+    fn classify(
+        &self,
+        measurement: &str,
+        class: impl Fn(f32) -> Option<&'static str>,
+    ) -> Vec<&'static str> {
+        let column = MEASUREMENTS
+            .iter()
+            .position(|name| *name == measurement)
+            .expect("a known measurement");
+        let first = |stay: &Stay| {
+            stay.rows
+                .iter()
+                .map(|row| row.values[column])
+                .find(|value| !value.is_nan())
+        };
+        self.stays
+            .iter()
+            .map(|stay| first(stay).and_then(&class).unwrap_or(UNKNOWN))
+            .collect()
     }
 
     fn group(&self, by: &'static str, name: &str, includes: impl Fn(usize) -> bool) -> Group {
@@ -100,6 +128,12 @@ impl Cohort {
             .filter(|(record, _)| self.outcomes[*record].label)
             .map(|(_, patient)| patient)
             .collect();
-        Group { by, name: name.into(), patients: numbers.len(), septic_patients: septic.len(), records }
+        Group {
+            by,
+            name: name.into(),
+            patients: numbers.len(),
+            septic_patients: septic.len(),
+            records,
+        }
     }
 }

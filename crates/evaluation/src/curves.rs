@@ -4,7 +4,8 @@ use serde::Serialize;
 
 use crate::measures::{Ranking, Sums};
 
-/// A curve gains a point whenever the share of all hours, or of the positive ones, has grown by this.
+/// A curve gains a point whenever the share of all hours, or of the positive ones, has grown by
+/// this.
 const STEP: f64 = 0.01;
 const CALIBRATION_BINS: usize = 20;
 
@@ -25,7 +26,10 @@ pub struct Curves {
 
 impl Curves {
     pub(crate) fn new(model: &str, Ranking(hours): &Ranking) -> Self {
-        let mut curves = Self { model: model.into(), ..Self::default() };
+        let mut curves = Self {
+            model: model.into(),
+            ..Self::default()
+        };
         let all = Sums::of(hours);
         if all.positive == 0.0 || all.positive == all.hours {
             return curves;
@@ -38,14 +42,25 @@ impl Curves {
                 .max((alerts.positive - plotted.positive) / all.positive);
             if moved >= STEP || alerts.hours == all.hours {
                 let sensitivity = alerts.positive / all.positive;
-                curves.roc.push([(alerts.hours - alerts.positive) / (all.hours - all.positive), sensitivity]);
-                curves.precision_recall.push([sensitivity, alerts.positive / alerts.hours]);
-                curves.utility.push([tied[0].risk, alerts.gain / all.best_gain]);
+                curves.roc.push([
+                    (alerts.hours - alerts.positive) / (all.hours - all.positive),
+                    sensitivity,
+                ]);
+                curves
+                    .precision_recall
+                    .push([sensitivity, alerts.positive / alerts.hours]);
+                curves
+                    .utility
+                    .push([tied[0].risk, alerts.gain / all.best_gain]);
                 plotted = alerts;
             }
         }
-        let bins = hours.chunks(hours.len().div_ceil(CALIBRATION_BINS)).map(Sums::of);
-        curves.calibration = bins.map(|bin| [bin.risk / bin.hours, bin.positive / bin.hours]).collect();
+        let bins = hours
+            .chunks(hours.len().div_ceil(CALIBRATION_BINS))
+            .map(Sums::of);
+        curves.calibration = bins
+            .map(|bin| [bin.risk / bin.hours, bin.positive / bin.hours])
+            .collect();
         curves
     }
 }

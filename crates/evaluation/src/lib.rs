@@ -1,7 +1,8 @@
 //! Judges models on held-out patients, and writes the report.
 //!
-//! A [`Cohort`] is the patients and their groups. [`evaluate`] scores each model's risks on it, with intervals
-//! from resampling whole patients, since one patient's hours are far from independent.
+//! A [`Cohort`] is the patients and their groups. [`evaluate`] scores each model's risks on it,
+//! with intervals from resampling whole patients, since one patient's hours are far from
+//! independent.
 
 mod cohort;
 mod curves;
@@ -52,7 +53,8 @@ pub struct Estimate {
     pub interval: Option<[f64; 2]>,
 }
 
-/// Estimates by measure. One that is undefined, such as the AUROC of a group without sepsis, is left out.
+/// Estimates by measure. One that is undefined, such as the AUROC of a group without sepsis, is
+/// left out.
 pub type Estimates = BTreeMap<Measure, Estimate>;
 
 /// All the findings.
@@ -94,29 +96,50 @@ pub struct ModelFindings {
     /// Its own values.
     #[serde(flatten)]
     pub estimates: Estimates,
-    /// The first model's values less this one's, both on the same resamples. Empty for the first itself.
+    /// The first model's values less this one's, both on the same resamples. Empty for the first
+    /// itself.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub first_minus_this: Estimates,
 }
 
-/// Judges models; the others are compared with the first. The same arguments give the same findings.
-pub fn evaluate(cohort: &Cohort, model_version: String, models: &[Scored], settings: Settings) -> Evaluation {
+/// Judges models; the others are compared with the first. The same arguments give the same
+/// findings.
+pub fn evaluate(
+    cohort: &Cohort,
+    model_version: String,
+    models: &[Scored],
+    settings: Settings,
+) -> Evaluation {
     let groups = cohort.groups();
-    let curves = |model: &Scored| Curves::new(&model.name, &Ranking::new(cohort, &groups[0], &model.risks));
+    let curves =
+        |model: &Scored| Curves::new(&model.name, &Ranking::new(cohort, &groups[0], &model.risks));
     Evaluation {
         model_version,
         settings,
-        groups: groups.par_iter().map(|group| judge(cohort, group, models, settings)).collect(),
+        groups: groups
+            .par_iter()
+            .map(|group| judge(cohort, group, models, settings))
+            .collect(),
         curves: models.iter().map(curves).collect(),
     }
 }
 
 fn judge(cohort: &Cohort, group: &Group, models: &[Scored], settings: Settings) -> GroupFindings {
-    let rankings: Vec<_> = models.iter().map(|model| Ranking::new(cohort, group, &model.risks)).collect();
+    let rankings: Vec<_> = models
+        .iter()
+        .map(|model| Ranking::new(cohort, group, &model.risks))
+        .collect();
     // The first draw is the patients as they are.
     let draw = |number: u32| -> Vec<Values> {
-        let weights = if number == 0 { vec![1; group.patients] } else { resample(group.patients, number) };
-        rankings.iter().map(|ranking| ranking.measure(&weights, settings.threshold)).collect()
+        let weights = if number == 0 {
+            vec![1; group.patients]
+        } else {
+            resample(group.patients, number)
+        };
+        rankings
+            .iter()
+            .map(|ranking| ranking.measure(&weights, settings.threshold))
+            .collect()
     };
     let draws: Vec<_> = (0..=settings.resamples).into_par_iter().map(draw).collect();
     let findings = |(index, model): (usize, &Scored)| ModelFindings {
@@ -146,13 +169,23 @@ fn resample(patients: usize, seed: u32) -> Vec<u32> {
 
 fn estimates(draws: &[Vec<Values>], read: impl Fn(&[Values], Measure) -> Option<f64>) -> Estimates {
     let estimate = |measure| {
-        let mut values: Vec<f64> = draws[1..].iter().filter_map(|draw| read(draw, measure)).collect();
+        let mut values: Vec<f64> = draws[1..]
+            .iter()
+            .filter_map(|draw| read(draw, measure))
+            .collect();
         values.sort_by(f64::total_cmp);
         let tail = values.len() / 40;
-        // With a handful of septic patients, resamples that miss them all have no value, and the rest mislead.
+        // With a handful of septic patients, resamples that miss them all have no value, and the
+        // rest mislead.
         let enough = tail > 0 && values.len() + tail >= draws.len() - 1;
         let interval = enough.then(|| [values[tail], values[values.len() - 1 - tail]]);
-        Some((measure, Estimate { value: read(&draws[0], measure)?, interval }))
+        Some((
+            measure,
+            Estimate {
+                value: read(&draws[0], measure)?,
+                interval,
+            },
+        ))
     };
     Measure::ALL.into_iter().filter_map(estimate).collect()
 }

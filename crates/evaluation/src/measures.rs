@@ -70,7 +70,11 @@ pub(crate) struct Ranking(pub Vec<Hour>);
 
 impl Ranking {
     pub fn new(cohort: &Cohort, group: &Group, risks: &[f64]) -> Self {
-        assert_eq!(risks.len(), cohort.outcomes.len(), "a model must give one risk for each record");
+        assert_eq!(
+            risks.len(),
+            cohort.outcomes.len(),
+            "a model must give one risk for each record"
+        );
         let hour = |&(record, patient): &(usize, u32)| Hour {
             risk: risks[record],
             outcome: cohort.outcomes[record],
@@ -82,7 +86,10 @@ impl Ranking {
     }
 
     pub fn measure(&self, patient_weights: &[u32], threshold: f64) -> Values {
-        let weighted = self.0.iter().map(|hour| (hour, f64::from(patient_weights[hour.patient as usize])));
+        let weighted = self
+            .0
+            .iter()
+            .map(|hour| (hour, f64::from(patient_weights[hour.patient as usize])));
         let (mut all, mut alerts) = (Sums::default(), Sums::default());
         for (hour, weight) in weighted.clone() {
             all.add(hour, weight);
@@ -104,7 +111,10 @@ impl Ranking {
             Measure::Sensitivity => ratio(alerts.positive, all.positive),
             Measure::Precision => ratio(alerts.positive, alerts.hours),
         };
-        Measure::ALL.into_iter().filter_map(|measure| Some((measure, value(measure)?))).collect()
+        Measure::ALL
+            .into_iter()
+            .filter_map(|measure| Some((measure, value(measure)?)))
+            .collect()
     }
 }
 

@@ -1,4 +1,5 @@
-//! The yardstick for a learner that trains in steps: all records in one shard, for as long as that helps.
+//! The yardstick for a learner that trains in steps: all records in one shard, for as long as that
+//! helps.
 
 use std::sync::Arc;
 
@@ -12,12 +13,14 @@ use tamsin_records::Row;
 const VALIDATION_ONE_IN: usize = 10;
 const VALIDATION_STAYS_MAX: usize = 5_000;
 
-/// The model is tried after each portion. Training stops once this many in a row have brought no better AUROC.
+/// The model is tried after each portion. Training stops once this many in a row have brought no
+/// better AUROC.
 const PATIENCE_PORTIONS: usize = 15;
 const PORTION_STAYS: usize = 2_500;
 const PORTIONS_MAX: usize = 1_000;
 
-/// The best model on the way. `stays` should be in no meaningful order; `progress` is told the rows of each portion.
+/// The best model on the way. `stays` should be in no meaningful order; `progress` is told the rows
+/// of each portion.
 pub fn train_pooled(
     learner: &dyn Learner,
     stays: &[&[Row]],
@@ -42,7 +45,12 @@ pub fn train_pooled(
                 .zip(stay.iter().map(|row| row.label == Some(true)))
                 .collect::<Vec<_>>()
         };
-        let areas = metrics::areas(validation.par_iter().flat_map_iter(scored).collect::<Vec<_>>());
+        let areas = metrics::areas(
+            validation
+                .par_iter()
+                .flat_map_iter(scored)
+                .collect::<Vec<_>>(),
+        );
         let auroc = areas
             .ok_or_else(|| Error::Training("too few septic patients to tell when to stop".into()))?
             .auroc;
@@ -58,7 +66,8 @@ pub fn train_pooled(
 
 type Stays<'a> = Vec<&'a [Row]>;
 
-/// The stays for validation, and the rest. Septic ones are counted apart, so that even a few give it one.
+/// The stays for validation, and the rest. Septic ones are counted apart, so that even a few give
+/// it one.
 fn split<'a>(stays: &[&'a [Row]]) -> (Stays<'a>, Stays<'a>) {
     let one_in = VALIDATION_ONE_IN.max(stays.len() / VALIDATION_STAYS_MAX);
     let mut counts = [0; 2];

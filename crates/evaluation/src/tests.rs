@@ -4,22 +4,46 @@ use tamsin_records::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Row, Stay};
 
 use super::*;
 
-const SETTINGS: Settings = Settings { threshold: 0.5, resamples: 200 };
+const SETTINGS: Settings = Settings {
+    threshold: 0.5,
+    resamples: 200,
+};
 
 fn stay(patient: usize, labels: impl IntoIterator<Item = bool>) -> Stay {
     let mut values = [f32::NAN; MEASUREMENT_COUNT];
-    let column = |name| MEASUREMENTS.iter().position(|known| *known == name).unwrap();
+    let column = |name| {
+        MEASUREMENTS
+            .iter()
+            .position(|known| *known == name)
+            .unwrap()
+    };
     values[column("Age")] = [44.9, 45.0, 80.0][patient % 3];
     values[column("Gender")] = [0.0, 1.0, 1.0, f32::NAN][patient % 4];
-    let rows = (0..).zip(labels).map(|(hour, label)| Row { hour, values, label: Some(label) }).collect();
-    Stay { patient: PatientId::new(patient.to_string()).unwrap(), encounter: String::new(), rows }
+    let rows = (0..)
+        .zip(labels)
+        .map(|(hour, label)| Row {
+            hour,
+            values,
+            label: Some(label),
+        })
+        .collect();
+    Stay {
+        patient: PatientId::new(patient.to_string()).unwrap(),
+        encounter: String::new(),
+        rows,
+    }
 }
 
 fn judged(stays: Vec<Stay>, models: &[Vec<f64>]) -> Evaluation {
     let mut cohort = Cohort::default();
     cohort.add("<St Mary's>".into(), stays);
-    let models: Vec<_> =
-        models.iter().map(|risks| Scored { name: "model".into(), risks: risks.clone() }).collect();
+    let models: Vec<_> = models
+        .iter()
+        .map(|risks| Scored {
+            name: "model".into(),
+            risks: risks.clone(),
+        })
+        .collect();
     evaluate(&cohort, "version".into(), &models, SETTINGS)
 }
 
@@ -29,9 +53,13 @@ fn overall(evaluation: &Evaluation, measure: Measure) -> Estimate {
 
 /// Every other patient is septic, and has a somewhat higher risk, the same in each of `hours`.
 fn noisy(patients: usize, hours: usize) -> (Vec<Stay>, Vec<f64>) {
-    let risk = |patient: usize| vec![(patient * 37 % 101) as f64 / 200.0 + 0.2 * (patient % 2) as f64; hours];
+    let risk = |patient: usize| {
+        vec![(patient * 37 % 101) as f64 / 200.0 + 0.2 * (patient % 2) as f64; hours]
+    };
     (
-        (0..patients).map(|patient| stay(patient, vec![patient % 2 == 1; hours])).collect(),
+        (0..patients)
+            .map(|patient| stay(patient, vec![patient % 2 == 1; hours]))
+            .collect(),
         (0..patients).flat_map(risk).collect(),
     )
 }
@@ -50,13 +78,17 @@ fn measures_match_a_case_worked_by_hand() {
         (Measure::Precision, 1.0 / 3.0),
     ];
     for (measure, value) in expected {
-        assert!((overall(&evaluation, measure).value - value).abs() < 1e-12, "{measure:?}");
+        assert!(
+            (overall(&evaluation, measure).value - value).abs() < 1e-12,
+            "{measure:?}"
+        );
     }
 }
 
 #[test]
 fn utility_matches_the_example_in_the_challenges_scoring_code() {
-    // There, these labels with the alerts 0 0 1 1 1 1 earn 3.3889. By hand, silence earns -2/9 and the best alerts 38/9.
+    // There, these labels with the alerts 0 0 1 1 1 1 earn 3.3889. By hand, silence earns -2/9 and
+    // the best alerts 38/9.
     let stays = vec![stay(0, [false, false, false, false, true, true])];
     let evaluation = judged(stays, &[vec![0.0, 0.0, 1.0, 1.0, 1.0, 1.0]]);
     let expected = (3.388888888888889 + 2.0 / 9.0) / (38.0 / 9.0 + 2.0 / 9.0);
@@ -85,28 +117,63 @@ fn models_are_compared_on_the_same_resamples() {
     let (stays, risks) = noisy(100, 2);
     let halved = risks.iter().map(|risk| risk / 2.0).collect();
     let differences = &judged(stays, &[risks, halved]).groups[0].models[1].first_minus_this;
-    assert_eq!(differences[&Measure::Auroc], Estimate { value: 0.0, interval: Some([0.0, 0.0]) });
-    assert!(differences[&Measure::PredictedOverObserved].interval.unwrap()[0] > 0.0);
+    assert_eq!(
+        differences[&Measure::Auroc],
+        Estimate {
+            value: 0.0,
+            interval: Some([0.0, 0.0])
+        }
+    );
+    assert!(
+        differences[&Measure::PredictedOverObserved]
+            .interval
+            .unwrap()[0]
+            > 0.0
+    );
 }
 
 #[test]
 fn groups_count_patients_and_not_stays() {
-    let stays: Vec<_> = (0..24).map(|index| stay(index % 12, [index == 0])).collect();
+    let stays: Vec<_> = (0..24)
+        .map(|index| stay(index % 12, [index == 0]))
+        .collect();
     let evaluation = judged(stays, &[vec![0.1; 24]]);
-    let found: Vec<_> = evaluation.groups.iter().map(|group| (&*group.name, group.patients)).collect();
+    let found: Vec<_> = evaluation
+        .groups
+        .iter()
+        .map(|group| (&*group.name, group.patients))
+        .collect();
     let sexes = [("female", 3), ("male", 6), ("not recorded", 3)];
     let ages = [("under 45", 4), ("45 to 64", 4), ("80 and over", 4)];
-    assert_eq!(found, [&[("everyone", 12), ("<St Mary's>", 12)][..], &sexes, &ages].concat());
-    assert_eq!(overall(&evaluation, Measure::Auroc).interval, None, "one septic patient is too few");
-    assert!(!evaluation.groups[3].models[0].estimates.contains_key(&Measure::Auroc));
+    assert_eq!(
+        found,
+        [&[("everyone", 12), ("<St Mary's>", 12)][..], &sexes, &ages].concat()
+    );
+    assert_eq!(
+        overall(&evaluation, Measure::Auroc).interval,
+        None,
+        "one septic patient is too few"
+    );
+    assert!(
+        !evaluation.groups[3].models[0]
+            .estimates
+            .contains_key(&Measure::Auroc)
+    );
 }
 
 #[test]
 fn the_report_stands_alone_even_without_sepsis() {
     let (stays, risks) = noisy(100, 2);
-    for evaluation in [judged(stays, &[risks]), judged(vec![stay(0, [false])], &[vec![0.0]])] {
+    for evaluation in [
+        judged(stays, &[risks]),
+        judged(vec![stay(0, [false])], &[vec![0.0]]),
+    ] {
         let html = evaluation.html();
         assert!(html.contains("&lt;St Mary's&gt;") && html.matches("<figure>").count() == 4);
-        assert!(["NaN", "src=", "href=", "url("].iter().all(|word| !html.contains(word)));
+        assert!(
+            ["NaN", "src=", "href=", "url("]
+                .iter()
+                .all(|word| !html.contains(word))
+        );
     }
 }

@@ -1,7 +1,9 @@
-//! The utility function of the PhysioNet/Computing in Cardiology Challenge 2019 (Reyna et al. 2020).
+//! The utility function of the PhysioNet/Computing in Cardiology Challenge 2019 (Reyna et al.
+//! 2020).
 //!
-//! An alert earns most six hours before onset, and something from twelve before to three after. Silence in the
-//! last nine of those hours costs up to 2, and a false alert 0.05. The score is 0 for never alerting and 1 at best.
+//! An alert earns most six hours before onset, and something from twelve before to three after.
+//! Silence in the last nine of those hours costs up to 2, and a false alert 0.05. The score is 0
+//! for never alerting and 1 at best.
 
 use tamsin_records::Row;
 
@@ -13,7 +15,9 @@ const WORST_SILENCE: f64 = -2.0;
 
 /// The hour at which sepsis begins. Labels run six hours ahead of it.
 pub fn onset(stay: &[Row]) -> Option<f64> {
-    stay.iter().find(|row| row.label == Some(true)).map(|row| f64::from(row.hour) - BEST_HOURS)
+    stay.iter()
+        .find(|row| row.label == Some(true))
+        .map(|row| f64::from(row.hour) - BEST_HOURS)
 }
 
 /// The utility of an alert at `hour`, less that of silence.

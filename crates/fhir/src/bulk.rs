@@ -37,7 +37,8 @@ pub struct Export {
     pub stays: Vec<Stay>,
     /// Observations left out because the labels do not list their encounter.
     pub unlabelled_observations: u64,
-    /// How many values were left out under each code, because the mapping lacks it or they are not numbers.
+    /// How many values were left out under each code, because the mapping lacks it or they are not
+    /// numbers.
     pub skipped_codes: BTreeMap<String, u64>,
 }
 
@@ -60,9 +61,13 @@ struct Draft {
 
 /// Reads `files` of Patients, Encounters and Observations, in any order.
 ///
-/// `labels` is a CSV file of `patient_id,encounter_id,sepsis_onset`, the last a time or empty. Only the
-/// encounters in it are read: one that nobody has labelled is not thereby free of sepsis.
-pub fn read_export(files: &[PathBuf], labels: &Path, mapping: &Mapping) -> Result<Export, ExportError> {
+/// `labels` is a CSV file of `patient_id,encounter_id,sepsis_onset`, the last a time or empty. Only
+/// the encounters in it are read: one that nobody has labelled is not thereby free of sepsis.
+pub fn read_export(
+    files: &[PathBuf],
+    labels: &Path,
+    mapping: &Mapping,
+) -> Result<Export, ExportError> {
     let mut reader = Reader {
         mapping,
         drafts: read_labels(labels)?,
@@ -74,25 +79,54 @@ pub fn read_export(files: &[PathBuf], labels: &Path, mapping: &Mapping) -> Resul
         for (index, line) in open(path)?.lines().enumerate() {
             let line = line.map_err(|error| ExportError::Read(path.clone(), error))?;
             if !line.trim().is_empty() {
-                reader.take(&line).map_err(|reason| bad_line(path, index + 1, reason))?;
+                reader
+                    .take(&line)
+                    .map_err(|reason| bad_line(path, index + 1, reason))?;
             }
         }
     }
 
     let mut stays = Vec::new();
-    for (encounter, Draft { label_line, patient, onset, admitted, chart }) in reader.drafts {
-        // Counting from the first observation instead would shift every hour when an earlier one turned up.
+    for (
+        encounter,
+        Draft {
+            label_line,
+            patient,
+            onset,
+            admitted,
+            chart,
+        },
+    ) in reader.drafts
+    {
+        // Counting from the first observation instead would shift every hour when an earlier one
+        // turned up.
         let admitted = admitted.ok_or_else(|| {
-            bad_line(labels, label_line, "the export has no such Encounter with a period.start")
+            bad_line(
+                labels,
+                label_line,
+                "the export has no such Encounter with a period.start",
+            )
         })?;
-        let person = reader.patients.get(patient.expose()).cloned().unwrap_or_default();
+        let person = reader
+            .patients
+            .get(patient.expose())
+            .cloned()
+            .unwrap_or_default();
         let mut rows = chart.into_rows(Some(admitted), &person);
         label(&mut rows, admitted, onset);
         if !rows.is_empty() {
-            stays.push(Stay { patient, encounter, rows });
+            stays.push(Stay {
+                patient,
+                encounter,
+                rows,
+            });
         }
     }
-    Ok(Export { stays, unlabelled_observations: reader.unlabelled, skipped_codes: reader.skipped })
+    Ok(Export {
+        stays,
+        unlabelled_observations: reader.unlabelled,
+        skipped_codes: reader.skipped,
+    })
 }
 
 struct Reader<'a> {
@@ -106,7 +140,9 @@ struct Reader<'a> {
 impl Reader<'_> {
     fn take(&mut self, line: &str) -> Result<(), String> {
         match serde_json::from_str(line).map_err(|_| "not a well-formed FHIR resource")? {
-            Resource::Patient(patient) => self.patients.extend(patient.id.clone().map(|id| (id, patient))),
+            Resource::Patient(patient) => self
+                .patients
+                .extend(patient.id.clone().map(|id| (id, patient))),
             Resource::Encounter(encounter) => {
                 if let Some(draft) =
                     self.draft(encounter.id.as_deref(), encounter.subject.id_of("Patient"))?
@@ -118,8 +154,10 @@ impl Reader<'_> {
                 let mapping = self.mapping;
                 match self.draft(observation.encounter(), observation.patient())? {
                     Some(draft) => {
-                        for code in
-                            draft.chart.add(mapping, &observation).map_err(|error| error.to_string())?
+                        for code in draft
+                            .chart
+                            .add(mapping, &observation)
+                            .map_err(|error| error.to_string())?
                         {
                             *self.skipped.entry(code).or_default() += 1;
                         }
@@ -132,7 +170,8 @@ impl Reader<'_> {
         Ok(())
     }
 
-    /// Records filed under the wrong patient would outlive that patient's erasure, so a mismatch is an error.
+    /// Records filed under the wrong patient would outlive that patient's erasure, so a mismatch is
+    /// an error.
     fn draft(
         &mut self,
         encounter: Option<&str>,
@@ -149,16 +188,28 @@ impl Reader<'_> {
 
 fn read_labels(path: &Path) -> Result<BTreeMap<String, Draft>, ExportError> {
     let mut drafts = BTreeMap::new();
-    for (label, line) in csv::Reader::from_reader(open(path)?).into_deserialize::<Label>().zip(2..) {
+    for (label, line) in csv::Reader::from_reader(open(path)?)
+        .into_deserialize::<Label>()
+        .zip(2..)
+    {
         let bad = |reason| bad_line(path, line, reason);
-        let label = label.map_err(|_| bad("expected the columns patient_id,encounter_id,sepsis_onset"))?;
-        let patient =
-            PatientId::new(label.patient_id).ok_or_else(|| bad("patient_id must have 1 to 128 bytes"))?;
-        let onset =
-            Some(label.sepsis_onset).filter(|text| !text.is_empty()).map(|text| text.parse()).transpose();
-        let onset =
-            onset.map_err(|_| bad("sepsis_onset must be empty, or a time like 2026-03-01T14:00:00Z"))?;
-        let draft = Draft { label_line: line, patient, onset, admitted: None, chart: Chart::default() };
+        let label =
+            label.map_err(|_| bad("expected the columns patient_id,encounter_id,sepsis_onset"))?;
+        let patient = PatientId::new(label.patient_id)
+            .ok_or_else(|| bad("patient_id must have 1 to 128 bytes"))?;
+        let onset = Some(label.sepsis_onset)
+            .filter(|text| !text.is_empty())
+            .map(|text| text.parse())
+            .transpose();
+        let onset = onset
+            .map_err(|_| bad("sepsis_onset must be empty, or a time like 2026-03-01T14:00:00Z"))?;
+        let draft = Draft {
+            label_line: line,
+            patient,
+            onset,
+            admitted: None,
+            chart: Chart::default(),
+        };
         if drafts.insert(label.encounter_id, draft).is_some() {
             return Err(bad("this encounter is labelled twice"));
         }
@@ -167,9 +218,15 @@ fn read_labels(path: &Path) -> Result<BTreeMap<String, Draft>, ExportError> {
 }
 
 fn open(path: &Path) -> Result<BufReader<File>, ExportError> {
-    File::open(path).map(BufReader::new).map_err(|error| ExportError::Read(path.into(), error))
+    File::open(path)
+        .map(BufReader::new)
+        .map_err(|error| ExportError::Read(path.into(), error))
 }
 
 fn bad_line(path: &Path, line: usize, reason: impl Into<String>) -> ExportError {
-    ExportError::Line { path: path.into(), line, reason: reason.into() }
+    ExportError::Line {
+        path: path.into(),
+        line,
+        reason: reason.into(),
+    }
 }

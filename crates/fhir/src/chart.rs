@@ -30,10 +30,14 @@ pub enum ChartError {
 }
 
 impl ChartError {
-    /// A unit is free text that ends up on screens, so only what a UCUM code can hold is kept of it.
+    /// A unit is free text that ends up on screens, so only what a UCUM code can hold is kept of
+    /// it.
     pub(crate) fn unit(column: &'static str, unit: &str) -> Self {
         let plain = |c: &char| c.is_ascii_alphabetic() || "/[]{}%*. 01".contains(*c);
-        Self::Unit { column, unit: unit.chars().filter(plain).take(20).collect() }
+        Self::Unit {
+            column,
+            unit: unit.chars().filter(plain).take(20).collect(),
+        }
     }
 }
 
@@ -51,16 +55,28 @@ pub struct Chart {
 
 impl Chart {
     /// Takes what the model uses of an observation, and returns the codes of the rest.
-    pub fn add(&mut self, mapping: &Mapping, observation: &Observation) -> Result<Vec<String>, ChartError> {
+    pub fn add(
+        &mut self,
+        mapping: &Mapping,
+        observation: &Observation,
+    ) -> Result<Vec<String>, ChartError> {
         let mut skipped = Vec::new();
         if observation.is_withdrawn() {
             return Ok(skipped);
         }
         for (code, quantity) in observation.quantities() {
-            match quantity.map_or(Ok(None), |quantity| mapping.convert(observation, code, quantity))? {
+            match quantity.map_or(Ok(None), |quantity| {
+                mapping.convert(observation, code, quantity)
+            })? {
                 Some((column, value)) => {
-                    let time = observation.time().ok_or(ChartError::Untimed(MEASUREMENTS[column]))?;
-                    self.readings.push(Reading { time, column, value });
+                    let time = observation
+                        .time()
+                        .ok_or(ChartError::Untimed(MEASUREMENTS[column]))?;
+                    self.readings.push(Reading {
+                        time,
+                        column,
+                        value,
+                    });
                 }
                 None => skipped.push(code.name()),
             }
@@ -77,16 +93,26 @@ impl Chart {
     ///
     /// Hour 1 begins at `admitted`, or else at the first reading; anything before it is dropped.
     pub fn into_rows(mut self, admitted: Option<Timestamp>, patient: &Patient) -> Vec<Row> {
-        // Ties go by value, so that the rows do not depend on the order in which a server lists things.
-        self.readings.sort_by(|a, b| a.time.cmp(&b.time).then(a.value.total_cmp(&b.value)));
+        // Ties go by value, so that the rows do not depend on the order in which a server lists
+        // things.
+        self.readings
+            .sort_by(|a, b| a.time.cmp(&b.time).then(a.value.total_cmp(&b.value)));
         let Some(admitted) = admitted.or(self.readings.first().map(|first| first.time)) else {
             return Vec::new();
         };
         let values = demographics(patient, admitted);
         let mut rows: Vec<Row> = Vec::new();
-        for reading in self.readings.iter().filter(|reading| reading.time >= admitted) {
+        for reading in self
+            .readings
+            .iter()
+            .filter(|reading| reading.time >= admitted)
+        {
             let hour = hour_of(reading.time, admitted) as u32;
-            let mut row = rows.pop_if(|row| row.hour == hour).unwrap_or(Row { hour, values, label: None });
+            let mut row = rows.pop_if(|row| row.hour == hour).unwrap_or(Row {
+                hour,
+                values,
+                label: None,
+            });
             row.values[reading.column] = reading.value;
             rows.push(row);
         }
@@ -109,8 +135,10 @@ fn hour_of(time: Timestamp, admitted: Timestamp) -> i64 {
 /// A row's values with only age at admission and sex filled in.
 fn demographics(patient: &Patient, admitted: Timestamp) -> [f32; MEASUREMENT_COUNT] {
     let day = admitted.to_zoned(TimeZone::UTC).date();
-    let age =
-        patient.born().and_then(|born| day.since((Unit::Year, born)).ok()).map(|age| age.get_years().into());
+    let age = patient
+        .born()
+        .and_then(|born| day.since((Unit::Year, born)).ok())
+        .map(|age| age.get_years().into());
     let gender = match patient.gender.as_deref() {
         Some("male") => Some(1.0),
         Some("female") => Some(0.0),

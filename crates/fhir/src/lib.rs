@@ -1,7 +1,7 @@
 //! Turns FHIR R4 resources into hourly records.
 //!
-//! The bedside ([`Chart`]) and the training data ([`read_export`]) go through the same code, so a model is
-//! served the inputs that it was trained on.
+//! The bedside ([`Chart`]) and the training data ([`read_export`]) go through the same code, so a
+//! model is served the inputs that it was trained on.
 
 mod bulk;
 mod chart;

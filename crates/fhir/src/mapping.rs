@@ -34,7 +34,9 @@ pub enum MappingError {
     #[error("the FHIR mapping names the unknown column `{0}`")]
     Column(String),
     /// An entry for a code could never match, because an earlier one always does.
-    #[error("the FHIR mapping lists the code {0} twice; give the earlier entry a `category` of its own")]
+    #[error(
+        "the FHIR mapping lists the code {0} twice; give the earlier entry a `category` of its own"
+    )]
     Repeated(String),
 }
 
@@ -78,7 +80,8 @@ pub struct Mapping {
 
 impl Default for Mapping {
     fn default() -> Self {
-        Self::parse(DEFAULT_MAPPING).expect("the shipped mapping is parsed by every test of this crate")
+        Self::parse(DEFAULT_MAPPING)
+            .expect("the shipped mapping is parsed by every test of this crate")
     }
 }
 
@@ -86,12 +89,18 @@ impl Mapping {
     /// The mapping in a site's folder, or else the one that ships.
     pub fn of_site(folder: &Path) -> Result<Self, MappingError> {
         let path = folder.join(MAPPING_FILE);
-        if path.exists() { Self::read(&path) } else { Ok(Self::default()) }
+        if path.exists() {
+            Self::read(&path)
+        } else {
+            Ok(Self::default())
+        }
     }
 
     /// Reads a mapping from a file.
     pub fn read(path: &Path) -> Result<Self, MappingError> {
-        Self::parse(&fs::read_to_string(path).map_err(|error| MappingError::Read(path.into(), error))?)
+        Self::parse(
+            &fs::read_to_string(path).map_err(|error| MappingError::Read(path.into(), error))?,
+        )
     }
 
     /// Reads a mapping from its text.
@@ -100,18 +109,34 @@ impl Mapping {
         if format != FORMAT {
             return Err(MappingError::Format(format));
         }
-        let mut mapping = Self { rules: Vec::new(), rules_of_code: HashMap::new() };
-        for Entry { column, loinc, category, units } in toml::from_str::<File>(text)?.measurement {
+        let mut mapping = Self {
+            rules: Vec::new(),
+            rules_of_code: HashMap::new(),
+        };
+        for Entry {
+            column,
+            loinc,
+            category,
+            units,
+        } in toml::from_str::<File>(text)?.measurement
+        {
             let column = column_index(&column).ok_or(MappingError::Column(column))?;
             for code in loinc {
                 let earlier = mapping.rules_of_code.entry(code.clone()).or_default();
                 let hides_this = |rule: &Rule| rule.category.is_none() || rule.category == category;
-                if earlier.iter().any(|&rule| mapping.rules.get(rule).is_none_or(hides_this)) {
+                if earlier
+                    .iter()
+                    .any(|&rule| mapping.rules.get(rule).is_none_or(hides_this))
+                {
                     return Err(MappingError::Repeated(code));
                 }
                 earlier.push(mapping.rules.len());
             }
-            mapping.rules.push(Rule { column, category, units });
+            mapping.rules.push(Rule {
+                column,
+                category,
+                units,
+            });
         }
         Ok(mapping)
     }
@@ -123,10 +148,19 @@ impl Mapping {
         code: &Concept,
         quantity: &Quantity,
     ) -> Result<Option<(usize, f32)>, ChartError> {
-        let listed = code.codes_in(LOINC).filter_map(|code| self.rules_of_code.get(code)).flatten();
-        let applies = |rule: &Rule| rule.category.as_ref().is_none_or(|name| observation.has_category(name));
+        let listed = code
+            .codes_in(LOINC)
+            .filter_map(|code| self.rules_of_code.get(code))
+            .flatten();
+        let applies = |rule: &Rule| {
+            rule.category
+                .as_ref()
+                .is_none_or(|name| observation.has_category(name))
+        };
         let first = listed.filter(|&&rule| applies(&self.rules[rule])).min();
-        let (Some(&rule), Some(value)) = (first, quantity.value) else { return Ok(None) };
+        let (Some(&rule), Some(value)) = (first, quantity.value) else {
+            return Ok(None);
+        };
         let Rule { column, units, .. } = &self.rules[rule];
         let name = MEASUREMENTS[*column];
         let converted = match units.get(quantity.unit()) {
@@ -134,7 +168,11 @@ impl Mapping {
             Some(Conversion::Affine { add, times }) => (value + add) * times,
             None => return Err(ChartError::unit(name, quantity.unit())),
         } as f32;
-        if converted.is_finite() { Ok(Some((*column, converted))) } else { Err(ChartError::TooLarge(name)) }
+        if converted.is_finite() {
+            Ok(Some((*column, converted)))
+        } else {
+            Err(ChartError::TooLarge(name))
+        }
     }
 }
 

@@ -60,7 +60,9 @@ impl Patient {
     /// FHIR allows a bare year or month of birth, which is taken at its middle.
     pub(crate) fn born(&self) -> Option<Date> {
         let text = self.birth_date.as_deref()?;
-        ["", "-15", "-07-01"].iter().find_map(|rest| format!("{text}{rest}").parse().ok())
+        ["", "-15", "-07-01"]
+            .iter()
+            .find_map(|rest| format!("{text}{rest}").parse().ok())
     }
 }
 
@@ -113,7 +115,10 @@ impl Observation {
     }
 
     pub(crate) fn is_withdrawn(&self) -> bool {
-        matches!(self.status.as_deref(), Some("entered-in-error" | "cancelled"))
+        matches!(
+            self.status.as_deref(),
+            Some("entered-in-error" | "cancelled")
+        )
     }
 
     /// Whatever the system: the standard one has had two addresses, and some servers give none.
@@ -124,17 +129,30 @@ impl Observation {
 
     /// When it held true, if that is known to the second.
     pub(crate) fn time(&self) -> Option<Timestamp> {
-        let period =
-            self.effective_period.as_ref().and_then(|period| period.end.as_ref().or(period.start.as_ref()));
-        self.effective_date_time.as_ref().or(self.effective_instant.as_ref()).or(period)?.parse().ok()
+        let period = self
+            .effective_period
+            .as_ref()
+            .and_then(|period| period.end.as_ref().or(period.start.as_ref()));
+        self.effective_date_time
+            .as_ref()
+            .or(self.effective_instant.as_ref())
+            .or(period)?
+            .parse()
+            .ok()
     }
 
-    /// Its own value and its components', as blood pressure has them. None where that is not a quantity.
+    /// Its own value and its components', as blood pressure has them. None where that is not a
+    /// quantity.
     pub(crate) fn quantities(&self) -> impl Iterator<Item = (&Concept, Option<&Quantity>)> {
-        let components = self.component.iter().map(|component| (&component.code, &component.value_quantity));
+        let components = self
+            .component
+            .iter()
+            .map(|component| (&component.code, &component.value_quantity));
         let is_panel = self.value_quantity.is_none() && !self.component.is_empty();
         let own = (!is_panel).then_some((&self.code, &self.value_quantity));
-        own.into_iter().chain(components).map(|(code, quantity)| (code, quantity.as_ref()))
+        own.into_iter()
+            .chain(components)
+            .map(|(code, quantity)| (code, quantity.as_ref()))
     }
 }
 
@@ -159,7 +177,11 @@ pub(crate) struct Reference {
 impl Reference {
     /// The id in `Patient/7`, `https://ehr.example/Patient/7` or `Patient/7/_history/2`.
     pub(crate) fn id_of(&self, resource_type: &str) -> Option<&str> {
-        self.reference.as_deref()?.split('/').skip_while(|segment| *segment != resource_type).nth(1)
+        self.reference
+            .as_deref()?
+            .split('/')
+            .skip_while(|segment| *segment != resource_type)
+            .nth(1)
     }
 }
 
@@ -171,20 +193,34 @@ pub(crate) struct Concept {
 
 impl Concept {
     pub(crate) fn codes_in(&self, system: &'static str) -> impl Iterator<Item = &str> {
-        let codings = self.coding.iter().filter(move |coding| coding.system.as_deref() == Some(system));
+        let codings = self
+            .coding
+            .iter()
+            .filter(move |coding| coding.system.as_deref() == Some(system));
         codings.filter_map(|coding| coding.code.as_deref())
     }
 
-    /// For a report: its LOINC code, or else `system|code`. Text for people is left out, as it may name one.
+    /// For a report: its LOINC code, or else `system|code`. Text for people is left out, as it may
+    /// name one.
     pub(crate) fn name(&self) -> String {
         let other = || {
             let named = |Coding { system, code }: &Coding| {
-                Some(format!("{}|{}", system.as_deref().unwrap_or_default(), code.as_ref()?))
+                Some(format!(
+                    "{}|{}",
+                    system.as_deref().unwrap_or_default(),
+                    code.as_ref()?
+                ))
             };
-            self.coding.iter().find_map(named).unwrap_or("(uncoded)".into())
+            self.coding
+                .iter()
+                .find_map(named)
+                .unwrap_or("(uncoded)".into())
         };
         let name = self.codes_in(LOINC).next().map_or_else(other, String::from);
-        name.chars().filter(char::is_ascii_graphic).take(NAME_CHARS_MAX).collect()
+        name.chars()
+            .filter(char::is_ascii_graphic)
+            .take(NAME_CHARS_MAX)
+            .collect()
     }
 }
 
@@ -196,7 +232,8 @@ struct Coding {
 
 #[derive(Deserialize)]
 pub(crate) struct Quantity {
-    /// With a `comparator`, as in "<0.01", this is the assay's limit, which is the best value that there is.
+    /// With a `comparator`, as in "<0.01", this is the assay's limit, which is the best value that
+    /// there is.
     pub(crate) value: Option<f64>,
     unit: Option<String>,
     system: Option<String>,
@@ -206,8 +243,10 @@ pub(crate) struct Quantity {
 impl Quantity {
     /// The UCUM code if there is one, else the unit as written for people.
     pub(crate) fn unit(&self) -> &str {
-        let ucum =
-            self.code.as_deref().filter(|_| self.system.as_deref().is_none_or(|system| system == UCUM));
+        let ucum = self
+            .code
+            .as_deref()
+            .filter(|_| self.system.as_deref().is_none_or(|system| system == UCUM));
         ucum.or(self.unit.as_deref()).unwrap_or_default()
     }
 }

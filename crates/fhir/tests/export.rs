@@ -37,31 +37,63 @@ fn read(mapping: &Mapping, labels: &str, observations: &[Value]) -> Result<Vec<S
         json!({"resourceType": "Condition", "id": "c1"}),
     ];
     let dir = tempfile::tempdir().expect("a scratch folder");
-    let (export, labels_file) = (dir.path().join("export.ndjson"), dir.path().join("labels.csv"));
-    let lines: String = observations.iter().chain(&context).map(|resource| format!("{resource}\n")).collect();
-    fs::write(&export, lines).and_then(|()| fs::write(&labels_file, labels)).expect("the folder is writable");
+    let (export, labels_file) = (
+        dir.path().join("export.ndjson"),
+        dir.path().join("labels.csv"),
+    );
+    let lines: String = observations
+        .iter()
+        .chain(&context)
+        .map(|resource| format!("{resource}\n"))
+        .collect();
+    fs::write(&export, lines)
+        .and_then(|()| fs::write(&labels_file, labels))
+        .expect("the folder is writable");
     let shorten = |error: String| error.replace(&format!("{}/", dir.path().display()), "");
-    let export = read_export(&[export], &labels_file, mapping).map_err(|error| shorten(error.to_string()))?;
+    let export = read_export(&[export], &labels_file, mapping)
+        .map_err(|error| shorten(error.to_string()))?;
     let rows = export.stays.iter().flat_map(|stay| &stay.rows).map(|row| {
-        let known = MEASUREMENTS.iter().zip(row.values).filter(|(_, value)| !value.is_nan());
-        let values: String = known.map(|(name, value)| format!(" {name}={value}")).collect();
-        let values = values.strip_suffix(" Age=65 Gender=1").expect("every row has age and sex");
-        format!("{}:{values}{}", row.hour, if row.label == Some(true) { " septic" } else { "" })
+        let known = MEASUREMENTS
+            .iter()
+            .zip(row.values)
+            .filter(|(_, value)| !value.is_nan());
+        let values: String = known
+            .map(|(name, value)| format!(" {name}={value}"))
+            .collect();
+        let values = values
+            .strip_suffix(" Age=65 Gender=1")
+            .expect("every row has age and sex");
+        format!(
+            "{}:{values}{}",
+            row.hour,
+            if row.label == Some(true) {
+                " septic"
+            } else {
+                ""
+            }
+        )
     });
     Ok(rows.collect())
 }
 
 #[track_caller]
 fn check(labels: &str, observations: &[Value], expected: Result<&[&str], &str>) {
-    let expected =
-        expected.map(|rows| rows.iter().map(|row| row.to_string()).collect()).map_err(String::from);
+    let expected = expected
+        .map(|rows| rows.iter().map(|row| row.to_string()).collect())
+        .map_err(String::from);
     assert_eq!(read(&Mapping::default(), labels, observations), expected);
 }
 
 #[test]
 fn an_hour_keeps_its_last_value_in_any_order() {
-    let mut pulses = [("07:59", 50.0), ("08:00", 80.0), ("08:59", 90.0), ("11:30", 70.0), ("11:30", 75.0)]
-        .map(|(clock, value)| observation(clock, &["8867-4"], value, "/min"));
+    let mut pulses = [
+        ("07:59", 50.0),
+        ("08:00", 80.0),
+        ("08:59", 90.0),
+        ("11:30", 70.0),
+        ("11:30", 75.0),
+    ]
+    .map(|(clock, value)| observation(clock, &["8867-4"], value, "/min"));
     check(HEALTHY, &pulses, Ok(&["1: HR=90", "4: HR=75"]));
     pulses.reverse();
     check(HEALTHY, &pulses, Ok(&["1: HR=90", "4: HR=75"]));
@@ -74,7 +106,11 @@ fn units_are_converted() {
         observation("08:00", &["3150-0"], 40.0, "%"),
         observation("08:00", &["718-7"], 125.0, "g/L"),
     ];
-    check(HEALTHY, &observations, Ok(&["1: Temp=39 FiO2=0.4 Hgb=12.5"]));
+    check(
+        HEALTHY,
+        &observations,
+        Ok(&["1: Temp=39 FiO2=0.4 Hgb=12.5"]),
+    );
 }
 
 #[test]
@@ -82,11 +118,19 @@ fn panels_and_double_codes_are_understood() {
     let components = [("8480-6", 120.0), ("8462-4", 80.0)]
         .map(|(code, value)| json!({"code": concept(&[code]), "valueQuantity": quantity(value, "mm[Hg]")}));
     let observations = [
-        with(observation("08:00", &["85354-9"], 0.0, ""), "component", json!(components)),
+        with(
+            observation("08:00", &["85354-9"], 0.0, ""),
+            "component",
+            json!(components),
+        ),
         observation("08:00", &["2708-6", "59408-5"], 97.0, "%"),
         observation("09:00", &["2708-6"], 93.0, "%"),
     ];
-    check(HEALTHY, &observations, Ok(&["1: O2Sat=97 SBP=120 DBP=80", "2: SaO2=93"]));
+    check(
+        HEALTHY,
+        &observations,
+        Ok(&["1: O2Sat=97 SBP=120 DBP=80", "2: SaO2=93"]),
+    );
 }
 
 #[test]
@@ -94,7 +138,11 @@ fn a_saturation_is_pulse_oximetry_among_vital_signs_and_a_blood_gas_at_the_labor
     let observations = [("vital-signs", 97.0), ("laboratory", 93.0)].map(|(code, value)| {
         let system = "http://terminology.hl7.org/CodeSystem/observation-category";
         let category = json!([{"coding": [{"system": system, "code": code}]}]);
-        with(observation("08:00", &["2708-6"], value, "%"), "category", category)
+        with(
+            observation("08:00", &["2708-6"], value, "%"),
+            "category",
+            category,
+        )
     });
     check(HEALTHY, &observations, Ok(&["1: O2Sat=97 SaO2=93"]));
 }
@@ -112,16 +160,25 @@ fn what_is_withdrawn_unmapped_or_unlabelled_is_left_out() {
 
 #[test]
 fn the_label_turns_six_hours_before_onset() {
-    let pulses = ["09:59", "10:00", "18:00"].map(|clock| observation(clock, &["8867-4"], 80.0, "/min"));
+    let pulses =
+        ["09:59", "10:00", "18:00"].map(|clock| observation(clock, &["8867-4"], 80.0, "/min"));
     let labels = "patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T16:30:00+01:00\n";
-    check(labels, &pulses, Ok(&["2: HR=80", "3: HR=80 septic", "11: HR=80 septic"]));
+    check(
+        labels,
+        &pulses,
+        Ok(&["2: HR=80", "3: HR=80 septic", "11: HR=80 septic"]),
+    );
 }
 
 #[test]
 fn nothing_is_guessed() {
     let pulse = observation("08:00", &["8867-4"], 80.0, "/min");
     let refused = |observation, reason: &str| {
-        check(HEALTHY, &[observation], Err(&format!("export.ndjson, line 1: {reason}")));
+        check(
+            HEALTHY,
+            &[observation],
+            Err(&format!("export.ndjson, line 1: {reason}")),
+        );
     };
     refused(
         observation("08:00", &["8867-4"], 1.3, "Hz"),
@@ -145,9 +202,13 @@ fn nothing_is_guessed() {
 
 #[test]
 fn a_hospital_can_edit_the_mapping() {
-    let edited = Mapping::parse(&DEFAULT_MAPPING.replace("\"{beats}/min\" = 1", "Hz = 60")).unwrap();
+    let edited =
+        Mapping::parse(&DEFAULT_MAPPING.replace("\"{beats}/min\" = 1", "Hz = 60")).unwrap();
     let pulse = observation("08:00", &["8867-4"], 1.5, "Hz");
-    assert_eq!(read(&edited, HEALTHY, &[pulse]), Ok(vec!["1: HR=90".into()]));
+    assert_eq!(
+        read(&edited, HEALTHY, &[pulse]),
+        Ok(vec!["1: HR=90".into()])
+    );
 
     for (from, to, complaint) in [
         ("format = 1", "format = 2", "format 2"),
@@ -155,7 +216,10 @@ fn a_hospital_can_edit_the_mapping() {
         ("9279-1", "8867-4", "twice"),
         ("category = \"vital-signs\"", "", "2708-6 twice"),
     ] {
-        let error = Mapping::parse(&DEFAULT_MAPPING.replace(from, to)).err().unwrap().to_string();
+        let error = Mapping::parse(&DEFAULT_MAPPING.replace(from, to))
+            .err()
+            .unwrap()
+            .to_string();
         assert!(error.contains(complaint), "{error}");
     }
 }

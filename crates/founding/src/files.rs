@@ -39,18 +39,26 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn invalid(path: &Path, problem: impl Display) -> Self {
-        Self::Invalid { path: path.into(), problem: problem.to_string() }
+        Self::Invalid {
+            path: path.into(),
+            problem: problem.to_string(),
+        }
     }
 }
 
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
-    fs::read_to_string(path).map_err(|cause| Error::File { path: path.into(), cause })
+    fs::read_to_string(path).map_err(|cause| Error::File {
+        path: path.into(),
+        cause,
+    })
 }
 
 /// Reads a JSON file of the present [`FORMAT`].
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let text = read(path)?;
-    check_format(path, serde_json::from_str(&text), || serde_json::from_str(&text))
+    check_format(path, serde_json::from_str(&text), || {
+        serde_json::from_str(&text)
+    })
 }
 
 /// The one field that every format has.
@@ -59,7 +67,8 @@ pub struct Versioned {
     format: u32,
 }
 
-/// Looks at the version alone first, so that a newer file is refused for being newer, not for a new field.
+/// Looks at the version alone first, so that a newer file is refused for being newer, not for a new
+/// field.
 pub fn check_format<T, E: Display>(
     path: &Path,
     versioned: Result<Versioned, E>,

@@ -1,7 +1,8 @@
-//! The two public files that `tamsin init` writes: `trust.json`, from which all that a federation signs can be
-//! checked, and `cluster.json`, which says where its nodes are.
+//! The two public files that `tamsin init` writes: `trust.json`, from which all that a federation
+//! signs can be checked, and `cluster.json`, which says where its nodes are.
 //!
-//! They are apart from the rest of a node's folder so that a verifier or a client links no part of a node.
+//! They are apart from the rest of a node's folder so that a verifier or a client links no part of
+//! a node.
 
 mod directory;
 pub mod files;

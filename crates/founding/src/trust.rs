@@ -1,7 +1,9 @@
-//! `trust.json`: the public keys and terms from which everything else about a federation can be checked.
+//! `trust.json`: the public keys and terms from which everything else about a federation can be
+//! checked.
 //!
-//! A federation's name is a hash of the rest of this file. The name is in the ledger's first entry and under
-//! every signature, so nodes that differ in any of it can neither accept each other's word nor give their own.
+//! A federation's name is a hash of the rest of this file. The name is in the ledger's first entry
+//! and under every signature, so nodes that differ in any of it can neither accept each other's
+//! word nor give their own.
 
 use std::path::Path;
 use std::time::Duration;
@@ -59,8 +61,16 @@ impl Terms {
 impl Trust {
     /// Names the federation that has these keys and terms.
     pub fn new(hubs: Vec<VerifyingKey>, sites: Vec<VerifyingKey>, terms: Terms) -> Self {
-        let origin = format!("tamsin/{}", hex::encode(&digest(&(&hubs, &sites, &terms)).0[..16]));
-        Self { origin, hubs, sites, terms }
+        let origin = format!(
+            "tamsin/{}",
+            hex::encode(&digest(&(&hubs, &sites, &terms)).0[..16])
+        );
+        Self {
+            origin,
+            hubs,
+            sites,
+            terms,
+        }
     }
 
     /// Reads a `trust.json`.
@@ -95,23 +105,46 @@ struct Stored {
 }
 
 impl From<Trust> for Stored {
-    fn from(Trust { origin, hubs, sites, terms }: Trust) -> Self {
+    fn from(
+        Trust {
+            origin,
+            hubs,
+            sites,
+            terms,
+        }: Trust,
+    ) -> Self {
         let encode = |keys: Vec<VerifyingKey>| keys.iter().map(hex::encode).collect();
-        Self { format: files::FORMAT, origin, hubs: encode(hubs), sites: encode(sites), terms }
+        Self {
+            format: files::FORMAT,
+            origin,
+            hubs: encode(hubs),
+            sites: encode(sites),
+            terms,
+        }
     }
 }
 
 impl TryFrom<Stored> for Trust {
     type Error = String;
 
-    fn try_from(Stored { origin, hubs, sites, terms, .. }: Stored) -> Result<Self, String> {
+    fn try_from(
+        Stored {
+            origin,
+            hubs,
+            sites,
+            terms,
+            ..
+        }: Stored,
+    ) -> Result<Self, String> {
         if hubs.is_empty() || sites.is_empty() {
             return Err("a federation has at least one hub and one site".into());
         }
         let key = |text: &String| {
-            let key =
-                hex::FromHex::from_hex(text).ok().and_then(|bytes| VerifyingKey::from_bytes(&bytes).ok());
-            key.filter(|key| !key.is_weak()).ok_or_else(|| format!("{text:?} is not an Ed25519 public key"))
+            let key = hex::FromHex::from_hex(text)
+                .ok()
+                .and_then(|bytes| VerifyingKey::from_bytes(&bytes).ok());
+            key.filter(|key| !key.is_weak())
+                .ok_or_else(|| format!("{text:?} is not an Ed25519 public key"))
         };
         let decode = |texts: Vec<String>| texts.iter().map(key).collect::<Result<_, _>>();
         let trust = Self::new(decode(hubs)?, decode(sites)?, terms);

@@ -1,4 +1,5 @@
-//! Answers to sites' queries. The rules hand a query over only after a ledger write that followed it.
+//! Answers to sites' queries. The rules hand a query over only after a ledger write that followed
+//! it.
 
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
@@ -22,7 +23,13 @@ pub(crate) struct Question {
 
 impl Question {
     pub(crate) fn new(site: SiteId, call: CallId, query: Query, now: Millis) -> Self {
-        Self { call, site, query, asked_at: now, reached: 0 }
+        Self {
+            call,
+            site,
+            query,
+            asked_at: now,
+            reached: 0,
+        }
     }
 
     /// About how much memory it takes.
@@ -37,11 +44,23 @@ impl Question {
 
     /// Whether there is no reason to hold it any longer.
     pub(crate) fn is_due(&mut self, state: &State, now: Millis) -> bool {
-        let Query::Erasures { pseudonyms, wait: Some((stage, wait_ms)) } = &self.query else { return true };
-        let has_reached = |pseudonym: &&_| {
-            state.erasures().get(**pseudonym).is_none_or(|erasure| erasure.stage() >= *stage)
+        let Query::Erasures {
+            pseudonyms,
+            wait: Some((stage, wait_ms)),
+        } = &self.query
+        else {
+            return true;
         };
-        self.reached += pseudonyms[self.reached..].iter().take_while(has_reached).count();
+        let has_reached = |pseudonym: &&_| {
+            state
+                .erasures()
+                .get(**pseudonym)
+                .is_none_or(|erasure| erasure.stage() >= *stage)
+        };
+        self.reached += pseudonyms[self.reached..]
+            .iter()
+            .take_while(has_reached)
+            .count();
         self.reached == pseudonyms.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
     }
 
@@ -50,14 +69,21 @@ impl Question {
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
             Query::Erasures { pseudonyms, .. } => Ok(Some(Answer::Erasures(
-                pseudonyms.iter().map(|&pseudonym| state.status(pseudonym)).collect(),
+                pseudonyms
+                    .iter()
+                    .map(|&pseudonym| state.status(pseudonym))
+                    .collect(),
             ))),
             Query::Proof(_) => unreachable!("the prover's queue takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),
             Query::Changeover(progress) => {
-                progress.iter().for_each(|progress| reports.hear(clock::now(), self.site, progress));
-                Ok(Some(Answer::Changeover(Box::new(reports.changeover(clock::now(), state)))))
+                progress
+                    .iter()
+                    .for_each(|progress| reports.hear(clock::now(), self.site, progress));
+                Ok(Some(Answer::Changeover(Box::new(
+                    reports.changeover(clock::now(), state),
+                ))))
             }
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Network => Ok(Some(Answer::Network(overview().network()))),
@@ -65,9 +91,9 @@ impl Question {
                 let (page, total) = overview().page(offset, limit);
                 Ok(Some(Answer::Page(page, total)))
             }
-            Query::Received { accepted_ms, start } => {
-                Ok(Some(Answer::Received(overview().received(accepted_ms, *start))))
-            }
+            Query::Received { accepted_ms, start } => Ok(Some(Answer::Received(
+                overview().received(accepted_ms, *start),
+            ))),
             &Query::Feed { feed, after, limit } => {
                 let (erasures, reached) = overview().feed(feed, after, limit);
                 Ok(Some(Answer::Feed(erasures, reached)))
@@ -86,7 +112,10 @@ fn manifest(
     site: SiteId,
     name: Digest,
 ) -> Result<Option<Answer>, crate::Error> {
-    let mut history = state.member(site).into_iter().flat_map(|member| member.contributions.iter());
+    let mut history = state
+        .member(site)
+        .into_iter()
+        .flat_map(|member| member.contributions.iter());
     let Some(&(log_index, _)) = history.rfind(|(_, included)| *included == Some(name)) else {
         return Ok(None);
     };

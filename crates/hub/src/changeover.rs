@@ -1,6 +1,7 @@
 //! How far each site has come with the candidate.
 //!
-//! This is advice for an operator, and nothing rests on it. So it is kept in memory, and sites keep repeating it.
+//! This is advice for an operator, and nothing rests on it. So it is kept in memory, and sites keep
+//! repeating it.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +16,20 @@ pub(crate) struct Reports(BTreeMap<SiteId, (Millis, Progress)>);
 
 impl Reports {
     pub(crate) fn hear(&mut self, now: Millis, site: SiteId, progress: &Progress) {
-        let trouble = progress.trouble.as_ref().map(|text| text.chars().take(TROUBLE_CHARS_MAX).collect());
-        self.0.insert(site, (now, Progress { trouble, ..*progress }));
+        let trouble = progress
+            .trouble
+            .as_ref()
+            .map(|text| text.chars().take(TROUBLE_CHARS_MAX).collect());
+        self.0.insert(
+            site,
+            (
+                now,
+                Progress {
+                    trouble,
+                    ..*progress
+                },
+            ),
+        );
     }
 
     pub(crate) fn changeover(&self, now: Millis, state: &State) -> Changeover {
@@ -24,9 +37,15 @@ impl Reports {
         let candidate = plans.candidate.as_ref().map(|plan| plan.spec.name());
         let progress = |site| {
             let (heard_at, progress) = self.0.get(&site)?;
-            (now < heard_at + STALE_MS && Some(progress.candidate) == candidate).then(|| progress.clone())
+            (now < heard_at + STALE_MS && Some(progress.candidate) == candidate)
+                .then(|| progress.clone())
         };
-        let members = state.members().filter(|(_, member)| candidate.is_some() && !member.removed);
-        Changeover { plans, sites: members.map(|(site, _)| (site, progress(site))).collect() }
+        let members = state
+            .members()
+            .filter(|(_, member)| candidate.is_some() && !member.removed);
+        Changeover {
+            plans,
+            sites: members.map(|(site, _)| (site, progress(site))).collect(),
+        }
     }
 }

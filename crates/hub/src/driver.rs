@@ -35,7 +35,11 @@ pub(crate) enum Input {
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
     Rejected(LinkId, String),
     Restored(Option<Box<State>>),
-    Read { entries: Vec<Entry>, length: LogIndex, heartbeat: u64 },
+    Read {
+        entries: Vec<Entry>,
+        length: LogIndex,
+        heartbeat: u64,
+    },
     Written,
     Overtaken,
     Merged(LogIndex, Vec<Part>),
@@ -77,7 +81,10 @@ impl Driver {
         let genesis = Genesis {
             origin: config.trust.origin.clone(),
             sites: config.trust.sites.clone(),
-            plan: TrainingPlan { spec: config.spec.clone(), layout: config.layout },
+            plan: TrainingPlan {
+                spec: config.spec.clone(),
+                layout: config.layout,
+            },
             lease_ms: config.lease.as_millis() as u64,
         };
         let state = State::new(&genesis);
@@ -98,7 +105,11 @@ impl Driver {
             snapshot_writer: SnapshotWriter::new(snapshot, Arc::clone(&ledger)),
             rules: Hub::new(settings, state, clock::now()),
             origin: config.trust.origin.clone(),
-            proofs: ProofQueue::open(Arc::clone(&ledger), config.signing_key.clone(), inputs.clone())?,
+            proofs: ProofQueue::open(
+                Arc::clone(&ledger),
+                config.signing_key.clone(),
+                inputs.clone(),
+            )?,
             ledger,
             learners: Arc::clone(learners),
             spec: None,
@@ -130,7 +141,11 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) -> Result<(), Error> {
-        let (now, start, log_index) = (clock::now(), Instant::now(), self.rules.state().last_index());
+        let (now, start, log_index) = (
+            clock::now(),
+            Instant::now(),
+            self.rules.state().last_index(),
+        );
         match input {
             Input::Connected(link, key, outbox) => {
                 self.peers.insert(link, Peer::new(outbox));
@@ -140,11 +155,17 @@ impl Driver {
             Input::Message(link, message, _room) => self.rules.receive(now, link, *message),
             Input::Rejected(link, reason) => self.rules.reject(link, reason),
             Input::Restored(state) => {
-                state.into_iter().for_each(|state| self.rules.restore(*state));
+                state
+                    .into_iter()
+                    .for_each(|state| self.rules.restore(*state));
                 self.reading = false;
                 return Ok(());
             }
-            Input::Read { entries, length, heartbeat } => {
+            Input::Read {
+                entries,
+                length,
+                heartbeat,
+            } => {
                 self.rules.observe(now, &entries, heartbeat);
                 (self.reading, self.caught_up) = (false, self.rules.state().last_index() >= length);
             }
@@ -170,11 +191,15 @@ impl Driver {
         Ok(())
     }
 
-    /// The name is a hash of the founding keys and terms, so this compares them all with the ledger's.
+    /// The name is a hash of the founding keys and terms, so this compares them all with the
+    /// ledger's.
     fn check_origin(&self) -> Result<(), Error> {
         match self.rules.state().origin() {
             found if found == self.origin => Ok(()),
-            found => Err(Error::ForeignLedger { found: found.into(), own: self.origin.clone() }),
+            found => Err(Error::ForeignLedger {
+                found: found.into(),
+                own: self.origin.clone(),
+            }),
         }
     }
 
@@ -186,7 +211,10 @@ impl Driver {
             hubs_voting: self.ledger.voting(),
             integrity: self.ledger.integrity(),
             log_index: self.rules.state().last_index(),
-            backlog: self.rules.overview(clock::now(), clock::wall_ms()).backlog(),
+            backlog: self
+                .rules
+                .overview(clock::now(), clock::wall_ms())
+                .backlog(),
         }
     }
 
@@ -209,7 +237,8 @@ impl Driver {
             self.snapshot_writer.advance(self.rules.state());
         }
         if self.rules.has_witnessed() && self.stamping.is_empty() {
-            self.stamping.spawn(ledger_io::keep_stamping(self.data_dir.clone()));
+            self.stamping
+                .spawn(ledger_io::keep_stamping(self.data_dir.clone()));
         }
         if self.leading != self.rules.is_leading() {
             self.leading = !self.leading;
@@ -234,8 +263,12 @@ impl Driver {
                 Output::Close(link) => self.close(link),
                 Output::Merge(merge) => _ = self.merging.send(Job::Merge(merge)),
                 Output::Answer(link, site, call, Query::Proof(wanted)) => {
-                    let reply = self.proofs.take(&self.rules, now, (link, call), site, wanted);
-                    reply.into_iter().for_each(|reply| self.send(link, ToSite::Reply(call, reply)));
+                    let reply = self
+                        .proofs
+                        .take(&self.rules, now, (link, call), site, wanted);
+                    reply
+                        .into_iter()
+                        .for_each(|reply| self.send(link, ToSite::Reply(call, reply)));
                 }
                 Output::Answer(link, site, call, query) => {
                     if let Some(peer) = self.peers.get_mut(&link) {
@@ -246,10 +279,13 @@ impl Driver {
         }
         let mut behind = Vec::new();
         for (&link, peer) in &mut self.peers {
-            let keeps_up = peer.take_due(self.rules.state(), now).into_iter().all(|question| {
-                let reply = question.answer(&self.rules, &*self.ledger, &mut self.reports);
-                peer.send(ToSite::Reply(question.call, reply))
-            });
+            let keeps_up = peer
+                .take_due(self.rules.state(), now)
+                .into_iter()
+                .all(|question| {
+                    let reply = question.answer(&self.rules, &*self.ledger, &mut self.reports);
+                    peer.send(ToSite::Reply(question.call, reply))
+                });
             behind.extend((!keeps_up).then_some(link));
         }
         behind.into_iter().for_each(|link| self.close(link));
@@ -267,7 +303,11 @@ impl Driver {
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {
-        if self.peers.get_mut(&link).is_some_and(|peer| !peer.send(message)) {
+        if self
+            .peers
+            .get_mut(&link)
+            .is_some_and(|peer| !peer.send(message))
+        {
             self.close(link);
         }
     }
@@ -279,6 +319,8 @@ impl Driver {
 
     fn spawn(&self, work: impl Future<Output = Result<Input, Error>> + Send + 'static) {
         let inputs = self.inputs.clone();
-        tokio::spawn(async move { _ = inputs.send(work.await.unwrap_or_else(Input::Failed)).await });
+        tokio::spawn(
+            async move { _ = inputs.send(work.await.unwrap_or_else(Input::Failed)).await },
+        );
     }
 }

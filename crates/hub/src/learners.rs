@@ -23,7 +23,9 @@ impl Learners {
     /// Refuses a contribution that must not reach a bedside.
     pub(crate) fn check(&self, contribution: &Contribution) -> Result<(), Error> {
         if !contribution.manifest.is_possible() {
-            return Err(Error::Malformed("manifest: no site has so many shards or records".into()));
+            return Err(Error::Malformed(
+                "manifest: no site has so many shards or records".into(),
+            ));
         }
         let learner = self.lock().get(&contribution.manifest.spec).cloned();
         learner

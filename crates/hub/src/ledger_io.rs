@@ -1,4 +1,5 @@
-//! Reads and writes the ledger, trying again until there is an outcome or an error that time will not cure.
+//! Reads and writes the ledger, trying again until there is an outcome or an error that time will
+//! not cure.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,16 +23,28 @@ const STAMP_EVERY: Duration = Duration::from_secs(5);
 const TRIES_PER_WARNING: u32 = 100;
 
 /// The state in the hub's snapshot, if the ledger has the very entries that it was made from.
-pub(crate) async fn restore(ledger: Arc<dyn Ledger>, path: PathBuf) -> Result<Option<State>, crate::Error> {
-    let loaded = spawn_blocking(move || Snapshot::load(&path)).await.expect("a panic ends the process");
-    let Some(Snapshot { state, fingerprint }) = loaded else { return Ok(None) };
+pub(crate) async fn restore(
+    ledger: Arc<dyn Ledger>,
+    path: PathBuf,
+) -> Result<Option<State>, crate::Error> {
+    let loaded = spawn_blocking(move || Snapshot::load(&path))
+        .await
+        .expect("a panic ends the process");
+    let Some(Snapshot { state, fingerprint }) = loaded else {
+        return Ok(None);
+    };
     let log_index = state.last_index();
     let agrees = persist(|| ledger.read(log_index + 1)).await?.length >= log_index
-        && ledger.fingerprint(log_index).is_ok_and(|found| found == fingerprint);
+        && ledger
+            .fingerprint(log_index)
+            .is_ok_and(|found| found == fingerprint);
     if agrees {
         tracing::info!(log_index, "starting from this hub's snapshot");
     } else {
-        tracing::warn!(log_index, "passing over this hub's snapshot, which the ledger does not agree with");
+        tracing::warn!(
+            log_index,
+            "passing over this hub's snapshot, which the ledger does not agree with"
+        );
     }
     Ok(agrees.then_some(state))
 }
@@ -45,8 +58,16 @@ pub(crate) async fn read(
         sleep(POLL).await;
     }
     let page = persist(|| ledger.read(from)).await?;
-    let entries = page.entries.iter().map(|bytes| Entry::from_bytes(bytes)).collect::<Result<_, _>>()?;
-    Ok(Input::Read { entries, length: page.length, heartbeat: page.heartbeat })
+    let entries = page
+        .entries
+        .iter()
+        .map(|bytes| Entry::from_bytes(bytes))
+        .collect::<Result<_, _>>()?;
+    Ok(Input::Read {
+        entries,
+        length: page.length,
+        heartbeat: page.heartbeat,
+    })
 }
 
 pub(crate) async fn write(ledger: Arc<dyn Ledger>, write: Write) -> Result<Input, crate::Error> {
@@ -67,14 +88,17 @@ pub(crate) async fn write(ledger: Arc<dyn Ledger>, write: Write) -> Result<Input
 pub(crate) async fn keep_stamping(data_dir: PathBuf) {
     loop {
         let dir = data_dir.clone();
-        if let Ok(Err(error)) = spawn_blocking(move || tamsin_ledger::stamp_as_current(&dir)).await {
+        if let Ok(Err(error)) = spawn_blocking(move || tamsin_ledger::stamp_as_current(&dir)).await
+        {
             tracing::debug!(%error, "cannot stamp this hub's folder");
         }
         sleep(STAMP_EVERY).await;
     }
 }
 
-async fn persist<T, F: Future<Output = Result<T, Error>>>(attempt: impl Fn() -> F) -> Result<T, Error> {
+async fn persist<T, F: Future<Output = Result<T, Error>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, Error> {
     let mut tries = 0;
     loop {
         tries += 1;
@@ -99,13 +123,22 @@ mod tests {
     #[tokio::test]
     async fn an_entry_that_is_too_large_is_not_tried_again() {
         let dir = tempfile::tempdir().unwrap();
-        let settings = Settings { dir: dir.path().into(), backend: Backend::Embedded };
+        let settings = Settings {
+            dir: dir.path().into(),
+            backend: Backend::Embedded,
+        };
         let ledger = tamsin_ledger::open(settings).await.unwrap();
-        let (entry, tries) = (Bytes::from(vec![0; ENTRY_BYTES_MAX + 1]), std::cell::Cell::new(0));
+        let (entry, tries) = (
+            Bytes::from(vec![0; ENTRY_BYTES_MAX + 1]),
+            std::cell::Cell::new(0),
+        );
         let attempt = || {
             assert_eq!(tries.replace(1), 0, "it was tried again");
             ledger.append(1, entry.clone())
         };
-        assert!(matches!(persist(attempt).await, Err(Error::TooLarge { .. })));
+        assert!(matches!(
+            persist(attempt).await,
+            Err(Error::TooLarge { .. })
+        ));
     }
 }

@@ -1,8 +1,8 @@
 //! The hub daemon: thin I/O around [`tamsin_protocol::hub`].
 //!
-//! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `ledger_io` reads
-//! and writes the ledger, `merging` makes models, `prover` makes proofs and `snapshots` saves the state,
-//! so that none holds up another.
+//! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `ledger_io`
+//! reads and writes the ledger, `merging` makes models, `prover` makes proofs and `snapshots` saves
+//! the state, so that none holds up another.
 
 mod answers;
 mod changeover;
@@ -83,7 +83,9 @@ pub struct Hub {
 
 impl Hub {
     /// Starts a hub. The future that comes with it ends only if the hub cannot go on.
-    pub async fn start(config: &HubConfig) -> Result<(Self, impl Future<Output = Error> + use<>), Error> {
+    pub async fn start(
+        config: &HubConfig,
+    ) -> Result<(Self, impl Future<Output = Error> + use<>), Error> {
         let learners = Arc::new(Learners::default());
         learners.prepare(&config.spec)?;
         let listener = Listener::bind(config.listen, &config.signing_key)
@@ -92,9 +94,19 @@ impl Hub {
         let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
         let mut driver = Driver::open(config, &learners, &inputs, false).await?;
         let trust = Arc::new(config.trust.clone());
-        tokio::spawn(links::accept_all(listener, trust, Arc::clone(&learners), inputs.clone()));
+        tokio::spawn(links::accept_all(
+            listener,
+            trust,
+            Arc::clone(&learners),
+            inputs.clone(),
+        ));
 
-        let (config, hub) = (config.clone(), Self { inputs: inputs.clone() });
+        let (config, hub) = (
+            config.clone(),
+            Self {
+                inputs: inputs.clone(),
+            },
+        );
         let life = async move {
             loop {
                 match driver.run(&mut inbox).await {
@@ -114,7 +126,9 @@ impl Hub {
         std::thread::Builder::new()
             .name("driver".into())
             .spawn(move || _ = stop.send(runtime.block_on(life)))?;
-        Ok((hub, async { stopped.await.expect("a panic ends the process") }))
+        Ok((hub, async {
+            stopped.await.expect("a panic ends the process")
+        }))
     }
 
     /// How the hub is doing; nothing if it has stopped.
@@ -124,13 +138,19 @@ impl Hub {
         health.await.ok()
     }
 
-    /// Looks at the hub's rules between two of their steps; nothing if the hub has stopped. Be quick.
+    /// Looks at the hub's rules between two of their steps; nothing if the hub has stopped. Be
+    /// quick.
     pub async fn inspect<T: Send + 'static>(
         &self,
         look: impl FnOnce(&rules::Hub) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, seen) = oneshot::channel();
-        self.inputs.send(Input::Inspect(Box::new(move |rules| _ = reply.send(look(rules))))).await.ok()?;
+        self.inputs
+            .send(Input::Inspect(Box::new(move |rules| {
+                _ = reply.send(look(rules))
+            })))
+            .await
+            .ok()?;
         seen.await.ok()
     }
 }

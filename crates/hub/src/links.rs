@@ -1,5 +1,5 @@
-//! One task for each site's link. Signatures and contributions are checked here, side by side, so that
-//! the driver's work for a message stays small.
+//! One task for each site's link. Signatures and contributions are checked here, side by side, so
+//! that the driver's work for a message stays small.
 
 use std::collections::HashMap;
 use std::io;
@@ -20,7 +20,8 @@ use crate::Hub;
 use crate::driver::Input;
 use crate::learners::Learners;
 
-/// Anybody can make a key and dial, so those that the ledger does not know get little room and little time.
+/// Anybody can make a key and dial, so those that the ledger does not know get little room and
+/// little time.
 const STRANGERS_MAX: usize = 64;
 const STRANGER_STAY: Duration = Duration::from_secs(10);
 /// Enough for a hello with the configuration of some thousands of hospitals.
@@ -31,7 +32,8 @@ const SITE_LINKS_MAX: usize = 8;
 const WINDOW_BYTES: usize = 16 << 20;
 /// What a small message counts for, so that one link cannot fill the driver's queue either.
 const MESSAGE_BYTES_MIN: usize = WINDOW_BYTES / 256;
-/// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for everyone.
+/// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for
+/// everyone.
 const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::ENTRY_BYTES_MAX / 2;
 
 struct Link {
@@ -49,9 +51,16 @@ struct Places(Mutex<HashMap<Option<SiteId>, Crowd>>);
 
 impl Places {
     fn enter(&self, site: Option<SiteId>) -> Place {
-        let capacity = if site.is_some() { SITE_LINKS_MAX } else { STRANGERS_MAX };
+        let capacity = if site.is_some() {
+            SITE_LINKS_MAX
+        } else {
+            STRANGERS_MAX
+        };
         let mut crowds = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        crowds.entry(site).or_insert_with(|| Crowd::new(capacity)).enter()
+        crowds
+            .entry(site)
+            .or_insert_with(|| Crowd::new(capacity))
+            .enter()
     }
 }
 
@@ -78,12 +87,22 @@ pub(crate) async fn accept_all(
 
 impl Link {
     async fn serve(self, reader: FrameReader, writer: FrameWriter, places: Arc<Places>) {
-        let (key, hub) = (self.key, Hub { inputs: self.inputs.clone() });
+        let (key, hub) = (
+            self.key,
+            Hub {
+                inputs: self.inputs.clone(),
+            },
+        );
         let find = move |rules: &rules::Hub| rules.state().site_of(key.as_bytes());
-        let Some(site) = hub.inspect(find).await else { return };
+        let Some(site) = hub.inspect(find).await else {
+            return;
+        };
 
         let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
-        _ = self.inputs.send(Input::Connected(self.id, Box::new(key), outbox)).await;
+        _ = self
+            .inputs
+            .send(Input::Connected(self.id, Box::new(key), outbox))
+            .await;
         let receiving = async {
             match site {
                 Some(site) => self.receive_all(site, reader).await,
@@ -103,18 +122,23 @@ impl Link {
         _ = self.inputs.send(Input::Disconnected(self.id)).await;
     }
 
-    /// An applicant's application, or the hello of a newcomer whose admission this hub has not read or the ledger
-    /// has lost. The newcomer is cut off, and dials again.
+    /// An applicant's application, or the hello of a newcomer whose admission this hub has not read
+    /// or the ledger has lost. The newcomer is cut off, and dials again.
     async fn receive_one(&self, reader: FrameReader) -> io::Result<()> {
         let mut inbox = Inbox::within(reader, STRANGER_BYTES_MAX, 0);
         let message = inbox.receive().await?;
         let is_application = match &message {
             ToHub::Apply(_) => true,
-            ToHub::Hello(hello) if hello.is_authentic(&self.trust.hubs, &self.trust.origin) => false,
+            ToHub::Hello(hello) if hello.is_authentic(&self.trust.hubs, &self.trust.origin) => {
+                false
+            }
             _ => return Err(io::Error::other("a stranger may only apply, or say hello")),
         };
         let room = self.room_for(&message).await?;
-        _ = self.inputs.send(Input::Message(self.id, Box::new(message), room)).await;
+        _ = self
+            .inputs
+            .send(Input::Message(self.id, Box::new(message), room))
+            .await;
         if is_application {
             // The link stays open for the decision.
             inbox.receive::<ToHub>().await?;
@@ -124,9 +148,10 @@ impl Link {
 
     async fn room_for(&self, message: &ToHub) -> io::Result<OwnedSemaphorePermit> {
         let parts = wire::Message::parts(message).unwrap_or_default();
-        let bytes = encoded_bytes(message) + parts.iter().map(|part| part.bytes().len()).sum::<usize>();
-        let room =
-            Arc::clone(&self.window).acquire_many_owned(bytes.clamp(MESSAGE_BYTES_MIN, WINDOW_BYTES) as u32);
+        let bytes =
+            encoded_bytes(message) + parts.iter().map(|part| part.bytes().len()).sum::<usize>();
+        let room = Arc::clone(&self.window)
+            .acquire_many_owned(bytes.clamp(MESSAGE_BYTES_MIN, WINDOW_BYTES) as u32);
         room.await.map_err(io::Error::other)
     }
 
@@ -135,7 +160,10 @@ impl Link {
         loop {
             let message: ToHub = inbox.receive().await?;
             if !message.is_authentic(site, &self.key, &self.trust.hubs, &self.trust.origin) {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "a message is not authentic"));
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "a message is not authentic",
+                ));
             }
             let fault = match &message {
                 ToHub::Offer { contribution, .. } => self.learners.check(contribution).err(),
@@ -149,7 +177,10 @@ impl Link {
                     Input::Rejected(self.id, error.to_string())
                 }
             };
-            self.inputs.send(input).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+            self.inputs
+                .send(input)
+                .await
+                .map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
     }
 }

@@ -22,21 +22,23 @@ pub(crate) fn start(
     inputs: tokio::sync::mpsc::Sender<Input>,
 ) -> io::Result<mpsc::Sender<Job>> {
     let (jobs, queue) = mpsc::channel();
-    std::thread::Builder::new().name("merging".into()).spawn(move || {
-        let mut merger = None;
-        for job in queue {
-            let Job::Merge(job) = job else {
-                merger = None;
-                continue;
-            };
-            let parts = merge(&learners, &mut merger, &job).unwrap_or_else(|error| {
-                // Erasures must not wait for a model, so the version goes out without one.
-                tracing::error!(%error, "cannot merge; sites will refuse predictions");
-                Vec::new()
-            });
-            _ = inputs.blocking_send(Input::Merged(job.id, parts));
-        }
-    })?;
+    std::thread::Builder::new()
+        .name("merging".into())
+        .spawn(move || {
+            let mut merger = None;
+            for job in queue {
+                let Job::Merge(job) = job else {
+                    merger = None;
+                    continue;
+                };
+                let parts = merge(&learners, &mut merger, &job).unwrap_or_else(|error| {
+                    // Erasures must not wait for a model, so the version goes out without one.
+                    tracing::error!(%error, "cannot merge; sites will refuse predictions");
+                    Vec::new()
+                });
+                _ = inputs.blocking_send(Input::Merged(job.id, parts));
+            }
+        })?;
     Ok(jobs)
 }
 

@@ -1,4 +1,5 @@
-//! What the driver keeps for one link. All of it is bounded link by link, so that no site pays for another.
+//! What the driver keeps for one link. All of it is bounded link by link, so that no site pays for
+//! another.
 
 use std::collections::VecDeque;
 
@@ -22,14 +23,26 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub(crate) fn new(outbox: mpsc::Sender<ToSite>) -> Self {
-        Self { outbox, unsent: VecDeque::new(), unsent_bytes: 0, held: Vec::new() }
+        Self {
+            outbox,
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            held: Vec::new(),
+        }
     }
 
     /// Returns whether there was room for the message.
     pub(crate) fn send(&mut self, message: ToSite) -> bool {
         let queued = self.outbox.max_capacity() - self.outbox.capacity();
-        self.unsent_bytes -= self.unsent.drain(..self.unsent.len().saturating_sub(queued)).sum::<usize>();
-        let bytes = if matches!(message, ToSite::Reply(..)) { encoded_bytes(&message) } else { 0 };
+        self.unsent_bytes -= self
+            .unsent
+            .drain(..self.unsent.len().saturating_sub(queued))
+            .sum::<usize>();
+        let bytes = if matches!(message, ToSite::Reply(..)) {
+            encoded_bytes(&message)
+        } else {
+            0
+        };
         self.unsent.push_back(bytes);
         self.unsent_bytes += bytes;
         self.unsent_bytes <= UNSENT_BYTES_MAX && self.outbox.try_send(message).is_ok()
@@ -61,8 +74,9 @@ mod tests {
     #[test]
     fn a_site_that_reads_its_replies_gets_any_number_and_one_that_does_not_is_cut_off() {
         let (outbox, mut queue) = mpsc::channel(1_000);
-        let (mut peer, reply) =
-            (Peer::new(outbox), || ToSite::Reply(0, Reply::Forbidden("x".repeat(1 << 20))));
+        let (mut peer, reply) = (Peer::new(outbox), || {
+            ToSite::Reply(0, Reply::Forbidden("x".repeat(1 << 20)))
+        });
         assert!((0..100).all(|_| peer.send(reply()) && queue.try_recv().is_ok()));
         assert_eq!((0..100).take_while(|_| peer.send(reply())).count(), 63);
     }

@@ -50,13 +50,19 @@ impl ProofQueue {
         let archive = move |log_index| Ok(Entry::from_bytes(&ledger.archived(log_index)?)?);
         let mut prover = Prover::new(Box::new(archive), key);
         let (jobs, queue) = mpsc::channel::<Job>();
-        std::thread::Builder::new().name("prover".into()).spawn(move || {
-            for job in queue {
-                let (caller, reply) = job(&mut prover);
-                _ = inputs.blocking_send(Input::Proven(caller, Box::new(reply)));
-            }
-        })?;
-        Ok(Self { waiting: Vec::new(), places: HashMap::new(), jobs })
+        std::thread::Builder::new()
+            .name("prover".into())
+            .spawn(move || {
+                for job in queue {
+                    let (caller, reply) = job(&mut prover);
+                    _ = inputs.blocking_send(Input::Proven(caller, Box::new(reply)));
+                }
+            })?;
+        Ok(Self {
+            waiting: Vec::new(),
+            places: HashMap::new(),
+            jobs,
+        })
     }
 
     /// Takes a query, unless it can be answered at once.
@@ -68,14 +74,24 @@ impl ProofQueue {
         site: SiteId,
         wanted: Wanted,
     ) -> Option<Reply> {
-        let places = self.places.entry(site).or_insert_with(|| Arc::new(Semaphore::new(QUEUE_MAX)));
+        let places = self
+            .places
+            .entry(site)
+            .or_insert_with(|| Arc::new(Semaphore::new(QUEUE_MAX)));
         let Ok(place) = Arc::clone(places).try_acquire_owned() else {
-            return Some(Reply::Unavailable("the hub has too many proofs to give".into()));
+            return Some(Reply::Unavailable(
+                "the hub has too many proofs to give".into(),
+            ));
         };
         match ProofTask::new(rules.state(), site, wanted) {
-            Ok((proof_task, log_index)) => {
-                self.waiting.push(Waiting { caller, site, proof_task, log_index, asked_at: now, place })
-            }
+            Ok((proof_task, log_index)) => self.waiting.push(Waiting {
+                caller,
+                site,
+                proof_task,
+                log_index,
+                asked_at: now,
+                place,
+            }),
             Err(answer) => return Some(Reply::Answer(answer)),
         }
         None
@@ -85,7 +101,13 @@ impl ProofQueue {
     pub(crate) fn advance(&mut self, rules: &mut Hub, now: Millis) -> Vec<(Caller, Reply)> {
         let mut refused = Vec::new();
         for waiting in std::mem::take(&mut self.waiting) {
-            let Waiting { caller, site, log_index, asked_at, .. } = waiting;
+            let Waiting {
+                caller,
+                site,
+                log_index,
+                asked_at,
+                ..
+            } = waiting;
             match rules.roster_snapshot(now, log_index, site) {
                 Some(roster_snapshot) => {
                     let job = move |prover: &mut Prover| {
@@ -101,7 +123,10 @@ impl ProofQueue {
                     _ = self.jobs.send(Box::new(job));
                 }
                 None if now < asked_at + PATIENCE_MS => self.waiting.push(waiting),
-                None => refused.push((caller, Reply::Unavailable("this site is still catching up".into()))),
+                None => refused.push((
+                    caller,
+                    Reply::Unavailable("this site is still catching up".into()),
+                )),
             }
         }
         refused

@@ -4,8 +4,8 @@
 //! snapshot = header  state  checksum      (postcard, and then 32 bytes of BLAKE3 over both)
 //! ```
 //!
-//! It is only ever a shortcut. One that is damaged, of another release, or of a history that the ledger
-//! does not have is passed over, and the ledger is replayed from its start.
+//! It is only ever a shortcut. One that is damaged, of another release, or of a history that the
+//! ledger does not have is passed over, and the ledger is replayed from its start.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -52,37 +52,68 @@ impl Snapshot {
     /// Nothing if there is none that can be used.
     pub(crate) fn load(path: &Path) -> Option<Self> {
         let file = File::open(path).ok()?;
-        Self::read(&file).inspect_err(|error| tracing::warn!(%error, "passing over this hub's snapshot")).ok()
+        Self::read(&file)
+            .inspect_err(|error| tracing::warn!(%error, "passing over this hub's snapshot"))
+            .ok()
     }
 
     fn read(mut file: &File) -> io::Result<Self> {
         // Checked first, so that the decoder never sees a damaged length.
-        let body_bytes = file.metadata()?.len().saturating_sub(blake3::OUT_LEN as u64);
-        let checksum = blake3::Hasher::new().update_reader(file.take(body_bytes))?.finalize();
+        let body_bytes = file
+            .metadata()?
+            .len()
+            .saturating_sub(blake3::OUT_LEN as u64);
+        let checksum = blake3::Hasher::new()
+            .update_reader(file.take(body_bytes))?
+            .finalize();
         let mut stored = [0; blake3::OUT_LEN];
         file.read_exact(&mut stored)?;
         if checksum != stored {
             return Err(io::Error::other("it is damaged"));
         }
         io::Seek::rewind(&mut file)?;
-        let (reader, mut scratch) = (BufReader::with_capacity(BUFFER_BYTES, file), vec![0; SCRATCH_BYTES]);
+        let (reader, mut scratch) = (
+            BufReader::with_capacity(BUFFER_BYTES, file),
+            vec![0; SCRATCH_BYTES],
+        );
         let (header, rest): (Header, _) =
             postcard::from_io((reader, &mut scratch)).map_err(io::Error::other)?;
-        let Header { format, release, fingerprint } = header;
+        let Header {
+            format,
+            release,
+            fingerprint,
+        } = header;
         if (format, &*release) != (FORMAT, env!("CARGO_PKG_VERSION")) {
-            return Err(io::Error::other(format!("release {release} wrote it, in format {format}")));
+            return Err(io::Error::other(format!(
+                "release {release} wrote it, in format {format}"
+            )));
         }
-        Ok(Self { state: postcard::from_io(rest).map_err(io::Error::other)?.0, fingerprint })
+        Ok(Self {
+            state: postcard::from_io(rest).map_err(io::Error::other)?.0,
+            fingerprint,
+        })
     }
 
     /// Replaces the file at `path`, whole or not at all.
     fn save(&self, path: &Path, format: u32) -> io::Result<()> {
         let draft = path.with_extension("draft");
-        let header =
-            Header { format, release: env!("CARGO_PKG_VERSION").into(), fingerprint: self.fingerprint };
-        let sink = Sink { file: File::create(&draft)?, hasher: blake3::Hasher::new(), unsynced_bytes: 0 };
-        let writer = postcard::to_io(&(header, &self.state), BufWriter::with_capacity(BUFFER_BYTES, sink));
-        let Sink { mut file, hasher, .. } = writer.map_err(io::Error::other)?.into_inner()?;
+        let header = Header {
+            format,
+            release: env!("CARGO_PKG_VERSION").into(),
+            fingerprint: self.fingerprint,
+        };
+        let sink = Sink {
+            file: File::create(&draft)?,
+            hasher: blake3::Hasher::new(),
+            unsynced_bytes: 0,
+        };
+        let writer = postcard::to_io(
+            &(header, &self.state),
+            BufWriter::with_capacity(BUFFER_BYTES, sink),
+        );
+        let Sink {
+            mut file, hasher, ..
+        } = writer.map_err(io::Error::other)?.into_inner()?;
         file.write_all(hasher.finalize().as_bytes())?;
         file.sync_data()?;
         fs::rename(draft, path)
@@ -125,7 +156,13 @@ pub(crate) struct SnapshotWriter {
 
 impl SnapshotWriter {
     pub(crate) fn new(path: PathBuf, ledger: Arc<dyn Ledger>) -> Self {
-        Self { path, ledger, replay: Duration::ZERO, writing: None, resting_until: Instant::now() }
+        Self {
+            path,
+            ledger,
+            replay: Duration::ZERO,
+            writing: None,
+            resting_until: Instant::now(),
+        }
     }
 
     /// Notes that entries were applied, from `start` until now.
@@ -149,8 +186,12 @@ impl SnapshotWriter {
             let log_index = state.last_index();
             let fingerprint = ledger.fingerprint(log_index).map_err(io::Error::other);
             drop(ledger);
-            match fingerprint.and_then(|fingerprint| Snapshot { state, fingerprint }.save(&path, FORMAT)) {
-                Ok(()) => tracing::info!(log_index, ?paused, took = ?start.elapsed(), "saved a snapshot"),
+            match fingerprint
+                .and_then(|fingerprint| Snapshot { state, fingerprint }.save(&path, FORMAT))
+            {
+                Ok(()) => {
+                    tracing::info!(log_index, ?paused, took = ?start.elapsed(), "saved a snapshot")
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot save a snapshot, so the next restart will be slower");
                     // On a full disk, the ledger needs the room more.
@@ -159,7 +200,10 @@ impl SnapshotWriter {
             }
             Instant::now() + REST_FACTOR * start.elapsed()
         };
-        self.writing = std::thread::Builder::new().name("snapshot".into()).spawn(write).ok();
+        self.writing = std::thread::Builder::new()
+            .name("snapshot".into())
+            .spawn(write)
+            .ok();
     }
 }
 
@@ -174,21 +218,42 @@ mod tests {
 
     /// A ledger of erasures of the patients `first..=last`, and what it adds up to.
     async fn history(dir: &Path, first: u8, last: u8) -> (Arc<dyn Ledger>, State) {
-        let settings = Settings { dir: dir.join(format!("{first}-{last}")), backend: Backend::Embedded };
+        let settings = Settings {
+            dir: dir.join(format!("{first}-{last}")),
+            backend: Backend::Embedded,
+        };
         let ledger = tamsin_ledger::open(settings).await.unwrap();
         let learner = tamsin_learn::DEFAULT_LEARNER;
         let spec = tamsin_learn::default_spec(learner, 0).unwrap();
-        let plan = TrainingPlan { spec, layout: tamsin_learn::default_layout(learner) };
+        let plan = TrainingPlan {
+            spec,
+            layout: tamsin_learn::default_layout(learner),
+        };
         let sites = vec![SigningKey::from_bytes(&[1; 32]).verifying_key()];
-        let mut state = State::new(&Genesis { origin: "test".into(), sites, plan, lease_ms: 1 });
+        let mut state = State::new(&Genesis {
+            origin: "test".into(),
+            sites,
+            plan,
+            lease_ms: 1,
+        });
         for patient in first..=last {
-            let requests = vec![ErasureRequest { pseudonym: Pseudonym([patient; 16]), accepted_ms: 1 }];
+            let requests = vec![ErasureRequest {
+                pseudonym: Pseudonym([patient; 16]),
+                accepted_ms: 1,
+            }];
             let entry = Entry {
                 time_ms: 1,
-                events: vec![Event::Erase { site: SiteId(1), requests, restored: false }],
+                events: vec![Event::Erase {
+                    site: SiteId(1),
+                    requests,
+                    restored: false,
+                }],
             };
             state.apply(&entry);
-            ledger.append(state.last_index(), entry.to_bytes().into()).await.unwrap();
+            ledger
+                .append(state.last_index(), entry.to_bytes().into())
+                .await
+                .unwrap();
         }
         (ledger, state)
     }
@@ -216,7 +281,10 @@ mod tests {
     async fn a_damaged_snapshot_or_one_of_another_format_is_passed_over() {
         let dir = tempfile::tempdir().unwrap();
         let (path, (_, state)) = (path(dir.path()), history(dir.path(), 1, 5).await);
-        let snapshot = Snapshot { state, fingerprint: [0; 32] };
+        let snapshot = Snapshot {
+            state,
+            fingerprint: [0; 32],
+        };
         snapshot.save(&path, FORMAT + 1).unwrap();
         assert!(Snapshot::load(&path).is_none());
         snapshot.save(&path, FORMAT).unwrap();

@@ -1,4 +1,5 @@
-//! What tests, the demonstration and the benchmark all do to a running federation, wherever it runs.
+//! What tests, the demonstration and the benchmark all do to a running federation, wherever it
+//! runs.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,10 @@ pub async fn settle(sites: &[Client], patience: Duration) -> Result<Digest> {
         let first = statuses.first().context("no site is up")?;
         for status in &statuses {
             ensure!(status.settled, "{status:?}");
-            ensure!(status.model_version == first.model_version, "{status:?} differs from {first:?}");
+            ensure!(
+                status.model_version == first.model_version,
+                "{status:?} differs from {first:?}"
+            );
         }
         first.model_version.context("no version is served")
     })
@@ -68,7 +72,11 @@ pub async fn load_population(
         Ok(())
     };
     let at_once = 2 * std::thread::available_parallelism()?.get();
-    stream::iter(sites.iter().enumerate()).map(hospital).buffer_unordered(at_once).try_collect().await
+    stream::iter(sites.iter().enumerate())
+        .map(hospital)
+        .buffer_unordered(at_once)
+        .try_collect()
+        .await
 }
 
 /// Has `site` accept the erasure of `patients`, and returns the ids.
@@ -80,7 +88,12 @@ pub async fn erase(site: &Client, patients: &[PatientId]) -> Result<Vec<Pseudony
 /// Waits until `site` says that all these erasures are complete.
 pub async fn complete(site: &Client, ids: &[Pseudonym]) -> Result<Vec<Erasure>> {
     let completed = |erasure| match erasure {
-        Some(erasure @ Erasure { state: State::Complete, .. }) => Ok(erasure),
+        Some(
+            erasure @ Erasure {
+                state: State::Complete,
+                ..
+            },
+        ) => Ok(erasure),
         other => bail!("one is {other:?}"),
     };
     let all = || async { site.lookup(ids).await?.into_iter().map(completed).collect() };

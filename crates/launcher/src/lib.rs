@@ -1,4 +1,5 @@
-//! A throwaway federation of real processes on this machine, for `tamsin demo` and for the tools to build on.
+//! A throwaway federation of real processes on this machine, for `tamsin demo` and for the tools to
+//! build on.
 
 mod drive;
 mod ports;
@@ -37,12 +38,14 @@ pub struct Spec {
     pub flags: Vec<String>,
     /// More of the environment for every node.
     pub env: Vec<(String, String)>,
-    /// Whether to print the ends of the nodes' logs when the cluster is dropped. A test shows them if it fails.
+    /// Whether to print the ends of the nodes' logs when the cluster is dropped. A test shows them
+    /// if it fails.
     pub print_logs: bool,
 }
 
 impl Spec {
-    /// One hub, the default learner and layout, and a lease that is short but outlasts a busy machine's stalls.
+    /// One hub, the default learner and layout, and a lease that is short but outlasts a busy
+    /// machine's stalls.
     pub fn new(sites: usize) -> Self {
         Self {
             sites,
@@ -92,11 +95,14 @@ impl LocalFederation {
         let ports = Ports::claim(PORTS_A_NODE * (spec.sites + spec.hubs))?;
         let mut init = Command::new(&program);
         init.arg("init").arg(scratch.path().join(FEDERATION));
-        init.arg(format!("--sites={}", spec.sites)).arg(format!("--hubs={}", spec.hubs));
+        init.arg(format!("--sites={}", spec.sites))
+            .arg(format!("--hubs={}", spec.hubs));
         init.arg(format!("--lease={}ms", spec.lease.as_millis()))
             .arg(format!("--base-port={}", ports.range.start));
-        let output =
-            init.args(&spec.flags).output().with_context(|| format!("cannot run {}", program.display()))?;
+        let output = init
+            .args(&spec.flags)
+            .output()
+            .with_context(|| format!("cannot run {}", program.display()))?;
         ensure!(
             output.status.success(),
             "tamsin init said: {}",
@@ -105,8 +111,8 @@ impl LocalFederation {
         Self::open(program, spec, scratch, ports)
     }
 
-    /// Another federation of the same shape, on ports of its own, whose folder is filled by `make` in place of
-    /// `tamsin init`. Nothing runs yet.
+    /// Another federation of the same shape, on ports of its own, whose folder is filled by `make`
+    /// in place of `tamsin init`. Nothing runs yet.
     pub fn sibling(&self, make: impl FnOnce(&Path, &Ports) -> Result<()>) -> Result<Self> {
         let (scratch, ports) = (scratch_folder()?, Ports::claim(self.ports.range.len())?);
         make(&scratch.path().join(FEDERATION), &ports)?;
@@ -149,7 +155,9 @@ impl LocalFederation {
     /// The names of the founding sites, then of the hubs.
     pub fn nodes(&self) -> Vec<String> {
         let sites = (1..=self.spec.sites).map(|number| format!("site-{number}"));
-        sites.chain((1..=self.spec.hubs).map(|number| format!("hub-{number}"))).collect()
+        sites
+            .chain((1..=self.spec.hubs).map(|number| format!("hub-{number}")))
+            .collect()
     }
 
     /// The admin's client of `site-{number}`, counted from 1.
@@ -165,7 +173,9 @@ impl LocalFederation {
     /// The `tamsin` command, with no arguments yet.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.program);
-        command.envs(self.spec.env.iter().cloned()).stdin(Stdio::null());
+        command
+            .envs(self.spec.env.iter().cloned())
+            .stdin(Stdio::null());
         command
     }
 
@@ -194,9 +204,13 @@ impl LocalFederation {
         Ok(())
     }
 
-    /// Starts a node that may refuse to run, and kills it when `trial` is over. If it ends by itself before then,
-    /// returns what it said.
-    pub async fn try_out(&self, node: &str, trial: impl Future<Output = ()>) -> Result<Option<String>> {
+    /// Starts a node that may refuse to run, and kills it when `trial` is over. If it ends by
+    /// itself before then, returns what it said.
+    pub async fn try_out(
+        &self,
+        node: &str,
+        trial: impl Future<Output = ()>,
+    ) -> Result<Option<String>> {
         let logged = self.log(node).len();
         let mut process = self.spawn(node)?;
         let ending = async {
@@ -213,18 +227,37 @@ impl LocalFederation {
     fn spawn(&self, node: &str) -> Result<Process> {
         ensure!(self.pid(node).is_none(), "{node} is already running");
         self.await_ports(node)?;
-        let log = File::options().create(true).append(true).open(self.log_path(node))?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.log_path(node))?;
         let mut command = self.command();
-        command.arg("run").arg(self.dir.join(node)).stdout(log.try_clone()?).stderr(log);
+        command
+            .arg("run")
+            .arg(self.dir.join(node))
+            .stdout(log.try_clone()?)
+            .stderr(log);
         Process::spawn(&mut command).with_context(|| format!("cannot start {node}"))
     }
 
     /// A killed hub's etcd member is not our child, so only its ports tell us that it is gone.
     fn await_ports(&self, node: &str) -> Result<()> {
-        let Some(index) = self.nodes().iter().position(|name| name == node) else { return Ok(()) };
+        let Some(index) = self.nodes().iter().position(|name| name == node) else {
+            return Ok(());
+        };
         let started = Instant::now();
-        while !self.ports.range.clone().skip(PORTS_A_NODE * index).take(PORTS_A_NODE).all(ports::is_free) {
-            ensure!(started.elapsed() < PATIENCE, "something holds a port of {node}");
+        while !self
+            .ports
+            .range
+            .clone()
+            .skip(PORTS_A_NODE * index)
+            .take(PORTS_A_NODE)
+            .all(ports::is_free)
+        {
+            ensure!(
+                started.elapsed() < PATIENCE,
+                "something holds a port of {node}"
+            );
             std::thread::sleep(Duration::from_millis(5));
         }
         Ok(())
@@ -241,7 +274,10 @@ impl LocalFederation {
 
     /// Signals a node's process group, and says whether the node was running.
     pub fn signal(&self, node: &str, signal: Signal) -> bool {
-        self.running().get(node).inspect(|process| process.signal(signal)).is_some()
+        self.running()
+            .get(node)
+            .inspect(|process| process.signal(signal))
+            .is_some()
     }
 
     /// `kill -9` of a node's process group.
@@ -253,14 +289,20 @@ impl LocalFederation {
     /// `kill -9` of every node at the same moment.
     pub fn kill_all(&self) {
         let processes = std::mem::take(&mut *self.running());
-        processes.values().for_each(|process| process.signal(Signal::KILL));
+        processes
+            .values()
+            .for_each(|process| process.signal(Signal::KILL));
     }
 
     /// Waits until each of `sites` answers and hears from a hub.
     pub async fn ready_among(&self, sites: &[Client]) -> Result<()> {
         let ready = eventually("the sites to reach a hub", PATIENCE, || async {
             for site in sites {
-                ensure!(site.status().await?.hubs_voting > 0, "{} hears from none", site.name());
+                ensure!(
+                    site.status().await?.hubs_voting > 0,
+                    "{} hears from none",
+                    site.name()
+                );
             }
             Ok(())
         });
@@ -277,8 +319,10 @@ impl LocalFederation {
         let death = async {
             loop {
                 tokio::time::sleep(Duration::from_millis(100)).await;
-                let ended =
-                    self.running().iter_mut().find_map(|(name, node)| Some((name.clone(), node.ended()?)));
+                let ended = self
+                    .running()
+                    .iter_mut()
+                    .find_map(|(name, node)| Some((name.clone(), node.ended()?)));
                 if let Some((node, status)) = ended {
                     return anyhow!(
                         "{node} ended by itself ({status}). Its log ends:\n{}",

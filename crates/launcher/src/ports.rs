@@ -5,12 +5,13 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 
-/// Below every system's ephemeral range, where any outgoing connection could take a stopped node's port.
+/// Below every system's ephemeral range, where any outgoing connection could take a stopped node's
+/// port.
 const RANGE: Range<u16> = 10_000..21_000;
 const BLOCK: u16 = 16;
 
-/// Consecutive TCP ports. The claim on each block is the UDP port of the same number, which works across
-/// processes and ends with this one however it ends.
+/// Consecutive TCP ports. The claim on each block is the UDP port of the same number, which works
+/// across processes and ends with this one however it ends.
 pub struct Ports {
     /// Which ones.
     pub range: Range<u16>,
@@ -24,12 +25,21 @@ impl Ports {
         let attempt = |first: u16| {
             let range = first..first + count;
             let claim = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok();
-            let claims = range.clone().step_by(BLOCK.into()).map(claim).collect::<Option<_>>()?;
-            range.clone().all(is_free).then_some(Self { range, _claims: claims })
+            let claims = range
+                .clone()
+                .step_by(BLOCK.into())
+                .map(claim)
+                .collect::<Option<_>>()?;
+            range.clone().all(is_free).then_some(Self {
+                range,
+                _claims: claims,
+            })
         };
-        // Starting apart keeps a new cluster away from the lingering clients of another process's last one.
-        let mut firsts: Vec<u16> =
-            (RANGE.start..RANGE.end.saturating_sub(count)).step_by(BLOCK.into()).collect();
+        // Starting apart keeps a new cluster away from the lingering clients of another process's
+        // last one.
+        let mut firsts: Vec<u16> = (RANGE.start..RANGE.end.saturating_sub(count))
+            .step_by(BLOCK.into())
+            .collect();
         let start = std::process::id() as usize * 37 % firsts.len().max(1);
         firsts.rotate_left(start);
         firsts

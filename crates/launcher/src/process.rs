@@ -17,8 +17,15 @@ impl Process {
     pub(super) fn spawn(command: &mut Command) -> io::Result<Self> {
         let mut node = command.process_group(0).spawn()?;
         let mut guard = Command::new("/bin/sh");
-        guard.args(["-c", "trap '' HUP TERM; read _; kill -9 0"]).process_group(node.id().cast_signed());
-        match guard.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn() {
+        guard
+            .args(["-c", "trap '' HUP TERM; read _; kill -9 0"])
+            .process_group(node.id().cast_signed());
+        match guard
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+        {
             Ok(guard) => Ok(Self { node, guard }),
             Err(error) => node.kill().and(Err(error)),
         }

@@ -1,4 +1,5 @@
-//! What all ensembles share: each shard is one member, each member is one part, and a merge lists them all.
+//! What all ensembles share: each shard is one member, each member is one part, and a merge lists
+//! them all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +8,8 @@ use tamsin_protocol::{Contribution, Part};
 
 use crate::{Error, Merger, Seed, Tally};
 
-/// The risk that an ensemble without members gives, and that members start from: about one ICU hour in fifty.
+/// The risk that an ensemble without members gives, and that members start from: about one ICU hour
+/// in fifty.
 pub const BASE_RATE: f64 = 0.02;
 
 /// No shard is this large, and the weights of any number of members add up safely below it.
@@ -29,14 +31,20 @@ pub fn read_member(part: &Part) -> Result<(u64, &[u8]), Error> {
 /// Refuses a contribution that has more members than shards, or more weight than records.
 pub fn check_weights(contribution: &Contribution) -> Result<(), Error> {
     let Contribution { manifest, parts } = contribution;
-    let rows: u64 = parts.iter().map(|part| Ok(read_member(part)?.0)).sum::<Result<_, Error>>()?;
+    let rows: u64 = parts
+        .iter()
+        .map(|part| Ok(read_member(part)?.0))
+        .sum::<Result<_, Error>>()?;
     if parts.len() > manifest.shards.len() || rows > manifest.rows_serving {
-        return Err(Error::Malformed("contribution: its members outweigh its manifest".into()));
+        return Err(Error::Malformed(
+            "contribution: its members outweigh its manifest".into(),
+        ));
     }
     Ok(())
 }
 
-/// The mean of members' probabilities, weighted by their rows. Members must come in the model's order.
+/// The mean of members' probabilities, weighted by their rows. Members must come in the model's
+/// order.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Vote {
     sum: f64,
@@ -52,13 +60,22 @@ impl Vote {
 
     /// The ensemble's risk.
     pub fn risk(self) -> f64 {
-        if self.rows > 0.0 { self.sum / self.rows } else { BASE_RATE }
+        if self.rows > 0.0 {
+            self.sum / self.rows
+        } else {
+            BASE_RATE
+        }
     }
 }
 
 /// A tally whose parts are the members that `export` makes of checkpoints, in order of shard.
-pub fn tally(export: impl Fn(&[u8]) -> Result<Option<Part>, Error> + Send + 'static) -> Box<dyn Tally> {
-    Box::new(Members { export, by_shard: BTreeMap::new() })
+pub fn tally(
+    export: impl Fn(&[u8]) -> Result<Option<Part>, Error> + Send + 'static,
+) -> Box<dyn Tally> {
+    Box::new(Members {
+        export,
+        by_shard: BTreeMap::new(),
+    })
 }
 
 struct Members<F> {
@@ -68,7 +85,8 @@ struct Members<F> {
 
 impl<F: Fn(&[u8]) -> Result<Option<Part>, Error> + Send> Tally for Members<F> {
     fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
-        self.by_shard.extend((self.export)(checkpoint)?.map(|part| (shard, part)));
+        self.by_shard
+            .extend((self.export)(checkpoint)?.map(|part| (shard, part)));
         Ok(())
     }
 
@@ -87,6 +105,9 @@ pub struct Concatenation;
 
 impl Merger for Concatenation {
     fn merge(&mut self, contributions: &[Arc<Contribution>]) -> Result<Vec<Part>, Error> {
-        Ok(contributions.iter().flat_map(|contribution| contribution.parts.iter().cloned()).collect())
+        Ok(contributions
+            .iter()
+            .flat_map(|contribution| contribution.parts.iter().cloned())
+            .collect())
     }
 }

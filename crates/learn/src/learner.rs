@@ -1,7 +1,7 @@
 //! The contract between a learner and the rest of Tamsin.
 //!
-//! Every method here is a function of its arguments and the model spec, bit for bit: on any processor,
-//! on any thread, and whatever was called before.
+//! Every method here is a function of its arguments and the model spec, bit for bit: on any
+//! processor, on any thread, and whatever was called before.
 
 use std::sync::Arc;
 
@@ -30,7 +30,8 @@ pub enum Error {
     Stopped,
 }
 
-/// Turns slices of records into checkpoints, checkpoints into contributions, and those into a model.
+/// Turns slices of records into checkpoints, checkpoints into contributions, and those into a
+/// model.
 pub trait Learner: Send + Sync {
     /// Covers the model spec and the version of the code; the root of every checkpoint's name.
     fn identity(&self) -> Digest;
@@ -43,7 +44,8 @@ pub trait Learner: Send + Sync {
         self.train_until(checkpoint, stays, seed, &Stop::default())
     }
 
-    /// As [`Self::train`], but gives up promptly once `stop` is requested: erasures may be waiting for that.
+    /// As [`Self::train`], but gives up promptly once `stop` is requested: erasures may be waiting
+    /// for that.
     fn train_until(
         &self,
         checkpoint: Vec<u8>,
@@ -74,8 +76,14 @@ pub trait Learner: Send + Sync {
 ///
 /// Such a checkpoint depends on the set of stays alone, not on their slices or order.
 pub trait Reversible: Send + Sync {
-    /// Gives exactly the bytes that training from the start would, had `removed` been absent and `added` present.
-    fn update(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error>;
+    /// Gives exactly the bytes that training from the start would, had `removed` been absent and
+    /// `added` present.
+    fn update(
+        &self,
+        checkpoint: Vec<u8>,
+        removed: &[&[Row]],
+        added: &[&[Row]],
+    ) -> Result<Vec<u8>, Error>;
 }
 
 /// A site's running combination of one checkpoint for each shard in service.
@@ -90,7 +98,8 @@ pub trait Tally: Send {
     fn parts(&self, noise: Seed) -> Vec<Part>;
 }
 
-/// Makes one model of many contributions. It may cache, but its result never depends on earlier calls.
+/// Makes one model of many contributions. It may cache, but its result never depends on earlier
+/// calls.
 pub trait Merger: Send {
     /// Merges checked contributions, given in order of site.
     fn merge(&mut self, contributions: &[Arc<Contribution>]) -> Result<Vec<Part>, Error>;

@@ -22,7 +22,9 @@ pub struct Alerts {
 pub fn areas(scored: impl IntoIterator<Item = (f64, bool)>) -> Option<Areas> {
     let mut scored: Vec<_> = scored.into_iter().collect();
     scored.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-    areas_under(curve(scored.into_iter().map(|(risk, label)| (risk, label, 1.0))))
+    areas_under(curve(
+        scored.into_iter().map(|(risk, label)| (risk, label, 1.0)),
+    ))
 }
 
 /// The alerts at each distinct risk, given risk, label and weight in order of falling risk.
@@ -34,7 +36,11 @@ pub fn curve(ranked: impl IntoIterator<Item = (f64, bool, f64)>) -> impl Iterato
     std::iter::from_fn(move || {
         let threshold = ranked.peek()?.0.to_bits();
         while let Some((_, label, weight)) = ranked.next_if(|next| next.0.to_bits() == threshold) {
-            *(if label { &mut alerts.right } else { &mut alerts.wrong }) += weight;
+            *(if label {
+                &mut alerts.right
+            } else {
+                &mut alerts.wrong
+            }) += weight;
         }
         Some(alerts)
     })
@@ -50,8 +56,10 @@ pub fn areas_under(curve: impl IntoIterator<Item = Alerts>) -> Option<Areas> {
         }
         last = next;
     }
-    (last.right > 0.0 && last.wrong > 0.0)
-        .then(|| Areas { auroc: roc / (last.right * last.wrong), auprc: precision / last.right })
+    (last.right > 0.0 && last.wrong > 0.0).then(|| Areas {
+        auroc: roc / (last.right * last.wrong),
+        auprc: precision / last.right,
+    })
 }
 
 #[cfg(test)]
@@ -68,12 +76,23 @@ mod tests {
     #[test]
     fn a_constant_risk_scores_as_chance() {
         let found = areas([true, false, false, false].map(|label| (0.5, label)));
-        assert_eq!(found, Some(Areas { auroc: 0.5, auprc: 0.25 }));
+        assert_eq!(
+            found,
+            Some(Areas {
+                auroc: 0.5,
+                auprc: 0.25
+            })
+        );
     }
 
     #[test]
     fn a_weight_counts_as_that_many_copies() {
-        let weighted = [(0.9, true, 0.0), (0.8, false, 2.0), (0.7, true, 1.0), (0.1, false, 1.0)];
+        let weighted = [
+            (0.9, true, 0.0),
+            (0.8, false, 2.0),
+            (0.7, true, 1.0),
+            (0.1, false, 1.0),
+        ];
         assert_eq!(
             areas_under(curve(weighted)),
             areas([(0.8, false), (0.8, false), (0.7, true), (0.1, false)])

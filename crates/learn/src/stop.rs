@@ -22,15 +22,23 @@ impl Stop {
     pub fn request(&self) {
         let mut interrupt = self.interrupt();
         self.0.requested.store(true, Ordering::SeqCst);
-        interrupt.take().into_iter().for_each(|interrupt| interrupt());
+        interrupt
+            .take()
+            .into_iter()
+            .for_each(|interrupt| interrupt());
     }
 
     /// Fails once a stop has been requested. It is cheap enough for a learner's inner loop.
     pub fn check(&self) -> Result<(), Error> {
-        if self.0.requested.load(Ordering::SeqCst) { Err(Error::Stopped) } else { Ok(()) }
+        if self.0.requested.load(Ordering::SeqCst) {
+            Err(Error::Stopped)
+        } else {
+            Ok(())
+        }
     }
 
-    /// Runs `wait`, which blocks and so cannot check. A request calls `interrupt`, which must make it return.
+    /// Runs `wait`, which blocks and so cannot check. A request calls `interrupt`, which must make
+    /// it return.
     pub fn interrupting<T>(
         &self,
         interrupt: impl FnOnce() + Send + 'static,
@@ -43,6 +51,9 @@ impl Stop {
     }
 
     fn interrupt(&self) -> MutexGuard<'_, Option<Interrupt>> {
-        self.0.interrupt.lock().expect("an interrupt does not panic")
+        self.0
+            .interrupt
+            .lock()
+            .expect("an interrupt does not panic")
     }
 }

@@ -14,5 +14,8 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 /// Nothing if the bytes are damaged.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
-    blake3::hash(body).as_bytes().starts_with(checksum).then(|| postcard::from_bytes(body).ok())?
+    blake3::hash(body)
+        .as_bytes()
+        .starts_with(checksum)
+        .then(|| postcard::from_bytes(body).ok())?
 }

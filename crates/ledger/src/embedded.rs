@@ -22,13 +22,22 @@ pub(crate) struct Embedded {
 
 impl Embedded {
     pub(crate) async fn open(dir: PathBuf) -> Result<Self, Error> {
-        let archive = Arc::new(blocking(move || Archive::open(&dir, Role::Original)).await.map_err(lost)?);
+        let archive = Arc::new(
+            blocking(move || Archive::open(&dir, Role::Original))
+                .await
+                .map_err(lost)?,
+        );
         let (scrub, mut workers) = (Arc::<Scrub>::default(), JoinSet::new());
         workers.spawn({
             let (scrub, archive) = (scrub.clone(), archive.clone());
             async move { scrub.run(archive, &Operator).await }
         });
-        Ok(Self { archive, touches: AtomicU64::new(0), scrub, _workers: workers })
+        Ok(Self {
+            archive,
+            touches: AtomicU64::new(0),
+            scrub,
+            _workers: workers,
+        })
     }
 }
 
@@ -37,7 +46,9 @@ struct Operator;
 
 impl Mender for Operator {
     async fn mend(&self, _: Anchor) -> Result<(), Error> {
-        Err(Error::Unavailable("a lone hub has no other copy; put that file back from a backup".into()))
+        Err(Error::Unavailable(
+            "a lone hub has no other copy; put that file back from a backup".into(),
+        ))
     }
 
     async fn tidy(&self) {}
@@ -60,7 +71,11 @@ impl Ledger for Embedded {
             let appended = tip.length + 1 == log_index && archive.append(tip, &entry)?;
             let written = appended || archive.holds(log_index, &entry)?;
             archive.sync()?;
-            Ok(if written { Outcome::Written } else { Outcome::Overtaken })
+            Ok(if written {
+                Outcome::Written
+            } else {
+                Outcome::Overtaken
+            })
         })
         .await
         .map_err(lost)
@@ -77,8 +92,14 @@ impl Ledger for Embedded {
 
     async fn read(&self, from: u64) -> Result<Page, Error> {
         let (archive, length) = (self.archive.clone(), self.archive.tip().length);
-        let entries = blocking(move || archive.page(from, length)).await.map_err(lost)?;
-        Ok(Page { entries, length, heartbeat: length + self.touches.load(Ordering::Relaxed) })
+        let entries = blocking(move || archive.page(from, length))
+            .await
+            .map_err(lost)?;
+        Ok(Page {
+            entries,
+            length,
+            heartbeat: length + self.touches.load(Ordering::Relaxed),
+        })
     }
 
     fn archived(&self, log_index: u64) -> Result<Bytes, Error> {

@@ -9,12 +9,15 @@ pub enum Error {
     /// No quorum answered, or this hub is still catching up. A write may yet take effect.
     #[error("the ledger is unavailable: {0}")]
     Unavailable(String),
-    /// Entries that this ledger has handed out are no longer part of it. Nothing built on them may be
-    /// used: drop the ledger and open it again.
+    /// Entries that this ledger has handed out are no longer part of it. Nothing built on them may
+    /// be used: drop the ledger and open it again.
     #[error("the ledger was rolled back while this hub was running")]
     Rewound,
     /// The entry is longer than [`ENTRY_BYTES_MAX`](crate::ENTRY_BYTES_MAX).
-    #[error("an entry of {bytes} bytes is over the ledger's limit of {}", crate::ENTRY_BYTES_MAX)]
+    #[error(
+        "an entry of {bytes} bytes is over the ledger's limit of {}",
+        crate::ENTRY_BYTES_MAX
+    )]
     TooLarge {
         /// The entry's length.
         bytes: usize,
@@ -46,7 +49,9 @@ pub enum Error {
         log_index: u64,
     },
     /// The data is in a format that this release does not know.
-    #[error("{what} has format {found}, which this release cannot read; run the release that wrote it")]
+    #[error(
+        "{what} has format {found}, which this release cannot read; run the release that wrote it"
+    )]
     UnknownFormat {
         /// The file or key.
         what: String,
@@ -70,10 +75,14 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the same call may succeed later, with nothing done but to wait or to make room on the disk.
+    /// Whether the same call may succeed later, with nothing done but to wait or to make room on
+    /// the disk.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Unavailable(_) | Self::NotArchived { .. } | Self::Damaged { .. } | Self::Io { .. } => true,
+            Self::Unavailable(_)
+            | Self::NotArchived { .. }
+            | Self::Damaged { .. }
+            | Self::Io { .. } => true,
             Self::Rewound
             | Self::TooLarge { .. }
             | Self::Lost { .. }
@@ -91,6 +100,9 @@ pub(crate) trait At<T> {
 
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T, Error> {
-        self.map_err(|cause| Error::Io { path: path.to_owned(), cause })
+        self.map_err(|cause| Error::Io {
+            path: path.to_owned(),
+            cause,
+        })
     }
 }

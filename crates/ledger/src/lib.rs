@@ -1,8 +1,8 @@
 //! The ordered log that the hubs share. Entries are opaque bytes, numbered from 1.
 //!
-//! Consensus hides behind [`Ledger`], whose writes are all compare-and-swap. Every hub keeps the whole
-//! log in a local archive. For a single hub that archive *is* the ledger; several hubs agree on each
-//! next entry through etcd.
+//! Consensus hides behind [`Ledger`], whose writes are all compare-and-swap. Every hub keeps the
+//! whole log in a local archive. For a single hub that archive *is* the ledger; several hubs agree
+//! on each next entry through etcd.
 
 mod archive;
 mod checked;
@@ -27,7 +27,8 @@ pub use scrub::Integrity;
 pub use settings::{Address, Backend, External, Member, Settings, Tls};
 pub use stamp::{is_stamped_current, stamp_as_current};
 
-/// The longest entry that a ledger accepts. A longer one gets [`Error::TooLarge`], and nothing is written.
+/// The longest entry that a ledger accepts. A longer one gets [`Error::TooLarge`], and nothing is
+/// written.
 pub const ENTRY_BYTES_MAX: usize = 32 << 20;
 
 /// A hash of a whole log. Two logs with the same one have the same entries.
@@ -59,8 +60,8 @@ pub struct Page {
 pub trait Ledger: Send + Sync {
     /// Adds `entry` at `log_index`, if the log has exactly `log_index - 1` entries.
     ///
-    /// After a [transient](Error::is_transient) error the outcome is unknown. Repeating the call is safe, and
-    /// says [`Outcome::Written`] if these very bytes are at that log index.
+    /// After a [transient](Error::is_transient) error the outcome is unknown. Repeating the call is
+    /// safe, and says [`Outcome::Written`] if these very bytes are at that log index.
     async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error>;
 
     /// Proves that the log had exactly `length` entries at some moment during the call, by a write
@@ -70,10 +71,12 @@ pub trait Ledger: Send + Sync {
     /// Reads entries from log index `from` on.
     async fn read(&self, from: u64) -> Result<Page, Error>;
 
-    /// Reads from the local disk an entry no later than the last that this hub appended or read. Blocks.
+    /// Reads from the local disk an entry no later than the last that this hub appended or read.
+    /// Blocks.
     fn archived(&self, log_index: u64) -> Result<Bytes, Error>;
 
-    /// Names the log's first `length` entries, which [`Ledger::archived`] must be able to read. Blocks.
+    /// Names the log's first `length` entries, which [`Ledger::archived`] must be able to read.
+    /// Blocks.
     fn fingerprint(&self, length: u64) -> Result<Fingerprint, Error>;
 
     /// How many hubs are up, caught up and voting, as last heard.
@@ -83,8 +86,8 @@ pub trait Ledger: Send + Sync {
     fn integrity(&self) -> Integrity;
 }
 
-/// Opens the ledger, without waiting for other hubs: until it has caught up with them, its calls fail
-/// with [`Error::Unavailable`]. Dropping it stops whatever it started.
+/// Opens the ledger, without waiting for other hubs: until it has caught up with them, its calls
+/// fail with [`Error::Unavailable`]. Dropping it stops whatever it started.
 pub async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
     let Settings { dir, backend } = settings;
     Ok(match backend {
@@ -98,16 +101,25 @@ pub async fn open(settings: Settings) -> Result<Arc<dyn Ledger>, Error> {
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| Error::Unavailable(error.to_string()))?
+    tokio::task::spawn_blocking(work)
+        .await
+        .map_err(|error| Error::Unavailable(error.to_string()))?
 }
 
 fn check_size(entry: &[u8]) -> Result<(), Error> {
-    if entry.len() > ENTRY_BYTES_MAX { Err(Error::TooLarge { bytes: entry.len() }) } else { Ok(()) }
+    if entry.len() > ENTRY_BYTES_MAX {
+        Err(Error::TooLarge { bytes: entry.len() })
+    } else {
+        Ok(())
+    }
 }
 
 /// A number that this hub has not used before.
 fn nonce() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_nanos() as u64
 }
 
 /// The fewest of `hubs` that make a quorum.

@@ -1,9 +1,9 @@
-//! The worker that reads the whole archive over and over, so that rot is found while other copies are
-//! still sound.
+//! The worker that reads the whole archive over and over, so that rot is found while other copies
+//! are still sound.
 //!
-//! It goes from the newest segment to the oldest. A segment that hashes to a known tip vouches for the
-//! tip that it starts from, so at every step the scrub knows what the next segment must end in, even if
-//! that file is gone. The same tip later proves that a repair is the original.
+//! It goes from the newest segment to the oldest. A segment that hashes to a known tip vouches for
+//! the tip that it starts from, so at every step the scrub knows what the next segment must end in,
+//! even if that file is gone. The same tip later proves that a repair is the original.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -74,8 +74,14 @@ impl Scrub {
     }
 
     /// Says whether it broke off, to be started again in a hurry.
-    async fn pass(&self, archive: &Arc<Archive>, mender: &impl Mender, hurried: bool) -> Result<bool, Error> {
-        let (mut anchor, mut patience, mut next_attempt) = (archive.anchor(), PATIENCE_MIN, Instant::now());
+    async fn pass(
+        &self,
+        archive: &Arc<Archive>,
+        mender: &impl Mender,
+        hurried: bool,
+    ) -> Result<bool, Error> {
+        let (mut anchor, mut patience, mut next_attempt) =
+            (archive.anchor(), PATIENCE_MIN, Instant::now());
         let (entries, mut owed, mut repairing) = (anchor.tip.length, Duration::ZERO, false);
         while anchor.tip.length > 0 {
             if !hurried && !repairing && self.rest(owed).await {
@@ -86,7 +92,10 @@ impl Scrub {
                 Ok(None) => return Ok(true),
                 Ok(Some((earlier, bytes))) => {
                     if std::mem::take(&mut repairing) {
-                        tracing::info!(through = anchor.tip.length, "repaired a segment of the ledger");
+                        tracing::info!(
+                            through = anchor.tip.length,
+                            "repaired a segment of the ledger"
+                        );
                         let mut integrity = locked(&self.integrity);
                         (integrity.repairs, integrity.damaged) = (integrity.repairs + 1, false);
                     }
@@ -96,7 +105,8 @@ impl Scrub {
                 Err(error @ Error::Damaged { .. }) => {
                     tracing::error!(%error, "the scrub found damage");
                     (locked(&self.integrity).damaged, repairing) = (true, true);
-                    // Hopeless damage, or a disk that does not keep repairs, must not flood the other hubs.
+                    // Hopeless damage, or a disk that does not keep repairs, must not flood the
+                    // other hubs.
                     sleep_until(next_attempt).await;
                     next_attempt = Instant::now() + patience;
                     if let Ok(Err(error)) = timeout(patience, mender.mend(anchor)).await {

@@ -65,7 +65,11 @@ impl Address {
 }
 
 pub(crate) fn url(host: &str, port: u16) -> String {
-    if host.contains(':') { format!("https://[{host}]:{port}") } else { format!("https://{host}:{port}") }
+    if host.contains(':') {
+        format!("https://[{host}]:{port}")
+    } else {
+        format!("https://{host}:{port}")
+    }
 }
 
 /// An etcd cluster that the operator runs.
@@ -105,6 +109,10 @@ pub(crate) struct Pem {
 impl Tls {
     pub(crate) fn read(&self) -> Result<Pem, Error> {
         let read = |path| std::fs::read(path).at(path);
-        Ok(Pem { ca: read(&self.ca)?, certificate: read(&self.certificate)?, key: read(&self.key)? })
+        Ok(Pem {
+            ca: read(&self.ca)?,
+            certificate: read(&self.certificate)?,
+            key: read(&self.key)?,
+        })
     }
 }

@@ -1,9 +1,9 @@
 //! Telling a folder from a copy of it.
 //!
-//! Raft is safe only if a member remembers every vote and entry that it acknowledged. A restored copy
-//! has forgotten some, and nothing *in* it can say so. But a copy is made of new files: the stamp is a
-//! file that records its own inode number and birth time, which copying cannot carry over. It survives
-//! crashes and power loss, so a whole cluster still restarts by itself.
+//! Raft is safe only if a member remembers every vote and entry that it acknowledged. A restored
+//! copy has forgotten some, and nothing *in* it can say so. But a copy is made of new files: the
+//! stamp is a file that records its own inode number and birth time, which copying cannot carry
+//! over. It survives crashes and power loss, so a whole cluster still restarts by itself.
 //!
 //! A member's stamp also holds the hubs' beats, which expose the copies that do keep their inodes.
 
@@ -42,10 +42,16 @@ pub fn is_stamped_current(dir: &Path) -> bool {
     read(dir).is_some()
 }
 
-/// Marks `dir` as the one in use. A copy is known for one even if it is written over the original, provided that
-/// this has been called since it was taken.
+/// Marks `dir` as the one in use. A copy is known for one even if it is written over the original,
+/// provided that this has been called since it was taken.
 pub fn stamp_as_current(dir: &Path) -> Result<(), Error> {
-    renew(dir, Stamp { beats: Vec::new(), raft_index: 0 })
+    renew(
+        dir,
+        Stamp {
+            beats: Vec::new(),
+            raft_index: 0,
+        },
+    )
 }
 
 /// What was last [stamped](renew), if `dir` is that very folder.
@@ -79,6 +85,13 @@ pub(crate) fn revoke(dir: &Path) -> Result<(), Error> {
 
 fn identity(file: &File) -> io::Result<Identity> {
     let metadata = file.metadata()?;
-    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(Identity { format: 2, inode: metadata.ino(), born_ns: born.unwrap_or_default().as_nanos() })
+    let born = metadata
+        .created()
+        .ok()
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(Identity {
+        format: 2,
+        inode: metadata.ino(),
+        born_ns: born.unwrap_or_default().as_nanos(),
+    })
 }

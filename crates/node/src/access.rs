@@ -1,7 +1,7 @@
 //! Who may call a site: named bearer tokens with roles.
 //!
-//! The list lies beside the settings, not under `data/`, so restoring old data cannot undo a revocation.
-//! It holds only hashes. A fast hash is enough, because every token is 256 random bits.
+//! The list lies beside the settings, not under `data/`, so restoring old data cannot undo a
+//! revocation. It holds only hashes. A fast hash is enough, because every token is 256 random bits.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
@@ -93,8 +93,15 @@ impl View {
         let (as_of, stamp) = (Instant::now(), Stamp::of(path));
         let list: List = files::read_toml(path)?;
         require_match(list.site == site.to_bytes(), path, files::IDENTITY_KEY)?;
-        let callers = list.callers().map(|(hash, caller)| (hash, Arc::new(caller))).collect();
-        Ok(Self { callers: Arc::new(callers), stamp: Some(stamp), as_of })
+        let callers = list
+            .callers()
+            .map(|(hash, caller)| (hash, Arc::new(caller)))
+            .collect();
+        Ok(Self {
+            callers: Arc::new(callers),
+            stamp: Some(stamp),
+            as_of,
+        })
     }
 }
 
@@ -118,13 +125,20 @@ impl Gate {
     }
 
     fn refresh(&self) {
-        let _alone = self.refreshing.lock().unwrap_or_else(PoisonError::into_inner);
+        let _alone = self
+            .refreshing
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
         let (old, as_of) = (self.view.load(), Instant::now());
         if as_of - old.as_of < FRESH_FOR {
             return;
         }
         let view = if old.stamp == Some(Stamp::of(&self.path)) {
-            View { callers: old.callers.clone(), stamp: old.stamp, as_of }
+            View {
+                callers: old.callers.clone(),
+                stamp: old.stamp,
+                as_of,
+            }
         } else {
             View::read(&self.path, &self.site).unwrap_or_else(|error| {
                 // The change that cannot be read may be a revocation.
@@ -147,7 +161,10 @@ pub fn create(folder: &Path, name: &str, roles: &[Role]) -> Result<String, Error
 pub fn revoke(folder: &Path, name: &str) -> Result<(), Error> {
     change(folder, |list| {
         let known = list.tokens.remove(name).is_some();
-        require(known, format_args!("no token is named {name:?}; `tamsin token list` shows the names"))
+        require(
+            known,
+            format_args!("no token is named {name:?}; `tamsin token list` shows the names"),
+        )
     })
 }
 
@@ -178,7 +195,8 @@ fn hash(token: &str) -> Digest {
 #[serde(deny_unknown_fields)]
 pub(crate) struct List {
     format: u32,
-    /// The identity of the site whose list it is. Another hospital's would let that hospital's staff in.
+    /// The identity of the site whose list it is. Another hospital's would let that hospital's
+    /// staff in.
     #[serde(with = "hex")]
     site: [u8; 32],
     #[serde(default)]
@@ -196,11 +214,17 @@ struct Grant {
 
 impl List {
     pub fn new(site: &VerifyingKey) -> Self {
-        Self { format: files::FORMAT, site: site.to_bytes(), tokens: BTreeMap::new() }
+        Self {
+            format: files::FORMAT,
+            site: site.to_bytes(),
+            tokens: BTreeMap::new(),
+        }
     }
 
     pub fn add(&mut self, name: &str, roles: &[Role]) -> Result<String, Error> {
-        let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+        let plain = name
+            .chars()
+            .all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
         require(
             plain && (1..=64).contains(&name.len()),
             "a token's name is 1 to 64 letters, digits or -_.@",
@@ -214,17 +238,44 @@ impl List {
         // The prefix lets secret scanners recognise a leaked token.
         let token = format!("tamsin_{}", hex::encode(keys::random::<32>()));
         let roles = roles.iter().copied().collect();
-        self.tokens.insert(name.into(), Grant { roles, created_at: SystemTime::now(), hash: hash(&token) });
+        self.tokens.insert(
+            name.into(),
+            Grant {
+                roles,
+                created_at: SystemTime::now(),
+                hash: hash(&token),
+            },
+        );
         Ok(token)
     }
 
     pub fn text(&self) -> String {
         let body = toml::to_string(self).expect("the list is made of strings and tables");
-        format!("# Who may call this site. Change it with `tamsin token`; no restart is needed.\n{body}")
+        format!(
+            "# Who may call this site. Change it with `tamsin token`; no restart is needed.\n{body}"
+        )
     }
 
     fn callers(self) -> impl Iterator<Item = (Digest, Caller)> {
         let grants = self.tokens.into_iter();
-        grants.map(|(name, Grant { roles, created_at, hash })| (hash, Caller { name, roles, created_at }))
+        grants.map(
+            |(
+                name,
+                Grant {
+                    roles,
+                    created_at,
+                    hash,
+                },
+            )| {
+                (
+                    hash,
+                    Caller {
+                        name,
+                        roles,
+                        created_at,
+                    },
+                )
+            },
+        )
     }
 }

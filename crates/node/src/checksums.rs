@@ -1,7 +1,8 @@
-//! `checksums.json`: whose folder this is, and a digest of each key and certificate that it was made with.
+//! `checksums.json`: whose folder this is, and a digest of each key and certificate that it was
+//! made with.
 //!
-//! Any 32 bytes make a key, so a damaged or misplaced one works as well as the right one, and gives wrong
-//! answers. `trust.json` pins what all nodes share. This file pins what belongs to one.
+//! Any 32 bytes make a key, so a damaged or misplaced one works as well as the right one, and gives
+//! wrong answers. `trust.json` pins what all nodes share. This file pins what belongs to one.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -25,19 +26,23 @@ pub struct Checksums {
 impl Checksums {
     /// Adds to the folder of `node` the checksums of the keys and certificates in it.
     pub fn add_to(folder: &mut Draft, trust: &Trust, node: &str) {
-        let pinned = folder.files().filter(|(name, _)| name.ends_with(".key") || name.ends_with(".pem"));
+        let pinned = folder
+            .files()
+            .filter(|(name, _)| name.ends_with(".key") || name.ends_with(".pem"));
         let checksums = Self {
             format: files::FORMAT,
             federation: trust.origin.clone(),
             node: node.into(),
-            files: pinned.map(|(name, text)| (name.into(), digest(text))).collect(),
+            files: pinned
+                .map(|(name, text)| (name.into(), digest(text)))
+                .collect(),
         };
         let text = serde_json::to_string_pretty(&checksums).expect("strings always serialize");
         folder.public(files::CHECKSUMS, text + "\n");
     }
 
-    /// Requires that `folder` was made for the federation of `trust` and for the `node` that its `settings`
-    /// file names, and that each of `names` is the file that it was made with.
+    /// Requires that `folder` was made for the federation of `trust` and for the `node` that its
+    /// `settings` file names, and that each of `names` is the file that it was made with.
     pub fn verify<'a>(
         folder: &Path,
         trust: &Trust,
@@ -49,7 +54,10 @@ impl Checksums {
         check(files::TRUST, made.federation == trust.origin)?;
         check(settings, made.node == node)?;
         names.into_iter().try_for_each(|name| {
-            check(name, made.files.get(name) == Some(&digest(&files::read(&folder.join(name))?)))
+            check(
+                name,
+                made.files.get(name) == Some(&digest(&files::read(&folder.join(name))?)),
+            )
         })
     }
 }

@@ -14,5 +14,7 @@ pub fn now() -> Millis {
 
 /// Milliseconds since 1970, to show to people. It may jump, so nothing is decided by it.
 pub fn wall_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .map_or(0, |since| since.as_millis() as u64)
 }

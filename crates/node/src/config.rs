@@ -93,14 +93,15 @@ impl SiteConfig {
     pub fn open(folder: &Path) -> Result<Self, Error> {
         match Node::open(folder)? {
             Node::Site(site) => Ok(site),
-            Node::Hub(_) => {
-                Err(Error::Refused(format!("{} is a hub's folder; name a site's", folder.display())))
-            }
+            Node::Hub(_) => Err(Error::Refused(format!(
+                "{} is a hub's folder; name a site's",
+                folder.display()
+            ))),
         }
     }
 
-    /// Refuses data that another node wrote, and a mirror whose disk is not mounted. Marks the rest as this
-    /// site's. Call it before writing any.
+    /// Refuses data that another node wrote, and a mirror whose disk is not mounted. Marks the rest
+    /// as this site's. Call it before writing any.
     pub fn claim_data(&self) -> Result<(), Error> {
         let (name, identity) = (self.id.to_string(), self.signing_key.verifying_key());
         owner::claim(&self.data_dir, &name, &identity)?;
@@ -110,9 +111,12 @@ impl SiteConfig {
         })
     }
 
-    /// The layout that the settings file asks for now. Unlike the rest, it may change while the site runs.
+    /// The layout that the settings file asks for now. Unlike the rest, it may change while the
+    /// site runs.
     pub fn read_layout(&self) -> Result<Option<Layout>, Error> {
-        Ok(read_site_settings(&self.folder, &self.trust)?.training.layout)
+        Ok(read_site_settings(&self.folder, &self.trust)?
+            .training
+            .layout)
     }
 
     /// The PEM file of the authority that this site's clients trust.
@@ -130,18 +134,38 @@ impl SiteConfig {
         let settings = read_site_settings(&folder, &trust)?;
         let id = SiteId(settings.site.get());
         let pseudonym_key = PseudonymKey(keys::read(&folder.join(files::PSEUDONYM_KEY))?);
-        let pinned = [files::IDENTITY_KEY, files::PSEUDONYM_KEY, files::SITE_SECRET].into_iter();
+        let pinned = [
+            files::IDENTITY_KEY,
+            files::PSEUDONYM_KEY,
+            files::SITE_SECRET,
+        ]
+        .into_iter();
         let pinned = pinned.chain(https_files(&settings.https));
-        Checksums::verify(&folder, &trust, (files::SITE_SETTINGS, &id.to_string()), pinned)?;
+        Checksums::verify(
+            &folder,
+            &trust,
+            (files::SITE_SETTINGS, &id.to_string()),
+            pinned,
+        )?;
 
         let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
         // A site that joined later is in the ledger, not in the file, and the hubs check its key.
         let founder = trust.sites.get(usize::from(id.0) - 1);
-        founded(files::IDENTITY_KEY, founder.is_none_or(|key| *key == signing_key.verifying_key()))?;
-        founded(files::PSEUDONYM_KEY, trust.has_pseudonym_key(pseudonym_key.check_value()))?;
+        founded(
+            files::IDENTITY_KEY,
+            founder.is_none_or(|key| *key == signing_key.verifying_key()),
+        )?;
+        founded(
+            files::PSEUDONYM_KEY,
+            trust.has_pseudonym_key(pseudonym_key.check_value()),
+        )?;
         founded(files::SITE_SETTINGS, settings.lease == trust.terms.lease)?;
 
-        let default_threads = || available_parallelism().map_or(1, usize::from).min(DEFAULT_MAX_THREADS);
+        let default_threads = || {
+            available_parallelism()
+                .map_or(1, usize::from)
+                .min(DEFAULT_MAX_THREADS)
+        };
         Ok(Self {
             id,
             data_dir: folder.join(files::DATA),
@@ -153,7 +177,10 @@ impl SiteConfig {
             min_serving_share: settings.min_serving_share,
             layout: settings.training.layout,
             checkpoints: settings.training.checkpoints,
-            threads: settings.training.threads.map_or_else(default_threads, |threads| threads.get().into()),
+            threads: settings
+                .training
+                .threads
+                .map_or_else(default_threads, |threads| threads.get().into()),
             listen: settings.https.listen,
             url: settings.https.host.url(settings.https.listen.port()),
             tls: tls::server_config(&folder, &id.to_string(), &settings.https)?,
@@ -169,7 +196,9 @@ impl SiteConfig {
 fn read_site_settings(folder: &Path, trust: &Trust) -> Result<settings::Site, Error> {
     let path = folder.join(files::SITE_SETTINGS);
     let settings: settings::Site = files::read_toml(&path)?;
-    settings.check(trust.hubs.len()).map_err(|problem| Error::invalid(&path, problem))?;
+    settings
+        .check(trust.hubs.len())
+        .map_err(|problem| Error::invalid(&path, problem))?;
     Ok(settings)
 }
 
@@ -207,14 +236,20 @@ pub struct HubConfig {
 impl HubConfig {
     /// Like [`SiteConfig::claim_data`].
     pub fn claim_data(&self) -> Result<(), Error> {
-        owner::claim(&self.data_dir, &format!("hub-{}", self.index), &self.signing_key.verifying_key())
+        owner::claim(
+            &self.data_dir,
+            &format!("hub-{}", self.index),
+            &self.signing_key.verifying_key(),
+        )
     }
 
     fn read(folder: &Path) -> Result<Self, Error> {
         let (folder, signing_key, trust) = identity(folder)?;
         let path = folder.join(files::HUB_SETTINGS);
         let settings: settings::Hub = files::read_toml(&path)?;
-        settings.check(trust.hubs.len()).map_err(|problem| Error::invalid(&path, problem))?;
+        settings
+            .check(trust.hubs.len())
+            .map_err(|problem| Error::invalid(&path, problem))?;
         let index = settings.hub.get();
         let name = format!("hub-{index}");
         let pinned = https_files(&settings.https).chain(etcd_files(&settings.ledger));
@@ -235,9 +270,15 @@ impl HubConfig {
         let own = Terms::new(trust.terms.pseudonym_key, settings.lease, &spec, layout);
         let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
         let listed = trust.hubs.get(usize::from(index) - 1);
-        founded(files::IDENTITY_KEY, listed == Some(&signing_key.verifying_key()))?;
+        founded(
+            files::IDENTITY_KEY,
+            listed == Some(&signing_key.verifying_key()),
+        )?;
         founded(files::FEATURES, own.features == trust.terms.features)?;
-        founded(files::LEARNER_SETTINGS, own.learner_settings == trust.terms.learner_settings)?;
+        founded(
+            files::LEARNER_SETTINGS,
+            own.learner_settings == trust.terms.learner_settings,
+        )?;
         founded(files::HUB_SETTINGS, own == trust.terms)?;
 
         Ok(Self {
@@ -249,7 +290,9 @@ impl HubConfig {
             lease: settings.lease,
             receipt_key: ReceiptKey(keys::read(&folder.join(files::RECEIPT_KEY))?),
             quota_bytes: (settings.site_quota_mib)
-                .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| u64::from(mib.get()) << 20),
+                .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| {
+                    u64::from(mib.get()) << 20
+                }),
             layout,
             spec,
             ledger: ledger(&folder, settings.ledger),
@@ -265,23 +308,35 @@ fn ledger(folder: &Path, mut backend: Backend) -> tamsin_ledger::Settings {
         Backend::Member(member) => Some(&mut member.tls),
         Backend::External(external) => external.tls.as_mut(),
     };
-    for path in tls.into_iter().flat_map(|tls| [&mut tls.ca, &mut tls.certificate, &mut tls.key]) {
+    for path in tls
+        .into_iter()
+        .flat_map(|tls| [&mut tls.ca, &mut tls.certificate, &mut tls.key])
+    {
         *path = folder.join(&path);
     }
-    tamsin_ledger::Settings { dir: folder.join(files::DATA).join("ledger"), backend }
+    tamsin_ledger::Settings {
+        dir: folder.join(files::DATA).join("ledger"),
+        backend,
+    }
 }
 
 /// The certificates and keys of a node's HTTPS, unless its hospital supplies its own.
 fn https_files(https: &settings::Https) -> impl Iterator<Item = &'static str> {
-    [files::CA, files::ISSUER, files::ISSUER_KEY].into_iter().filter(|_| https.own_certificate.is_none())
+    [files::CA, files::ISSUER, files::ISSUER_KEY]
+        .into_iter()
+        .filter(|_| https.own_certificate.is_none())
 }
 
 /// Those that `init` made for a hub's etcd member, as far as the settings still name them.
 fn etcd_files(backend: &Backend) -> Vec<&'static str> {
-    let Backend::Member(member) = backend else { return Vec::new() };
+    let Backend::Member(member) = backend else {
+        return Vec::new();
+    };
     let named = [&member.tls.ca, &member.tls.certificate, &member.tls.key].map(PathBuf::as_path);
     let made = [files::ETCD_CA, files::ETCD_CERTIFICATE, files::ETCD_KEY];
-    made.into_iter().filter(|name| named.contains(&Path::new(name))).collect()
+    made.into_iter()
+        .filter(|name| named.contains(&Path::new(name)))
+        .collect()
 }
 
 fn identity(folder: &Path) -> Result<(PathBuf, SigningKey, Trust), Error> {

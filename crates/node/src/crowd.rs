@@ -1,7 +1,8 @@
 //! A bounded number of connections, among which a newcomer always finds a place.
 //!
-//! A full listener that made newcomers wait could be shut by anybody who opens connections and says nothing.
-//! So an old connection is closed instead, and strangers cannot take more than half from known peers.
+//! A full listener that made newcomers wait could be shut by anybody who opens connections and says
+//! nothing. So an old connection is closed instead, and strangers cannot take more than half from
+//! known peers.
 
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,11 +14,20 @@ use tokio::sync::Notify;
 
 use crate::clock;
 
-/// Lets the process open as many files as it may, and says how many. Listeners must leave some for the disk.
+/// Lets the process open as many files as it may, and says how many. Listeners must leave some for
+/// the disk.
 pub fn file_limit() -> usize {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize)
+    _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |files| files as usize)
 }
 
 /// The connections of one listener.
@@ -59,7 +69,10 @@ pub struct Place {
 impl Crowd {
     /// Room for `capacity` connections.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, members: Arc::default() }
+        Self {
+            capacity,
+            members: Arc::default(),
+        }
     }
 
     /// A place for a stranger, made if need be by evicting somebody.
@@ -71,7 +84,11 @@ impl Crowd {
         members.arrivals += 1;
         let (arrival, standing) = (members.arrivals, Arc::new(Standing::default()));
         members.present.insert(arrival, Arc::clone(&standing));
-        Place { crowd: self.clone(), arrival, standing }
+        Place {
+            crowd: self.clone(),
+            arrival,
+            standing,
+        }
     }
 
     fn members(&self) -> MutexGuard<'_, Members> {
@@ -80,13 +97,23 @@ impl Crowd {
 }
 
 impl Members {
-    /// Takes the stalest of the larger group. If strangers always went first, then among idle known peers each
-    /// newcomer would evict the one before, which had not yet had time to show who it is.
+    /// Takes the stalest of the larger group. If strangers always went first, then among idle known
+    /// peers each newcomer would evict the one before, which had not yet had time to show who it
+    /// is.
     fn evict(&mut self) {
-        let known = self.present.values().filter(|standing| standing.known.load(Relaxed)).count();
+        let known = self
+            .present
+            .values()
+            .filter(|standing| standing.known.load(Relaxed))
+            .count();
         let mostly_known = 2 * known > self.present.len();
-        let group = self.present.iter().filter(|(_, standing)| standing.known.load(Relaxed) == mostly_known);
-        let stalest = group.map(|(&arrival, standing)| (standing.active_at_ms.load(Relaxed), arrival)).min();
+        let group = self
+            .present
+            .iter()
+            .filter(|(_, standing)| standing.known.load(Relaxed) == mostly_known);
+        let stalest = group
+            .map(|(&arrival, standing)| (standing.active_at_ms.load(Relaxed), arrival))
+            .min();
         if let Some(standing) = stalest.and_then(|(_, arrival)| self.present.remove(&arrival)) {
             standing.evicted.notify_one();
         }
@@ -119,7 +146,8 @@ impl Drop for Place {
 mod tests {
     use super::*;
 
-    /// Fills four places with `first` (true for a known peer), lets strangers in, and says who is left.
+    /// Fills four places with `first` (true for a known peer), lets strangers in, and says who is
+    /// left.
     async fn survivors(first: [bool; 4], strangers: usize) -> Vec<usize> {
         let crowd = Crowd::new(4);
         let mut places = Vec::new();
@@ -139,7 +167,10 @@ mod tests {
 
     #[tokio::test]
     async fn strangers_make_way_for_each_other_and_take_half_the_places_at_most() {
-        assert_eq!(survivors([true, false, false, false], 2).await, [0, 3, 4, 5]);
+        assert_eq!(
+            survivors([true, false, false, false], 2).await,
+            [0, 3, 4, 5]
+        );
         assert_eq!(survivors([true; 4], 10).await, [2, 3, 12, 13]);
     }
 }

@@ -63,20 +63,41 @@ impl From<tamsin_founding::Error> for Error {
 
 impl Error {
     pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
-        move |cause| Self::File { path: path.into(), cause }
+        move |cause| Self::File {
+            path: path.into(),
+            cause,
+        }
     }
 
     pub(crate) fn invalid(path: &Path, problem: impl Display) -> Self {
-        Self::Invalid { path: path.into(), problem: problem.to_string() }
+        Self::Invalid {
+            path: path.into(),
+            problem: problem.to_string(),
+        }
     }
 }
 
 /// Refuses a request unless `condition` holds.
 pub(crate) fn require(condition: bool, refusal: impl Display) -> Result<(), Error> {
-    if condition { Ok(()) } else { Err(Error::Refused(refusal.to_string())) }
+    if condition {
+        Ok(())
+    } else {
+        Err(Error::Refused(refusal.to_string()))
+    }
 }
 
 /// Refuses the file at `path` unless it `matches` what the file `witness` says of it.
-pub(crate) fn require_match(matches: bool, path: &Path, witness: &'static str) -> Result<(), Error> {
-    if matches { Ok(()) } else { Err(Error::Mismatch { path: path.into(), witness }) }
+pub(crate) fn require_match(
+    matches: bool,
+    path: &Path,
+    witness: &'static str,
+) -> Result<(), Error> {
+    if matches {
+        Ok(())
+    } else {
+        Err(Error::Mismatch {
+            path: path.into(),
+            witness,
+        })
+    }
 }

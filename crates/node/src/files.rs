@@ -39,7 +39,8 @@ pub fn read(path: &Path) -> Result<String, Error> {
 
 /// Reads a file that only its owner should be able to.
 pub fn read_private(path: &Path) -> Result<String, Error> {
-    // Only a warning: some ways of copying a folder lose its modes, and an outage would not undo that.
+    // Only a warning: some ways of copying a folder lose its modes, and an outage would not undo
+    // that.
     if fs::metadata(path).is_ok_and(|metadata| metadata.mode() & 0o077 != 0) {
         tracing::warn!(path = %path.display(), "other users can read this key; run chmod 600 on it");
     }
@@ -48,7 +49,9 @@ pub fn read_private(path: &Path) -> Result<String, Error> {
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let text = read(path)?;
-    Ok(check_format(path, toml::from_str(&text), || toml::from_str(&text))?)
+    Ok(check_format(path, toml::from_str(&text), || {
+        toml::from_str(&text)
+    })?)
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
@@ -77,11 +80,16 @@ pub struct Stamp(Option<(u64, u64, i64, i64)>);
 
 impl Stamp {
     pub fn of(path: &Path) -> Self {
-        Self(fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec())))
+        Self(
+            fs::metadata(path)
+                .ok()
+                .map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec())),
+        )
     }
 }
 
-/// A new folder's files, gathered in memory so that nothing is written until all of them could be made.
+/// A new folder's files, gathered in memory so that nothing is written until all of them could be
+/// made.
 #[derive(Default)]
 pub struct Draft {
     files: Vec<(PathBuf, String, u32)>,
@@ -98,21 +106,30 @@ impl Draft {
 
     /// The name and text of each file so far.
     pub fn files(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.files.iter().filter_map(|(path, text, _)| Some((path.to_str()?, text.as_str())))
+        self.files
+            .iter()
+            .filter_map(|(path, text, _)| Some((path.to_str()?, text.as_str())))
     }
 
     /// Adds all of `other` as the subfolder `name`.
     pub fn nest(&mut self, name: &str, other: Self) {
         let nested = other.files.into_iter();
-        self.files.extend(nested.map(|(path, text, mode)| (Path::new(name).join(path), text, mode)));
+        self.files
+            .extend(nested.map(|(path, text, mode)| (Path::new(name).join(path), text, mode)));
     }
 
     /// Writes durably into `dir`, which must be missing or empty, and is left so on failure.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let existed = dir.exists();
         fs::create_dir_all(dir).map_err(Error::file(dir))?;
-        let empty = fs::read_dir(dir).map_err(Error::file(dir))?.next().is_none();
-        require(empty, format_args!("{} is not empty; name a new or empty folder", dir.display()))?;
+        let empty = fs::read_dir(dir)
+            .map_err(Error::file(dir))?
+            .next()
+            .is_none();
+        require(
+            empty,
+            format_args!("{} is not empty; name a new or empty folder", dir.display()),
+        )?;
         self.add_to(dir).inspect_err(|_| {
             if !existed {
                 _ = fs::remove_dir(dir);
@@ -122,7 +139,11 @@ impl Draft {
 
     /// Writes durably into `dir`, and on failure takes away what it wrote.
     pub fn add_to(&self, dir: &Path) -> Result<(), Error> {
-        let tops = || self.files.iter().filter_map(|(path, ..)| Some(dir.join(path.iter().next()?)));
+        let tops = || {
+            self.files
+                .iter()
+                .filter_map(|(path, ..)| Some(dir.join(path.iter().next()?)))
+        };
         if let Some(taken) = tops().find(|top| top.exists()) {
             return Err(Error::Refused(format!("{} is in the way", taken.display())));
         }
@@ -142,17 +163,28 @@ impl Draft {
                 fs::create_dir(folder).map_err(Error::file(folder))?;
                 written.push(folder.into());
             }
-            let file = OpenOptions::new().write(true).create_new(true).mode(*mode).open(&path);
-            file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(Error::file(&path))?;
+            let file = OpenOptions::new()
+                .write(true)
+                .create_new(true)
+                .mode(*mode)
+                .open(&path);
+            file.and_then(|mut file| file.write_all(text.as_bytes()))
+                .map_err(Error::file(&path))?;
             written.push(path);
         }
-        let sync =
-            |path: &PathBuf| File::open(path).and_then(|file| file.sync_all()).map_err(Error::file(path));
+        let sync = |path: &PathBuf| {
+            File::open(path)
+                .and_then(|file| file.sync_all())
+                .map_err(Error::file(path))
+        };
         thread::scope(|scope| {
             let shares = written.chunks(written.len().div_ceil(CONCURRENT_SYNCS));
-            let syncs: Vec<_> =
-                shares.map(|share| scope.spawn(move || share.iter().try_for_each(sync))).collect();
-            syncs.into_iter().try_for_each(|sync| sync.join().expect("syncing a file does not panic"))
+            let syncs: Vec<_> = shares
+                .map(|share| scope.spawn(move || share.iter().try_for_each(sync)))
+                .collect();
+            syncs
+                .into_iter()
+                .try_for_each(|sync| sync.join().expect("syncing a file does not panic"))
         })
     }
 }

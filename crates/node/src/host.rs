@@ -35,7 +35,8 @@ impl Host {
         format!("https://{}", self.with_port(port))
     }
 
-    /// Where a node with this host listens: on every interface, unless it is meant for this machine only.
+    /// Where a node with this host listens: on every interface, unless it is meant for this machine
+    /// only.
     pub(crate) fn listen(&self, port: u16) -> SocketAddr {
         let interface = match self {
             Self::Address(address) if address.is_loopback() => *address,
@@ -45,7 +46,8 @@ impl Host {
         SocketAddr::new(interface, port)
     }
 
-    /// All that a certificate for this host names. The machine's own users may also come by loopback.
+    /// All that a certificate for this host names. The machine's own users may also come by
+    /// loopback.
     pub(crate) fn certified_names(&self) -> Vec<Self> {
         let mut names = vec![Self::LOOPBACK, Self::Name("localhost".into())];
         if !names.contains(self) {

@@ -38,9 +38,11 @@ pub struct Plan {
     pub base_port: u16,
     /// The nodes that are not on 127.0.0.1, by name.
     pub hosts: Vec<(String, Host)>,
-    /// The client URLs of an etcd cluster to keep the ledger in; if none, the hubs keep it themselves.
+    /// The client URLs of an etcd cluster to keep the ledger in; if none, the hubs keep it
+    /// themselves.
     pub etcd: Vec<String>,
-    /// A federation whose pseudonym key and sites' secrets to use, so that the same records give the same model.
+    /// A federation whose pseudonym key and sites' secrets to use, so that the same records give
+    /// the same model.
     pub twin_of: Option<PathBuf>,
 }
 
@@ -72,11 +74,16 @@ impl Plan {
 
     fn check(&self) -> Result<(), Error> {
         require(self.sites >= 1, "a federation needs at least one site")?;
-        require([1, 3, 5].contains(&self.hubs), "a federation has 1, 3 or 5 hubs")?;
+        require(
+            [1, 3, 5].contains(&self.hubs),
+            "a federation has 1, 3 or 5 hubs",
+        )?;
         let ports = u32::from(PORTS_PER_NODE) * (u32::from(self.sites) + u32::from(self.hubs));
         require(
             self.base_port >= 1 && u32::from(self.base_port) + ports <= 1 << 16,
-            format_args!("the nodes need {ports} ports between 1 and 65535; choose another base port"),
+            format_args!(
+                "the nodes need {ports} ports between 1 and 65535; choose another base port"
+            ),
         )?;
         if !self.etcd.is_empty() {
             settings::check_endpoints(&self.etcd)?;
@@ -89,11 +96,18 @@ impl Plan {
         let sites = (1..=self.sites).map(|number| ("site", number));
         let nodes = sites.chain((1..=self.hubs.into()).map(|number| ("hub", number)));
         let node = |((kind, number), index): ((&str, u16), u16)| {
-            NewNode::new(kind, number, Host::LOOPBACK, self.base_port + PORTS_PER_NODE * index)
+            NewNode::new(
+                kind,
+                number,
+                Host::LOOPBACK,
+                self.base_port + PORTS_PER_NODE * index,
+            )
         };
         let mut nodes: Vec<NewNode> = nodes.zip(0..).map(node).collect();
         for (index, (name, host)) in self.hosts.iter().enumerate() {
-            let repeated = self.hosts[..index].iter().any(|(earlier, _)| earlier == name);
+            let repeated = self.hosts[..index]
+                .iter()
+                .any(|(earlier, _)| earlier == name);
             require(!repeated, format_args!("{name} is given two hosts"))?;
             let Some(node) = nodes.iter_mut().find(|node| node.name == *name) else {
                 let (sites, hubs) = (self.sites, self.hubs);
@@ -120,12 +134,24 @@ pub(crate) struct NewNode {
 impl NewNode {
     pub fn new(kind: &str, number: u16, host: Host, port: u16) -> Self {
         let identity = SigningKey::from_bytes(&keys::random());
-        Self { name: format!("{kind}-{number}"), number, host, port, identity }
+        Self {
+            name: format!("{kind}-{number}"),
+            number,
+            host,
+            port,
+            identity,
+        }
     }
 
     pub fn listing(&self, role: NodeRole) -> Listing {
-        let token_file = (role == NodeRole::Site).then(|| Path::new(&self.name).join(files::ADMIN_TOKEN));
-        Listing { name: self.name.clone(), role, url: self.host.url(self.port), token_file }
+        let token_file =
+            (role == NodeRole::Site).then(|| Path::new(&self.name).join(files::ADMIN_TOKEN));
+        Listing {
+            name: self.name.clone(),
+            role,
+            url: self.host.url(self.port),
+            token_file,
+        }
     }
 
     /// The files that every node has.
@@ -162,9 +188,13 @@ impl Genesis {
         Ok(draft)
     }
 
-    /// Adds the files for clients and auditors, which lie beside the nodes' folders, and forgets the root.
+    /// Adds the files for clients and auditors, which lie beside the nodes' folders, and forgets
+    /// the root.
     pub fn publish(self, draft: &mut Draft, root: Authority, nodes: Vec<Listing>) -> Directory {
-        let directory = Directory { ca: files::CA.into(), nodes };
+        let directory = Directory {
+            ca: files::CA.into(),
+            nodes,
+        };
         draft.public(files::CA, root.certificate);
         draft.public(files::TRUST, self.trust.to_json());
         draft.public(files::DIRECTORY, directory.to_json());
@@ -172,26 +202,47 @@ impl Genesis {
     }
 }
 
-/// Makes a folder for each node in `dir`, which must be missing or empty. On failure nothing is left behind.
+/// Makes a folder for each node in `dir`, which must be missing or empty. On failure nothing is
+/// left behind.
 pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
     plan.check()?;
     let nodes = plan.nodes()?;
     let (sites, hubs) = nodes.split_at(plan.sites.into());
-    let public_keys = |nodes: &[NewNode]| nodes.iter().map(|node| node.identity.verifying_key()).collect();
+    let public_keys = |nodes: &[NewNode]| {
+        nodes
+            .iter()
+            .map(|node| node.identity.verifying_key())
+            .collect()
+    };
     let pseudonym_key = PseudonymKey(plan.model_key(&sites[0], files::PSEUDONYM_KEY)?);
-    let terms = Terms::new(pseudonym_key.check_value(), plan.lease, &plan.spec, plan.layout);
+    let terms = Terms::new(
+        pseudonym_key.check_value(),
+        plan.lease,
+        &plan.spec,
+        plan.layout,
+    );
     let genesis = Genesis {
         trust: Trust::new(public_keys(hubs), public_keys(sites), terms),
         pseudonym_key,
-        hubs: hubs.iter().map(|hub| hub.host.with_port(hub.port + 1)).collect(),
+        hubs: hubs
+            .iter()
+            .map(|hub| hub.host.with_port(hub.port + 1))
+            .collect(),
         checkpoints: plan.checkpoints,
     };
-    // etcd admits whatever its authority signed, so that authority is not the one that sites have issuers from.
-    let (root, etcd_root) = (Authority::root("Tamsin root")?, Authority::root("Tamsin etcd root")?);
+    // etcd admits whatever its authority signed, so that authority is not the one that sites have
+    // issuers from.
+    let (root, etcd_root) = (
+        Authority::root("Tamsin root")?,
+        Authority::root("Tamsin etcd root")?,
+    );
 
     let mut draft = Draft::default();
     for site in sites {
-        draft.nest(&site.name, genesis.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?);
+        draft.nest(
+            &site.name,
+            genesis.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?,
+        );
     }
     let receipt_key = keys::encode(&keys::random());
     for hub in hubs {
@@ -211,7 +262,9 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
     }
 
     let nodes = sites.iter().map(|site| site.listing(NodeRole::Site));
-    let nodes = nodes.chain(hubs.iter().map(|hub| hub.listing(NodeRole::Hub))).collect();
+    let nodes = nodes
+        .chain(hubs.iter().map(|hub| hub.listing(NodeRole::Hub)))
+        .collect();
     let directory = genesis.publish(&mut draft, root, nodes);
     draft.write(dir)?;
     Ok(directory)

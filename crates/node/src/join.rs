@@ -15,14 +15,17 @@ use crate::files::{self, Draft};
 use crate::init::{Genesis, NewNode};
 use crate::tls::authority::Authority;
 use crate::wire::{self, Inbox};
-use crate::{Directory, Error, Host, NodeRole, PseudonymKey, SiteConfig, Trust, clock, keys, link, settings};
+use crate::{
+    Directory, Error, Host, NodeRole, PseudonymKey, SiteConfig, Trust, clock, keys, link, settings,
+};
 
 /// Longer than a hub that has just started waits for its sites.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Holds the node's key while it applies, so that a second attempt applies for the same one.
 const PENDING_KEY: &str = "pending.key";
 
-/// What an invited hospital is handed. It is a secret until it is used or expires, and worthless after.
+/// What an invited hospital is handed. It is a secret until it is used or expires, and worthless
+/// after.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InvitationFile {
@@ -69,16 +72,19 @@ impl InvitationFile {
     }
 }
 
-/// Makes a new site's keys, has it admitted, and lays out `dir` as `init` would for a federation of one site.
+/// Makes a new site's keys, has it admitted, and lays out `dir` as `init` would for a federation of
+/// one site.
 ///
-/// If no hub answers, call it again with the same `dir`: the invitation may already be bound to the key there.
+/// If no hub answers, call it again with the same `dir`: the invitation may already be bound to the
+/// key there.
 pub async fn join(
     dir: &Path,
     invitation: &InvitationFile,
     host: Host,
     port: u16,
 ) -> Result<Directory, Error> {
-    // The federation's root is long forgotten, so the hospital's own clients get a root of their own.
+    // The federation's root is long forgotten, so the hospital's own clients get a root of their
+    // own.
     let root = Authority::root("Tamsin root")?;
     let pending = dir.join(PENDING_KEY);
     if !pending.exists() {
@@ -106,7 +112,10 @@ pub async fn join(
         })
     });
     let decision = timeout(PATIENCE, futures_util::future::select_all(attempts)).await;
-    let admitted = match decision.map_err(|_| Error::Unreachable(invitation.hubs.join(", ")))?.0 {
+    let admitted = match decision
+        .map_err(|_| Error::Unreachable(invitation.hubs.join(", ")))?
+        .0
+    {
         Ok(admitted) => admitted,
         // A recovered ledger may have this key as a site, and have lost only the invitation.
         Err(Denial::Unknown) => return Err(Error::Denied(Denial::Unknown)),
@@ -115,14 +124,19 @@ pub async fn join(
 
     let pseudonym_key = PseudonymKey(ticket.mask(admitted.masked_pseudonym_key));
     require(
-        invitation.trust.has_pseudonym_key(pseudonym_key.check_value()),
+        invitation
+            .trust
+            .has_pseudonym_key(pseudonym_key.check_value()),
         format_args!(
             "the invitation led to a pseudonym key that is not the federation's; have {} removed, and ask for a new invitation",
             admitted.site
         ),
     )?;
 
-    let node = NewNode { identity, ..NewNode::new("site", admitted.site.0, host, port) };
+    let node = NewNode {
+        identity,
+        ..NewNode::new("site", admitted.site.0, host, port)
+    };
     let genesis = Genesis {
         trust: invitation.trust.clone(),
         pseudonym_key,
@@ -150,7 +164,10 @@ async fn apply(
         let mut inbox = Inbox::new(reader);
         loop {
             match inbox.receive().await? {
-                ToSite::Greeting => outbox.send(application.clone()).await.map_err(io::Error::other)?,
+                ToSite::Greeting => outbox
+                    .send(application.clone())
+                    .await
+                    .map_err(io::Error::other)?,
                 ToSite::Decision(decision) => return Ok(decision),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             }

@@ -17,7 +17,10 @@ impl PseudonymKey {
     pub fn pseudonym(&self, patient: &PatientId) -> Pseudonym {
         let mut pseudonym = Pseudonym::default();
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        hasher.update(patient.expose().as_bytes()).finalize_xof().fill(&mut pseudonym.0);
+        hasher
+            .update(patient.expose().as_bytes())
+            .finalize_xof()
+            .fill(&mut pseudonym.0);
         pseudonym
     }
 
@@ -45,8 +48,12 @@ pub fn encode(secret: &[u8; 32]) -> String {
 
 pub fn read(path: &Path) -> Result<[u8; 32], Error> {
     // The decoder's own message would quote part of the key.
-    hex::FromHex::from_hex(files::read_private(path)?.trim())
-        .map_err(|_| Error::invalid(path, "expected 64 hexadecimal digits; restore it from a backup"))
+    hex::FromHex::from_hex(files::read_private(path)?.trim()).map_err(|_| {
+        Error::invalid(
+            path,
+            "expected 64 hexadecimal digits; restore it from a backup",
+        )
+    })
 }
 
 #[cfg(test)]
@@ -59,6 +66,9 @@ mod tests {
         let patient = PatientId::new("\0").unwrap();
         let key = PseudonymKey(*b"whats the Elvish word for friend");
         // From BLAKE3's published test vectors, for the one-byte input.
-        assert_eq!(key.pseudonym(&patient).to_string(), "6d7878dfff2f485635d39013278ae14f");
+        assert_eq!(
+            key.pseudonym(&patient).to_string(),
+            "6d7878dfff2f485635d39013278ae14f"
+        );
     }
 }

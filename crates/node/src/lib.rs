@@ -1,10 +1,11 @@
 //! A node's folder, keys, TLS and links.
 //!
-//! [`init`] makes a folder for each node and [`Node::open`] reads one. Settings and keys lie directly in the
-//! folder and only an operator's commands change them. All that a running node writes lies under `data/`.
+//! [`init`] makes a folder for each node and [`Node::open`] reads one. Settings and keys lie
+//! directly in the folder and only an operator's commands change them. All that a running node
+//! writes lies under `data/`.
 //!
-//! A node takes none of it on faith: [`Trust`] pins what the federation shares, `checksums` the node's own keys,
-//! and `owner` its data.
+//! A node takes none of it on faith: [`Trust`] pins what the federation shares, `checksums` the
+//! node's own keys, and `owner` its data.
 
 pub mod access;
 mod checksums;

@@ -1,7 +1,8 @@
 //! Connections from sites to hubs: frames over mutual TLS 1.3.
 //!
-//! Each end proves that it owns its Ed25519 identity key, presented raw (RFC 7250). No authority vouches for
-//! a key and nothing expires: a site knows the hubs' keys from `trust.json`, and a hub asks the ledger.
+//! Each end proves that it owns its Ed25519 identity key, presented raw (RFC 7250). No authority
+//! vouches for a key and nothing expires: a site knows the hubs' keys from `trust.json`, and a hub
+//! asks the ledger.
 
 mod handshake;
 
@@ -51,7 +52,10 @@ impl FrameWriter {
     /// Queues a frame. It may not leave until [`flush`](Self::flush).
     pub async fn feed(&mut self, frame: &[u8]) -> io::Result<()> {
         if frame.len() > FRAME_BYTES_MAX {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the frame is too long for a link"));
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "the frame is too long for a link",
+            ));
         }
         self.0.write_u32(frame.len() as u32).await?;
         self.0.write_all(frame).await
@@ -65,8 +69,13 @@ impl FrameWriter {
 
 fn frames(stream: TlsStream<TcpStream>) -> (FrameReader, FrameWriter) {
     let (reader, writer) = tokio::io::split(stream);
-    let codec = LengthDelimitedCodec::builder().max_frame_length(FRAME_BYTES_MAX).new_codec();
-    (FrameReader(FramedRead::new(reader, codec)), FrameWriter(BufWriter::new(writer)))
+    let codec = LengthDelimitedCodec::builder()
+        .max_frame_length(FRAME_BYTES_MAX)
+        .new_codec();
+    (
+        FrameReader(FramedRead::new(reader, codec)),
+        FrameWriter(BufWriter::new(writer)),
+    )
 }
 
 /// Connects a site to its hub number `hub`, counted from 1.
@@ -74,7 +83,10 @@ pub async fn dial(site: &SiteConfig, hub: u8) -> io::Result<(FrameReader, FrameW
     let mut hubs = (1..).zip(site.hubs.iter().zip(&site.trust.hubs));
     match hubs.find(|(number, _)| *number == hub) {
         Some((_, (address, key))) => connect(&site.signing_key, address, *key).await,
-        None => Err(io::Error::new(io::ErrorKind::NotFound, format!("there is no hub-{hub}"))),
+        None => Err(io::Error::new(
+            io::ErrorKind::NotFound,
+            format!("there is no hub-{hub}"),
+        )),
     }
 }
 
@@ -84,11 +96,14 @@ pub async fn connect(
     address: &str,
     hub_key: VerifyingKey,
 ) -> io::Result<(FrameReader, FrameWriter)> {
-    let connector = TlsConnector::from(handshake::client(identity, hub_key).map_err(io::Error::other)?);
+    let connector =
+        TlsConnector::from(handshake::client(identity, hub_key).map_err(io::Error::other)?);
     let attempt = async {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        connector.connect(ServerName::from(socket.peer_addr()?.ip()), socket).await
+        connector
+            .connect(ServerName::from(socket.peer_addr()?.ip()), socket)
+            .await
     };
     Ok(frames(timeout(HANDSHAKE_LIMIT, attempt).await??.into()))
 }
@@ -104,13 +119,20 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address` as `identity`.
     pub async fn bind(address: SocketAddr, identity: &SigningKey) -> io::Result<Self> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         Ok(Self {
-            // Every site dials at once when another hub fails, which would overflow the usual backlog.
+            // Every site dials at once when another hub fails, which would overflow the usual
+            // backlog.
             socket: socket.listen(PENDING_HANDSHAKES_MAX as u32)?,
-            acceptor: handshake::server(identity).map_err(io::Error::other)?.into(),
+            acceptor: handshake::server(identity)
+                .map_err(io::Error::other)?
+                .into(),
             crowd: Crowd::new(PENDING_HANDSHAKES_MAX.min(file_limit() / 4)),
             handshakes: JoinSet::new(),
         })
@@ -121,8 +143,9 @@ impl Listener {
         self.socket.local_addr()
     }
 
-    /// The next peer that has proved to own its key. Whether that key belongs to a site is for the caller
-    /// to decide. Handshakes run side by side, and slow ones make way for new ones. Safe to cancel.
+    /// The next peer that has proved to own its key. Whether that key belongs to a site is for the
+    /// caller to decide. Handshakes run side by side, and slow ones make way for new ones. Safe to
+    /// cancel.
     pub async fn accept(&mut self) -> (VerifyingKey, FrameReader, FrameWriter) {
         loop {
             tokio::select! {
@@ -136,7 +159,8 @@ impl Listener {
                         self.handshakes.spawn(async { greeting.await.ok_or(io::ErrorKind::TimedOut)? });
                     }
                     Err(error) => {
-                        // Usually the process is out of descriptors, and trying again at once would spin.
+                        // Usually the process is out of descriptors, and trying again at once would
+                        // spin.
                         tracing::warn!(%error, "cannot accept a link");
                         sleep(Duration::from_millis(100)).await;
                     }
@@ -152,9 +176,14 @@ async fn greet(
 ) -> io::Result<(VerifyingKey, FrameReader, FrameWriter)> {
     socket.set_nodelay(true)?;
     let stream = timeout(HANDSHAKE_LIMIT, acceptor.accept(socket)).await??;
-    let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let peer =
-        presented.and_then(handshake::key_of).ok_or_else(|| io::Error::other("the peer has no key"))?;
+    let presented = stream
+        .get_ref()
+        .1
+        .peer_certificates()
+        .and_then(<[_]>::first);
+    let peer = presented
+        .and_then(handshake::key_of)
+        .ok_or_else(|| io::Error::other("the peer has no key"))?;
     let (reader, writer) = frames(stream.into());
     Ok((peer, reader, writer))
 }

@@ -1,7 +1,8 @@
 //! Marks the folders that a node writes, so that no other node takes them for its own.
 //!
-//! Under another key, intact records read as damaged ones, and a backup restored to the wrong machine would
-//! be cleared away as rot. The mark is the name of an empty file, which has no contents to rot or to tear.
+//! Under another key, intact records read as damaged ones, and a backup restored to the wrong
+//! machine would be cleared away as rot. The mark is the name of an empty file, which has no
+//! contents to rot or to tear.
 
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -24,7 +25,10 @@ pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), E
         require_match(!is_foreign, &entry.path(), IDENTITY_KEY)?;
     }
     let write = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)?;
         File::create(folder.join(&mark))?;
         File::open(folder)?.sync_all()
     };

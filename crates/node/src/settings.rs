@@ -1,5 +1,5 @@
-//! `site.toml` and `hub.toml` as they are written. What each setting means is in `init/templates.rs`,
-//! whose comments go into the files.
+//! `site.toml` and `hub.toml` as they are written. What each setting means is in
+//! `init/templates.rs`, whose comments go into the files.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -18,7 +18,8 @@ use crate::{Error, Host};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
-const CERTIFICATE_LIFETIMES: RangeInclusive<Duration> = Duration::from_secs(3)..=DAY.saturating_mul(397);
+const CERTIFICATE_LIFETIMES: RangeInclusive<Duration> =
+    Duration::from_secs(3)..=DAY.saturating_mul(397);
 
 /// Where a site reports erasures that are complete or at risk. Paths are relative to its folder.
 #[derive(Clone, Debug, Deserialize)]
@@ -116,14 +117,22 @@ fn default_certificate_lifetime() -> Duration {
 impl Site {
     pub fn check(&self, hubs: usize) -> Result<(), Error> {
         check_hubs(&self.hubs, hubs)?;
-        require((0.0..=1.0).contains(&self.min_serving_share), "min_serving_share must be from 0 to 1")?;
-        check_lease(self.lease).and(self.training.layout.map_or(Ok(()), check_layout)).and(self.https.check())
+        require(
+            (0.0..=1.0).contains(&self.min_serving_share),
+            "min_serving_share must be from 0 to 1",
+        )?;
+        check_lease(self.lease)
+            .and(self.training.layout.map_or(Ok(()), check_layout))
+            .and(self.https.check())
     }
 }
 
 impl Hub {
     pub fn layout(&self) -> Layout {
-        Layout { shards: self.founding.shards, slices: self.founding.slices }
+        Layout {
+            shards: self.founding.shards,
+            slices: self.founding.slices,
+        }
     }
 
     pub fn check(&self, hubs: usize) -> Result<(), Error> {
@@ -136,22 +145,39 @@ impl Hub {
             }
         };
         let hub = self.hub.get();
-        require(numbered == (hub, hubs), format_args!("[ledger] must describe hub {hub} of {hubs}"))?;
-        check_lease(self.lease).and(check_layout(self.layout())).and(self.https.check())
+        require(
+            numbered == (hub, hubs),
+            format_args!("[ledger] must describe hub {hub} of {hubs}"),
+        )?;
+        check_lease(self.lease)
+            .and(check_layout(self.layout()))
+            .and(self.https.check())
     }
 }
 
 impl Https {
     fn check(&self) -> Result<(), Error> {
-        check_duration("certificate_lifetime", self.certificate_lifetime, CERTIFICATE_LIFETIMES)
+        check_duration(
+            "certificate_lifetime",
+            self.certificate_lifetime,
+            CERTIFICATE_LIFETIMES,
+        )
     }
 }
 
 pub fn check_hubs(addresses: &[String], trusted: usize) -> Result<(), Error> {
-    require(addresses.len() == trusted, format_args!("`hubs` must list the {trusted} of trust.json"))?;
+    require(
+        addresses.len() == trusted,
+        format_args!("`hubs` must list the {trusted} of trust.json"),
+    )?;
     addresses.iter().try_for_each(|hub| {
-        let has_port = hub.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        require(has_port, format_args!("the hub address {hub:?} must have the form host:port"))
+        let has_port = hub
+            .rsplit_once(':')
+            .is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        require(
+            has_port,
+            format_args!("the hub address {hub:?} must have the form host:port"),
+        )
     })
 }
 
@@ -170,14 +196,28 @@ pub fn check_layout(layout: Layout) -> Result<(), Error> {
 }
 
 pub fn check_endpoints(endpoints: &[String]) -> Result<(), Error> {
-    let is_url = |url: &String| ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
+    let is_url = |url: &String| {
+        ["http://", "https://"]
+            .iter()
+            .any(|scheme| url.starts_with(scheme))
+    };
     require(
         !endpoints.is_empty() && endpoints.iter().all(is_url),
         "name etcd by its client URLs, such as https://etcd-1.example.org:2379",
     )
 }
 
-fn check_duration(what: &str, value: Duration, range: RangeInclusive<Duration>) -> Result<(), Error> {
-    let (least, most) = (format_duration(*range.start()), format_duration(*range.end()));
-    require(range.contains(&value), format_args!("{what} must be from {least} to {most}"))
+fn check_duration(
+    what: &str,
+    value: Duration,
+    range: RangeInclusive<Duration>,
+) -> Result<(), Error> {
+    let (least, most) = (
+        format_duration(*range.start()),
+        format_duration(*range.end()),
+    );
+    require(
+        range.contains(&value),
+        format_args!("{what} must be from {least} to {most}"),
+    )
 }

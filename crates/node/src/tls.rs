@@ -20,16 +20,26 @@ use crate::settings::Https;
 use crate::{Error, Host};
 
 /// The cryptography behind all of a node's TLS.
-#[allow(deprecated, reason = "the provider with post-quantum key exchange needs cmake to build")]
+#[allow(
+    deprecated,
+    reason = "the provider with post-quantum key exchange needs cmake to build"
+)]
 pub fn provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> =
         LazyLock::new(|| rustls::crypto::ring::default_provider().into());
     PROVIDER.clone()
 }
 
-pub(crate) fn server_config(folder: &Path, node: &str, settings: &Https) -> Result<Arc<ServerConfig>, Error> {
+pub(crate) fn server_config(
+    folder: &Path,
+    node: &str,
+    settings: &Https,
+) -> Result<Arc<ServerConfig>, Error> {
     let source = match &settings.own_certificate {
-        Some(own) => Source::Files { chain: folder.join(&own.chain), key: folder.join(&own.key) },
+        Some(own) => Source::Files {
+            chain: folder.join(&own.chain),
+            key: folder.join(&own.key),
+        },
         None => {
             let key = folder.join(files::ISSUER_KEY);
             let issuer = Authority::delegated(node, read(&folder.join(files::ISSUER), &key)?)
@@ -50,13 +60,20 @@ pub(crate) fn server_config(folder: &Path, node: &str, settings: &Https) -> Resu
 }
 
 fn read(certificate: &Path, key: &Path) -> Result<Credential, Error> {
-    Ok(Credential { certificate: files::read(certificate)?, key: files::read_private(key)? })
+    Ok(Credential {
+        certificate: files::read(certificate)?,
+        key: files::read_private(key)?,
+    })
 }
 
 /// Where certificates come from.
 enum Source {
     /// The node makes them itself, and their keys never touch a disk.
-    Issuer { issuer: Box<Authority>, host: Host, lifetime: Duration },
+    Issuer {
+        issuer: Box<Authority>,
+        host: Host,
+        lifetime: Duration,
+    },
     /// The hospital's own authority delivers them.
     Files { chain: PathBuf, key: PathBuf },
 }
@@ -82,7 +99,11 @@ impl Source {
 
     fn obtain(&self) -> Result<Arc<CertifiedKey>, Error> {
         match self {
-            Self::Issuer { issuer, host, lifetime } => {
+            Self::Issuer {
+                issuer,
+                host,
+                lifetime,
+            } => {
                 let mut credential = issuer.server(host, *lifetime)?;
                 credential.certificate += &issuer.certificate;
                 Ok(certified_key(&credential)?)
@@ -96,9 +117,16 @@ impl Source {
 
 fn certified_key(credential: &Credential) -> Result<Arc<CertifiedKey>, rustls::Error> {
     let malformed = |what: &str| rustls::Error::General(format!("the {what} is not in PEM form"));
-    let chain: Result<_, _> = CertificateDer::pem_slice_iter(credential.certificate.as_bytes()).collect();
-    let key = PrivateKeyDer::from_pem_slice(credential.key.as_bytes()).map_err(|_| malformed("key"))?;
-    Ok(CertifiedKey::from_der(chain.map_err(|_| malformed("certificate"))?, key, &provider())?.into())
+    let chain: Result<_, _> =
+        CertificateDer::pem_slice_iter(credential.certificate.as_bytes()).collect();
+    let key =
+        PrivateKeyDer::from_pem_slice(credential.key.as_bytes()).map_err(|_| malformed("key"))?;
+    Ok(CertifiedKey::from_der(
+        chain.map_err(|_| malformed("certificate"))?,
+        key,
+        &provider(),
+    )?
+    .into())
 }
 
 /// Looks for a new certificate at each handshake. Open connections are not disturbed.

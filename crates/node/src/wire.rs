@@ -1,8 +1,9 @@
 //! Messages on a link.
 //!
 //! A message is a few *blobs*: an envelope, then those parts of its model or contribution that the
-//! last such message did not have. A blob is a frame with its length and then frames with its bytes,
-//! so that a slow link shows signs of life all through a large one. An empty frame is a keepalive.
+//! last such message did not have. A blob is a frame with its length and then frames with its
+//! bytes, so that a slow link shows signs of life all through a large one. An empty frame is a
+//! keepalive.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -40,7 +41,11 @@ pub trait Message: Serialize + DeserializeOwned {
 
 impl Message for ToHub {
     fn parts(&self) -> Option<&[Part]> {
-        if let Self::Offer { contribution, .. } = self { Some(&contribution.parts) } else { None }
+        if let Self::Offer { contribution, .. } = self {
+            Some(&contribution.parts)
+        } else {
+            None
+        }
     }
 
     fn set_parts(&mut self, parts: Vec<Part>) {
@@ -52,7 +57,11 @@ impl Message for ToHub {
 
 impl Message for ToSite {
     fn parts(&self) -> Option<&[Part]> {
-        if let Self::Version { version, .. } = self { Some(&version.parts) } else { None }
+        if let Self::Version { version, .. } = self {
+            Some(&version.parts)
+        } else {
+            None
+        }
     }
 
     fn set_parts(&mut self, parts: Vec<Part>) {
@@ -67,7 +76,10 @@ fn invalid(problem: impl Into<String>) -> io::Error {
 }
 
 /// Sends all that is put in `outbox`, until it is closed or the link breaks.
-pub async fn send_all<M: Message>(mut frames: FrameWriter, mut outbox: mpsc::Receiver<M>) -> io::Result<()> {
+pub async fn send_all<M: Message>(
+    mut frames: FrameWriter,
+    mut outbox: mpsc::Receiver<M>,
+) -> io::Result<()> {
     let mut peer_has = HashSet::new();
     let mut batch = Vec::new();
     loop {
@@ -83,10 +95,14 @@ pub async fn send_all<M: Message>(mut frames: FrameWriter, mut outbox: mpsc::Rec
                 parts => parts,
             };
             let digests: Vec<Digest> = parts.unwrap_or_default().iter().map(Part::digest).collect();
-            let envelope = postcard::to_stdvec(&(FORMAT, &message, &digests)).map_err(io::Error::other)?;
+            let envelope =
+                postcard::to_stdvec(&(FORMAT, &message, &digests)).map_err(io::Error::other)?;
             send_blob(&mut frames, &envelope).await?;
             if let Some(parts) = parts {
-                for part in parts.iter().filter(|part| !peer_has.contains(&part.digest())) {
+                for part in parts
+                    .iter()
+                    .filter(|part| !peer_has.contains(&part.digest()))
+                {
                     send_blob(&mut frames, part.bytes()).await?;
                 }
                 peer_has = digests.into_iter().collect();
@@ -97,7 +113,13 @@ pub async fn send_all<M: Message>(mut frames: FrameWriter, mut outbox: mpsc::Rec
 }
 
 async fn send_blob(frames: &mut FrameWriter, blob: &[u8]) -> io::Result<()> {
-    frames.feed(&u32::try_from(blob.len()).map_err(io::Error::other)?.to_le_bytes()).await?;
+    frames
+        .feed(
+            &u32::try_from(blob.len())
+                .map_err(io::Error::other)?
+                .to_le_bytes(),
+        )
+        .await?;
     for chunk in blob.chunks(FRAME_BYTES) {
         frames.feed(chunk).await?;
     }
@@ -131,9 +153,18 @@ impl Inbox {
     }
 
     /// The same, from a peer that has no reason to send larger messages than this.
-    pub fn within(mut frames: FrameReader, envelope_bytes_max: usize, parts_bytes_max: usize) -> Self {
+    pub fn within(
+        mut frames: FrameReader,
+        envelope_bytes_max: usize,
+        parts_bytes_max: usize,
+    ) -> Self {
         frames.limit(FRAME_BYTES);
-        Self { frames, last_parts: HashMap::new(), envelope_bytes_max, parts_bytes_max }
+        Self {
+            frames,
+            last_parts: HashMap::new(),
+            envelope_bytes_max,
+            parts_bytes_max,
+        }
     }
 
     /// The next message. It fails when the link closes, breaks or falls silent.
@@ -152,7 +183,10 @@ impl Inbox {
                 }
                 parts.push(part);
             }
-            self.last_parts = parts.iter().map(|part| (part.digest(), part.clone())).collect();
+            self.last_parts = parts
+                .iter()
+                .map(|part| (part.digest(), part.clone()))
+                .collect();
             message.set_parts(parts);
         }
         Ok(message)
@@ -172,15 +206,23 @@ impl Inbox {
         while blob.len() < length {
             blob.extend_from_slice(&self.frame().await?);
         }
-        if blob.len() == length { Ok(blob.freeze()) } else { Err(invalid("a blob is longer than announced")) }
+        if blob.len() == length {
+            Ok(blob.freeze())
+        } else {
+            Err(invalid("a blob is longer than announced"))
+        }
     }
 
     async fn frame(&mut self) -> io::Result<Bytes> {
-        timeout(SILENCE_MAX, self.frames.recv()).await??.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+        timeout(SILENCE_MAX, self.frames.recv())
+            .await??
+            .ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }
 }
 
 fn take(room: &mut usize, bytes: usize) -> io::Result<()> {
-    *room = room.checked_sub(bytes).ok_or_else(|| invalid("the peer sent a message that is too large"))?;
+    *room = room
+        .checked_sub(bytes)
+        .ok_or_else(|| invalid("the peer sent a message that is too large"))?;
     Ok(())
 }

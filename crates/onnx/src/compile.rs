@@ -9,7 +9,8 @@ use crate::proto::{self, Node, Tensor};
 use crate::step::{self, Binary, Row, Step};
 use crate::{Network, Refusal};
 
-/// Bounds both the file and, since a graph can use one weight many times, the numbers that reading it may make.
+/// Bounds both the file and, since a graph can use one weight many times, the numbers that reading
+/// it may make.
 const BYTES_MAX: usize = 16 << 20;
 const NUMBERS_MAX: usize = 2 * BYTES_MAX / size_of::<f32>();
 
@@ -37,17 +38,31 @@ impl Constant {
     fn read(tensor: &Tensor) -> Outcome<Value> {
         let values: Vec<f32> = match tensor.data_type {
             proto::FLOAT => {
-                let raw = tensor.raw.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes));
+                let raw = tensor
+                    .raw
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .map(|bytes| f32::from_le_bytes(*bytes));
                 raw.chain(tensor.floats.iter().copied()).collect()
             }
             proto::INT64 => {
-                let raw = tensor.raw.as_chunks().0.iter().map(|bytes| i64::from_le_bytes(*bytes));
-                raw.chain(tensor.integers.iter().copied()).map(|integer| integer as f32).collect()
+                let raw = tensor
+                    .raw
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .map(|bytes| i64::from_le_bytes(*bytes));
+                raw.chain(tensor.integers.iter().copied())
+                    .map(|integer| integer as f32)
+                    .collect()
             }
             _ => return refuse("weights must be 32-bit floats"),
         };
         let dims: Vec<usize> = tensor.dims.iter().map(|&dim| dim as usize).collect();
-        let count = dims.iter().try_fold(1, |count: usize, &dim| count.checked_mul(dim));
+        let count = dims
+            .iter()
+            .try_fold(1, |count: usize, &dim| count.checked_mul(dim));
         if values.is_empty() || count != Some(values.len()) {
             return refuse("a tensor's data does not fill its shape");
         }
@@ -66,8 +81,12 @@ impl Constant {
 
     fn transposed(&self) -> Outcome<Self> {
         let (rows, columns) = self.matrix()?;
-        let values = (0..columns).flat_map(|column| self.values[column..].iter().step_by(columns).copied());
-        Ok(Self { dims: vec![columns, rows], values: values.collect() })
+        let values =
+            (0..columns).flat_map(|column| self.values[column..].iter().step_by(columns).copied());
+        Ok(Self {
+            dims: vec![columns, rows],
+            values: values.collect(),
+        })
     }
 }
 
@@ -78,25 +97,48 @@ pub fn compile(bytes: &[u8], inputs: usize) -> Outcome<Network> {
     let Ok(proto::Model { graph: Some(graph) }) = proto::Model::decode(bytes) else {
         return refuse("this is not an ONNX model");
     };
-    let values: HashMap<_, _> =
-        graph.initializers.iter().map(|tensor| (tensor.name.as_str(), Constant::read(tensor))).collect();
-    let free: Vec<_> =
-        graph.inputs.iter().filter(|input| !values.contains_key(input.name.as_str())).collect();
+    let values: HashMap<_, _> = graph
+        .initializers
+        .iter()
+        .map(|tensor| (tensor.name.as_str(), Constant::read(tensor)))
+        .collect();
+    let free: Vec<_> = graph
+        .inputs
+        .iter()
+        .filter(|input| !values.contains_key(input.name.as_str()))
+        .collect();
     let ([input], [output]) = (&free[..], &graph.outputs[..]) else {
         return refuse("the model must have one input and one output");
     };
 
-    let network = Network { memory: vec![0.0; inputs], inputs, steps: Vec::new(), output: 0 };
-    let mut compiler = Compiler { values, network, numbers: 0 };
-    compiler.values.insert(&input.name, Ok(Value::Row(0..inputs)));
+    let network = Network {
+        memory: vec![0.0; inputs],
+        inputs,
+        steps: Vec::new(),
+        output: 0,
+    };
+    let mut compiler = Compiler {
+        values,
+        network,
+        numbers: 0,
+    };
+    compiler
+        .values
+        .insert(&input.name, Ok(Value::Row(0..inputs)));
     for node in &graph.nodes {
-        // A refusal counts only once the output needs it. Exporters add sums over shapes, which it never does.
+        // A refusal counts only once the output needs it. Exporters add sums over shapes, which it
+        // never does.
         let value = compiler.node(node);
         compiler.spend(1)?;
-        compiler.values.extend(node.outputs.first().map(|name| (name.as_str(), value)));
+        compiler
+            .values
+            .extend(node.outputs.first().map(|name| (name.as_str(), value)));
     }
     match compiler.named(&output.name)? {
-        Value::Row(row) if row.len() == 1 => Ok(Network { output: row.start, ..compiler.network }),
+        Value::Row(row) if row.len() == 1 => Ok(Network {
+            output: row.start,
+            ..compiler.network
+        }),
         _ => refuse("the output must be one number for each record"),
     }
 }
@@ -112,12 +154,21 @@ impl Compiler<'_> {
         let operator = node.operator.as_str();
         match operator {
             "Identity" | "Dropout" => self.operand(node, 0),
-            "Constant" => match node.attribute("value").and_then(|attribute| attribute.tensor.as_ref()) {
+            "Constant" => match node
+                .attribute("value")
+                .and_then(|attribute| attribute.tensor.as_ref())
+            {
                 Some(tensor) => Constant::read(tensor),
                 None => refuse("a Constant must hold a tensor"),
             },
-            "Transpose" if node.attribute("perm").is_none_or(|perm| perm.integers == [1, 0]) => {
-                Ok(Value::Constant(Rc::new(self.constant(node, 0)?.transposed()?)))
+            "Transpose"
+                if node
+                    .attribute("perm")
+                    .is_none_or(|perm| perm.integers == [1, 0]) =>
+            {
+                Ok(Value::Constant(Rc::new(
+                    self.constant(node, 0)?.transposed()?,
+                )))
             }
             _ => self.computed(node).map(Value::Row),
         }
@@ -127,7 +178,9 @@ impl Compiler<'_> {
         let operator = node.operator.as_str();
         let x = self.row(node, 0)?;
         let along_row = |default| matches!(node.integer("axis", default), -1 | 1);
-        let exact = node.attribute("approximate").is_none_or(|how| how.text == b"none");
+        let exact = node
+            .attribute("approximate")
+            .is_none_or(|how| how.text == b"none");
         if let Some((function, alpha)) = step::unary(operator).filter(|_| exact) {
             return self.push(x.len(), Step::Map(x, function, node.float("alpha", alpha)));
         }
@@ -137,8 +190,11 @@ impl Compiler<'_> {
         match operator {
             "MatMul" => self.dense(x, node, false),
             "Gemm"
-                if (node.float("alpha", 1.0), node.float("beta", 1.0), node.integer("transA", 0))
-                    == (1.0, 1.0, 0) =>
+                if (
+                    node.float("alpha", 1.0),
+                    node.float("beta", 1.0),
+                    node.integer("transA", 0),
+                ) == (1.0, 1.0, 0) =>
             {
                 let product = self.dense(x, node, node.integer("transB", 0) != 0)?;
                 self.zip_if_given(product, node, 2, |x, bias| x + bias)
@@ -148,7 +204,8 @@ impl Compiler<'_> {
                 self.zip_if_given(raised, node, 2, |x, most| if x > most { most } else { x })
             }
             "LayerNormalization" if along_row(-1) => {
-                let standard = self.push(x.len(), Step::Standardise(x, node.float("epsilon", 1e-5)))?;
+                let standard =
+                    self.push(x.len(), Step::Standardise(x, node.float("epsilon", 1e-5)))?;
                 self.scale_and_shift(standard, node)
             }
             "BatchNormalization" if node.integer("training_mode", 0) == 0 => {
@@ -165,28 +222,41 @@ impl Compiler<'_> {
             }
             "Softmax" if along_row(-1) => self.push(x.len(), Step::Softmax(x)),
             "Concat" if along_row(0) => {
-                let rows: Vec<Row> =
-                    (0..node.inputs.len()).map(|index| self.row(node, index)).collect::<Outcome<_>>()?;
+                let rows: Vec<Row> = (0..node.inputs.len())
+                    .map(|index| self.row(node, index))
+                    .collect::<Outcome<_>>()?;
                 self.push(rows.iter().map(Row::len).sum(), Step::Concatenate(rows))
             }
             "Gather" if along_row(0) => {
                 let columns = self.constant(node, 1)?;
-                let rows: Vec<Row> =
-                    columns.values.iter().map(|&column| pick(&x, column)).collect::<Outcome<_>>()?;
+                let rows: Vec<Row> = columns
+                    .values
+                    .iter()
+                    .map(|&column| pick(&x, column))
+                    .collect::<Outcome<_>>()?;
                 self.push(rows.len(), Step::Concatenate(rows))
             }
             "Flatten" if node.integer("axis", 1) == 1 => Ok(x),
             "Flatten" | "Reshape" | "Squeeze" | "Unsqueeze" if x.len() == 1 => Ok(x),
-            _ => refuse(format!("the operator {operator:.40} is not supported, or not as it is used here")),
+            _ => refuse(format!(
+                "the operator {operator:.40} is not supported, or not as it is used here"
+            )),
         }
     }
 
     fn dense(&mut self, x: Row, node: &Node, by_output: bool) -> Outcome<Row> {
         let given = self.constant(node, 1)?;
-        let weights = if by_output { given } else { Rc::new(given.transposed()?) };
+        let weights = if by_output {
+            given
+        } else {
+            Rc::new(given.transposed()?)
+        };
         let (outputs, inputs) = weights.matrix()?;
         if inputs != x.len() {
-            return refuse(format!("a layer takes {inputs} numbers but is given {}", x.len()));
+            return refuse(format!(
+                "a layer takes {inputs} numbers but is given {}",
+                x.len()
+            ));
         }
         self.push(outputs, Step::Dense(x, weights.values.clone()))
     }
@@ -196,8 +266,18 @@ impl Compiler<'_> {
         self.zip_if_given(scaled, node, 2, |x, shift| x + shift)
     }
 
-    fn zip_if_given(&mut self, x: Row, node: &Node, operand: usize, function: Binary) -> Outcome<Row> {
-        if node.has(operand) { self.zip(x, node, operand, function) } else { Ok(x) }
+    fn zip_if_given(
+        &mut self,
+        x: Row,
+        node: &Node,
+        operand: usize,
+        function: Binary,
+    ) -> Outcome<Row> {
+        if node.has(operand) {
+            self.zip(x, node, operand, function)
+        } else {
+            Ok(x)
+        }
     }
 
     fn zip(&mut self, x: Row, node: &Node, operand: usize, function: Binary) -> Outcome<Row> {
@@ -207,7 +287,9 @@ impl Compiler<'_> {
 
     fn zip_rows(&mut self, left: Row, right: Row, function: Binary) -> Outcome<Row> {
         match (left.len(), right.len()) {
-            (a, b) if a == b || a == 1 || b == 1 => self.push(a.max(b), Step::Zip(left, right, function)),
+            (a, b) if a == b || a == 1 || b == 1 => {
+                self.push(a.max(b), Step::Zip(left, right, function))
+            }
             (a, b) => refuse(format!("rows of {a} and {b} numbers cannot be combined")),
         }
     }
@@ -227,11 +309,18 @@ impl Compiler<'_> {
 
     fn spend(&mut self, numbers: usize) -> Outcome<()> {
         self.numbers = self.numbers.saturating_add(numbers);
-        if self.numbers > NUMBERS_MAX { refuse("the model is too large to serve") } else { Ok(()) }
+        if self.numbers > NUMBERS_MAX {
+            refuse("the model is too large to serve")
+        } else {
+            Ok(())
+        }
     }
 
     fn named(&self, name: &str) -> Outcome<Value> {
-        self.values.get(name).cloned().unwrap_or_else(|| refuse("a value is used before it is made"))
+        self.values
+            .get(name)
+            .cloned()
+            .unwrap_or_else(|| refuse("a value is used before it is made"))
     }
 
     fn operand(&self, node: &Node, index: usize) -> Outcome<Value> {
@@ -241,20 +330,26 @@ impl Compiler<'_> {
     fn constant(&mut self, node: &Node, index: usize) -> Outcome<Rc<Constant>> {
         match self.operand(node, index)? {
             Value::Constant(constant) => self.spend(constant.values.len()).map(|()| constant),
-            Value::Row(_) => refuse(format!("{:.40} is supported only on weights", node.operator)),
+            Value::Row(_) => refuse(format!(
+                "{:.40} is supported only on weights",
+                node.operator
+            )),
         }
     }
 
     fn row(&mut self, node: &Node, index: usize) -> Outcome<Row> {
         match self.operand(node, index)? {
             Value::Row(row) => self.spend(row.len()).map(|()| row),
-            Value::Constant(constant) if constant.dims.iter().rev().skip(1).all(|&dim| dim == 1) => {
+            Value::Constant(constant)
+                if constant.dims.iter().rev().skip(1).all(|&dim| dim == 1) =>
+            {
                 self.spend(constant.values.len())?;
                 Ok(self.store(constant.values.iter().copied()))
             }
-            Value::Constant(_) => {
-                refuse(format!("{:.40} is supported only on rows, not matrices", node.operator))
-            }
+            Value::Constant(_) => refuse(format!(
+                "{:.40} is supported only on rows, not matrices",
+                node.operator
+            )),
         }
     }
 }

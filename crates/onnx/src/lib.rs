@@ -1,8 +1,9 @@
-//! Runs small feed-forward ONNX networks, one record at a time, with the same bits on any processor.
+//! Runs small feed-forward ONNX networks, one record at a time, with the same bits on any
+//! processor.
 //!
-//! A network comes from another hospital, so it is outside input: reading one never panics, and its cost to run
-//! is bounded. Every value that depends on the record is a row of numbers. An operator that is not known, or a use
-//! of one that would make anything but a row, is refused by name.
+//! A network comes from another hospital, so it is outside input: reading one never panics, and its
+//! cost to run is bounded. Every value that depends on the record is a row of numbers. An operator
+//! that is not known, or a use of one that would make anything but a row, is refused by name.
 
 mod compile;
 mod proto;
@@ -34,9 +35,14 @@ impl Network {
         compile::compile(bytes, inputs)
     }
 
-    /// The output for one record, which must be as wide as the input. `scratch` saves an allocation for each run.
+    /// The output for one record, which must be as wide as the input. `scratch` saves an allocation
+    /// for each run.
     pub fn run(&self, record: &[f32], scratch: &mut Vec<f32>) -> f32 {
-        assert_eq!(record.len(), self.inputs, "the record must be as wide as the network's input");
+        assert_eq!(
+            record.len(),
+            self.inputs,
+            "the record must be as wide as the network's input"
+        );
         scratch.clear();
         scratch.extend_from_slice(record);
         scratch.extend_from_slice(&self.memory[self.inputs..]);

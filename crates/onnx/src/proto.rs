@@ -76,19 +76,25 @@ pub struct Tensor {
 
 impl Node {
     pub fn attribute(&self, name: &str) -> Option<&Attribute> {
-        self.attributes.iter().find(|attribute| attribute.name == name)
+        self.attributes
+            .iter()
+            .find(|attribute| attribute.name == name)
     }
 
     pub fn float(&self, name: &str, default: f32) -> f32 {
-        self.attribute(name).map_or(default, |attribute| attribute.float)
+        self.attribute(name)
+            .map_or(default, |attribute| attribute.float)
     }
 
     pub fn integer(&self, name: &str, default: i64) -> i64 {
-        self.attribute(name).map_or(default, |attribute| attribute.integer)
+        self.attribute(name)
+            .map_or(default, |attribute| attribute.integer)
     }
 
     /// Whether an optional operand is given.
     pub fn has(&self, operand: usize) -> bool {
-        self.inputs.get(operand).is_some_and(|name| !name.is_empty())
+        self.inputs
+            .get(operand)
+            .is_some_and(|name| !name.is_empty())
     }
 }

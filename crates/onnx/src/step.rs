@@ -27,7 +27,10 @@ pub type Binary = fn(f32, f32) -> f32;
 pub fn unary(operator: &str) -> Option<(Unary, f32)> {
     Some(match operator {
         "Abs" => (|x, _| x.abs(), 0.0),
-        "Elu" => (|x, alpha| if x < 0.0 { alpha * libm::expm1f(x) } else { x }, 1.0),
+        "Elu" => (
+            |x, alpha| if x < 0.0 { alpha * libm::expm1f(x) } else { x },
+            1.0,
+        ),
         "Erf" => (|x, _| libm::erff(x), 0.0),
         "Exp" => (|x, _| libm::expf(x), 0.0),
         "Gelu" => (|x, _| 0.5 * x * (1.0 + libm::erff(x * FRAC_1_SQRT_2)), 0.0),
@@ -35,7 +38,10 @@ pub fn unary(operator: &str) -> Option<(Unary, f32)> {
         "Neg" => (|x, _| -x, 0.0),
         "Relu" => (|x, _| larger(x, 0.0), 0.0),
         "Sigmoid" => (|x, _| 1.0 / (1.0 + libm::expf(-x)), 0.0),
-        "Softplus" => (|x, _| larger(x, 0.0) + libm::log1pf(libm::expf(-x.abs())), 0.0),
+        "Softplus" => (
+            |x, _| larger(x, 0.0) + libm::log1pf(libm::expf(-x.abs())),
+            0.0,
+        ),
         "Sqrt" => (|x, _| x.sqrt(), 0.0),
         "Tanh" => (|x, _| libm::tanhf(x), 0.0),
         _ => return None,
@@ -65,20 +71,36 @@ impl Step {
         let at = |row: &Row| &memory[row.clone()];
         match self {
             Self::Dense(row, weights) => {
-                fill(result, weights.chunks_exact(row.len()).map(|weights| dot(weights, at(row))));
+                fill(
+                    result,
+                    weights
+                        .chunks_exact(row.len())
+                        .map(|weights| dot(weights, at(row))),
+                );
             }
-            Self::Map(row, function, alpha) => fill(result, at(row).iter().map(|&x| function(x, *alpha))),
+            Self::Map(row, function, alpha) => {
+                fill(result, at(row).iter().map(|&x| function(x, *alpha)))
+            }
             Self::Zip(left, right, function) => {
                 fill(
                     result,
-                    at(left).iter().cycle().zip(at(right).iter().cycle()).map(|(&a, &b)| function(a, b)),
+                    at(left)
+                        .iter()
+                        .cycle()
+                        .zip(at(right).iter().cycle())
+                        .map(|(&a, &b)| function(a, b)),
                 );
             }
             Self::Standardise(row, epsilon) => {
                 let mean = at(row).iter().sum::<f32>() / row.len() as f32;
                 let variance =
                     at(row).iter().map(|x| (x - mean) * (x - mean)).sum::<f32>() / row.len() as f32;
-                fill(result, at(row).iter().map(|x| (x - mean) / (variance + epsilon).sqrt()));
+                fill(
+                    result,
+                    at(row)
+                        .iter()
+                        .map(|x| (x - mean) / (variance + epsilon).sqrt()),
+                );
             }
             Self::Softmax(row) => {
                 let top = at(row).iter().copied().fold(f32::MIN, larger);
@@ -92,16 +114,24 @@ impl Step {
 }
 
 fn fill(result: &mut [f32], values: impl Iterator<Item = f32>) {
-    result.iter_mut().zip(values).for_each(|(slot, value)| *slot = value);
+    result
+        .iter_mut()
+        .zip(values)
+        .for_each(|(slot, value)| *slot = value);
 }
 
 /// Keeps sixteen running sums, which the compiler can vectorise without changing their order.
 fn dot(weights: &[f32], row: &[f32]) -> f32 {
-    let ((weights, last_weights), (row, last_row)) = (weights.as_chunks::<16>(), row.as_chunks::<16>());
+    let ((weights, last_weights), (row, last_row)) =
+        (weights.as_chunks::<16>(), row.as_chunks::<16>());
     let mut sums = [0.0; 16];
     for (weights, row) in weights.iter().zip(row) {
         sums = std::array::from_fn(|lane| sums[lane] + weights[lane] * row[lane]);
     }
-    let last: f32 = last_weights.iter().zip(last_row).map(|(weight, x)| weight * x).sum();
+    let last: f32 = last_weights
+        .iter()
+        .zip(last_row)
+        .map(|(weight, x)| weight * x)
+        .sum();
     sums.iter().sum::<f32>() + last
 }

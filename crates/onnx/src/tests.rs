@@ -6,7 +6,8 @@ use prost::Message;
 use crate::Network;
 use crate::proto::{FLOAT, Graph, Model, Named, Node, Tensor};
 
-/// A model from `x` to `y`, with nodes written like "y Add x b", and the constants `w` (2 x 2), `v` (2 x 1) and `b`.
+/// A model from `x` to `y`, with nodes written like "y Add x b", and the constants `w` (2 x 2), `v`
+/// (2 x 1) and `b`.
 fn model(nodes: &[&str], bias: f32) -> Vec<u8> {
     let node = |text: &&str| {
         let words: Vec<String> = text.split(' ').map(Into::into).collect();
@@ -48,15 +49,28 @@ fn runs_two_layers() {
 #[test]
 fn says_why_it_refuses() {
     let check = |nodes: &[&str], bias, inputs, expected| {
-        let refusal = Network::read(&model(nodes, bias), inputs).err().unwrap().to_string();
+        let refusal = Network::read(&model(nodes, bias), inputs)
+            .err()
+            .unwrap()
+            .to_string();
         assert!(refusal.contains(expected), "{refusal}");
     };
-    check(&["h LSTM x", "y MatMul h v"], 1.0, 2, "LSTM is not supported");
+    check(
+        &["h LSTM x", "y MatMul h v"],
+        1.0,
+        2,
+        "LSTM is not supported",
+    );
     check(&LAYERS, f32::NAN, 2, "not finite");
     check(&LAYERS, 1.0, 3, "takes 2 numbers but is given 3");
     check(&["y Relu x"], 1.0, 2, "one number for each record");
     check(&["y Add x v"], 1.0, 2, "not matrices");
-    check(&["h Reshape x b", "y MatMul h v"], 1.0, 2, "Reshape is not supported");
+    check(
+        &["h Reshape x b", "y MatMul h v"],
+        1.0,
+        2,
+        "Reshape is not supported",
+    );
     check(&vec!["y Relu x"; 10_000], 1.0, 1_000, "too large");
 }
 

@@ -1,4 +1,5 @@
-//! Our scores against those of onnxruntime and of PyTorch itself. Needs the environment that scripts/test makes.
+//! Our scores against those of onnxruntime and of PyTorch itself. Needs the environment that
+//! scripts/test makes.
 
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -27,12 +28,23 @@ fn scores_agree_with_onnxruntime_and_pytorch() {
         .expect("scripts/test makes target/venv");
     let cases: Vec<Case> = serde_json::from_slice(&output.stdout).unwrap();
     assert!(!cases.is_empty());
-    for Case { name, onnx, records, onnxruntime, pytorch } in cases {
-        let network = Network::read(&onnx, records[0].len()).unwrap_or_else(|why| panic!("{name}: {why}"));
+    for Case {
+        name,
+        onnx,
+        records,
+        onnxruntime,
+        pytorch,
+    } in cases
+    {
+        let network =
+            Network::read(&onnx, records[0].len()).unwrap_or_else(|why| panic!("{name}: {why}"));
         for (index, record) in records.iter().enumerate() {
             let ours = network.run(record, &mut Vec::new());
             for theirs in [onnxruntime[index], pytorch[index]] {
-                assert!((ours - theirs).abs() < 2e-6, "{name}: {ours} against {theirs}");
+                assert!(
+                    (ours - theirs).abs() < 2e-6,
+                    "{name}: {ours} against {theirs}"
+                );
             }
         }
     }

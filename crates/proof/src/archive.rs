@@ -35,7 +35,11 @@ pub(crate) struct Stub {
 
 impl Stub {
     pub fn new(state: &State, log_index: LogIndex) -> Self {
-        Self { log_index, rosters: state.rosters_root_at(log_index), epoch: state.epoch_at(log_index) }
+        Self {
+            log_index,
+            rosters: state.rosters_root_at(log_index),
+            epoch: state.epoch_at(log_index),
+        }
     }
 }
 
@@ -48,20 +52,45 @@ pub(crate) struct Opened {
 }
 
 impl Opened {
-    fn new(entry: Entry, Stub { log_index, rosters, epoch }: Stub) -> Self {
+    fn new(
+        entry: Entry,
+        Stub {
+            log_index,
+            rosters,
+            epoch,
+        }: Stub,
+    ) -> Self {
         let facts = entry.facts();
         let tree: Tree = facts.iter().map(Fact::leaf).collect();
         let attestations = entry.events.into_iter().filter_map(|event| {
-            let Event::Attest { site, attestation } = event else { return None };
+            let Event::Attest { site, attestation } = event else {
+                return None;
+            };
             let tree = Attestation::tree(&attestation.purges);
             Some((site, attestation, tree))
         });
-        let header = Header { log_index, time_ms: entry.time_ms, facts: tree.root(), rosters, epoch };
-        Self { header, facts, tree, attestations: attestations.collect() }
+        let header = Header {
+            log_index,
+            time_ms: entry.time_ms,
+            facts: tree.root(),
+            rosters,
+            epoch,
+        };
+        Self {
+            header,
+            facts,
+            tree,
+            attestations: attestations.collect(),
+        }
     }
 
     fn patients(&self) -> usize {
-        self.facts.len() + self.attestations.iter().map(|(_, _, tree)| tree.len() as usize).sum::<usize>()
+        self.facts.len()
+            + self
+                .attestations
+                .iter()
+                .map(|(_, _, tree)| tree.len() as usize)
+                .sum::<usize>()
     }
 }
 
@@ -74,7 +103,10 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub fn new(source: Source) -> Self {
-        Self { source, opened: VecDeque::new() }
+        Self {
+            source,
+            opened: VecDeque::new(),
+        }
     }
 
     pub fn read(&self, log_index: LogIndex) -> Result<Entry, Unprovable> {
@@ -82,7 +114,10 @@ impl Archive {
     }
 
     pub fn open(&mut self, stub: Stub) -> Result<Arc<Opened>, Unprovable> {
-        let known = self.opened.iter().rposition(|opened| opened.header.log_index == stub.log_index);
+        let known = self
+            .opened
+            .iter()
+            .rposition(|opened| opened.header.log_index == stub.log_index);
         if let Some(opened) = known.and_then(|index| self.opened.remove(index)) {
             self.opened.push_back(Arc::clone(&opened));
             return Ok(opened);
@@ -90,7 +125,12 @@ impl Archive {
         let opened = Arc::new(Opened::new(self.read(stub.log_index)?, stub));
         self.opened.push_back(Arc::clone(&opened));
         while self.opened.len() > OPENED_ENTRIES_MAX
-            || self.opened.iter().map(|opened| opened.patients()).sum::<usize>() > OPENED_PATIENTS_MAX
+            || self
+                .opened
+                .iter()
+                .map(|opened| opened.patients())
+                .sum::<usize>()
+                > OPENED_PATIENTS_MAX
         {
             self.opened.pop_front();
         }

@@ -41,7 +41,13 @@ impl<T: Content> Signed<T> {
     /// Signs `content` as it is.
     pub fn new(content: T, origin: &str, issuer: SiteId, key: &impl Signer<Signature>) -> Self {
         let signature = key.sign(&Self::statement(origin, issuer, &content));
-        Self { format: T::FORMAT.into(), origin: origin.into(), issuer, content, signature }
+        Self {
+            format: T::FORMAT.into(),
+            origin: origin.into(),
+            issuer,
+            content,
+            signature,
+        }
     }
 
     /// The file.
@@ -55,20 +61,33 @@ impl<T: Content> Signed<T> {
         let format = format_of(json)?;
         require(format == T::FORMAT, Invalid::Format(format))?;
         let document: Self = serde_json::from_slice(json).map_err(malformed)?;
-        // Signatures cover the parsed value. Whatever parsing dropped or filled in, at any depth, shows here.
+        // Signatures cover the parsed value. Whatever parsing dropped or filled in, at any depth,
+        // shows here.
         let given: Value = serde_json::from_slice(json).map_err(malformed)?;
-        require(serde_json::to_value(&document).map_err(malformed)? == given, Invalid::Uncovered)?;
+        require(
+            serde_json::to_value(&document).map_err(malformed)? == given,
+            Invalid::Uncovered,
+        )?;
         Ok(document)
     }
 
     /// Checks every signature and proof, and says what they show.
     pub fn verify(&self, trust: &Trust) -> Result<Explanation, Invalid> {
-        let Self { origin, issuer, content, signature, .. } = self;
+        let Self {
+            origin,
+            issuer,
+            content,
+            signature,
+            ..
+        } = self;
         require(*origin == trust.origin, Invalid::Origin(origin.clone()))?;
         let trust = &with_newcomers(trust, content.admissions())?;
-        let signed =
-            key(trust, *issuer)?.verify_strict(&Self::statement(origin, *issuer, content), signature);
-        require(signed.is_ok(), Invalid::Signature(*issuer, "the whole document"))?;
+        let signed = key(trust, *issuer)?
+            .verify_strict(&Self::statement(origin, *issuer, content), signature);
+        require(
+            signed.is_ok(),
+            Invalid::Signature(*issuer, "the whole document"),
+        )?;
         content.check(*issuer, trust)
     }
 
@@ -91,7 +110,9 @@ fn with_newcomers(founders: &Trust, admissions: &[Admission]) -> Result<Trust, I
     let mut trust = founders.clone();
     for admission in admissions {
         let newcomer = admission.vouched_key(key(&trust, admission.inviter)?, &trust.origin);
-        trust.sites.push(newcomer.ok_or(Invalid::Signature(admission.inviter, "an invitation"))?);
+        trust
+            .sites
+            .push(newcomer.ok_or(Invalid::Signature(admission.inviter, "an invitation"))?);
     }
     Ok(trust)
 }
@@ -102,9 +123,14 @@ fn format_of(json: &[u8]) -> Result<String, Invalid> {
         format: String,
     }
     let labelled = serde_json::from_slice::<Labelled>(json);
-    labelled.map(|labelled| labelled.format).map_err(|problem| Invalid::Malformed(problem.to_string()))
+    labelled
+        .map(|labelled| labelled.format)
+        .map_err(|problem| Invalid::Malformed(problem.to_string()))
 }
 
 pub(crate) fn key(trust: &Trust, site: SiteId) -> Result<&VerifyingKey, Invalid> {
-    usize::from(site.0).checked_sub(1).and_then(|index| trust.sites.get(index)).ok_or(Invalid::Stranger(site))
+    usize::from(site.0)
+        .checked_sub(1)
+        .and_then(|index| trust.sites.get(index))
+        .ok_or(Invalid::Stranger(site))
 }

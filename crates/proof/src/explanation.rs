@@ -24,7 +24,10 @@ pub struct Explanation {
 
 impl Explanation {
     pub(crate) fn sections(&self) -> [(&str, &[String]); 2] {
-        [("Checked", &self.checked), ("Taken on trust", &self.trusted)]
+        [
+            ("Checked", &self.checked),
+            ("Taken on trust", &self.trusted),
+        ]
     }
 }
 
@@ -33,7 +36,9 @@ impl fmt::Display for Explanation {
         f.write_str(&self.verdict)?;
         for (heading, points) in self.sections() {
             write!(f, "\n\n{heading}:")?;
-            points.iter().try_for_each(|point| write!(f, "\n  - {point}"))?;
+            points
+                .iter()
+                .try_for_each(|point| write!(f, "\n  - {point}"))?;
         }
         Ok(())
     }
@@ -51,6 +56,7 @@ pub(crate) fn names(sites: impl IntoIterator<Item = SiteId>) -> Vec<String> {
 /// RFC 3339, as the HTTP interface writes times.
 pub(crate) fn timestamp(time_ms: u64) -> String {
     const END_OF_9999_MS: u64 = 253_402_300_799_999;
-    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms.min(END_OF_9999_MS));
+    let time =
+        std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms.min(END_OF_9999_MS));
     humantime::format_rfc3339_millis(time).to_string()
 }

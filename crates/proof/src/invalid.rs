@@ -22,11 +22,15 @@ pub enum Invalid {
     UnsignedHead,
     #[error("the ledger does not have {0} at log index {1}")]
     NotInLedger(&'static str, LogIndex),
-    #[error("{0} signed a history that this one does not extend: the ledger was forked or rewritten")]
+    #[error(
+        "{0} signed a history that this one does not extend: the ledger was forked or rewritten"
+    )]
     Fork(SiteId),
     #[error("the rosters shown are not those in the ledger")]
     Rosters,
-    #[error("the proof from {0}'s roster shows neither that it held the patient nor that it did not")]
+    #[error(
+        "the proof from {0}'s roster shows neither that it held the patient nor that it did not"
+    )]
     RosterProof(SiteId),
     #[error("{0} held the patient, and its attestation is missing")]
     Unattested(SiteId),

@@ -1,7 +1,8 @@
 //! Erasure certificates and audit reports, and how to check them offline.
 //!
-//! The leading hub gathers [`Evidence`] from the ledger with a [`Prover`]. The site that was asked checks
-//! it and signs it as a [`Certificate`]. Anyone with `trust.json` can then [`verify`] the file.
+//! The leading hub gathers [`Evidence`] from the ledger with a [`Prover`]. The site that was asked
+//! checks it and signs it as a [`Certificate`]. Anyone with `trust.json` can then [`verify`] the
+//! file.
 
 mod archive;
 pub mod audit;

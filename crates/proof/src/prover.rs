@@ -1,7 +1,7 @@
 //! The leading hub's side of every proof, in two steps so that erasures never wait for one.
 //!
-//! An [`ProofTask`] takes what it needs from the hub's state. The [`Prover`] does the reading, hashing and
-//! signing, on any thread, from the archive and a [`RosterSnapshot`].
+//! An [`ProofTask`] takes what it needs from the hub's state. The [`Prover`] does the reading,
+//! hashing and signing, on any thread, from the archive and a [`RosterSnapshot`].
 
 use ed25519_dalek::SigningKey;
 use tamsin_protocol::hub::RosterSnapshot;
@@ -28,13 +28,20 @@ enum Task {
 }
 
 impl ProofTask {
-    /// The order, and the log index that its snapshot must reach; or the answer that there can be no such proof.
+    /// The order, and the log index that its snapshot must reach; or the answer that there can be
+    /// no such proof.
     pub fn new(state: &State, asker: SiteId, wanted: Wanted) -> Result<(Self, LogIndex), Answer> {
         let (task, log_index) = match wanted {
             Wanted::Certificate(pseudonym) => {
-                let completed = state.erasures().get(pseudonym).ok_or(Answer::NotFound)?.completed;
+                let completed = state
+                    .erasures()
+                    .get(pseudonym)
+                    .ok_or(Answer::NotFound)?
+                    .completed;
                 (
-                    Task::Certificate(ErasureEntries::new(state, pseudonym).ok_or(Answer::NotComplete)?),
+                    Task::Certificate(
+                        ErasureEntries::new(state, pseudonym).ok_or(Answer::NotComplete)?,
+                    ),
                     completed,
                 )
             }
@@ -46,11 +53,21 @@ impl ProofTask {
             }
             Wanted::Head { .. } | Wanted::Entry(_) => return Err(Answer::NotFound),
             Wanted::Keys => (Task::Keys, state.last_index()),
-            Wanted::Extract { nonce } => {
-                (Task::Extract(Box::new(Draft::new(state, asker, nonce).ok_or(Answer::NotFound)?)), 0)
-            }
+            Wanted::Extract { nonce } => (
+                Task::Extract(Box::new(
+                    Draft::new(state, asker, nonce).ok_or(Answer::NotFound)?,
+                )),
+                0,
+            ),
         };
-        Ok((Self { origin: state.origin().into(), asker, task }, log_index))
+        Ok((
+            Self {
+                origin: state.origin().into(),
+                asker,
+                task,
+            },
+            log_index,
+        ))
     }
 }
 
@@ -63,23 +80,38 @@ pub struct Prover {
 impl Prover {
     /// The prover of the hub that has this ledger and key.
     pub fn new(source: Source, key: SigningKey) -> Self {
-        Self { archive: Archive::new(source), key }
+        Self {
+            archive: Archive::new(source),
+            key,
+        }
     }
 
-    /// The bytes of an [`Answer::Proof`], which [`decode`](crate::decode) reads as [`Wanted`] describes.
+    /// The bytes of an [`Answer::Proof`], which [`decode`](crate::decode) reads as [`Wanted`]
+    /// describes.
     pub fn fulfil(
         &mut self,
-        ProofTask { origin, asker, task }: ProofTask,
+        ProofTask {
+            origin,
+            asker,
+            task,
+        }: ProofTask,
         roster_snapshot: &RosterSnapshot,
     ) -> Result<Vec<u8>, Unprovable> {
-        let note = || notes::cosigned_head(roster_snapshot, &origin, self.key.verifying_key(), asker);
+        let note =
+            || notes::cosigned_head(roster_snapshot, &origin, self.key.verifying_key(), asker);
         Ok(match task {
-            Task::Certificate(entries) => encode(&entries.evidence(&mut self.archive, roster_snapshot)?),
-            Task::Head { since: None } => encode(&note()),
-            Task::Head { since: Some(size) } => encode(&notes::extension(roster_snapshot, size, &note())),
-            Task::Entry(stub) => {
-                encode(&notes::entry(roster_snapshot, self.archive.open(stub)?.header, &note()))
+            Task::Certificate(entries) => {
+                encode(&entries.evidence(&mut self.archive, roster_snapshot)?)
             }
+            Task::Head { since: None } => encode(&note()),
+            Task::Head { since: Some(size) } => {
+                encode(&notes::extension(roster_snapshot, size, &note()))
+            }
+            Task::Entry(stub) => encode(&notes::entry(
+                roster_snapshot,
+                self.archive.open(stub)?.header,
+                &note(),
+            )),
             Task::Keys => encode(&notes::site_keys(roster_snapshot, &origin)),
             Task::Extract(draft) => encode(&draft.sign(&mut self.archive, &origin, &self.key)?),
         })

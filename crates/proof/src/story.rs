@@ -5,9 +5,9 @@ use serde_json::Value;
 use tamsin_founding::Trust;
 use tamsin_protocol::hub::{RosterSnapshot, SiteRoster};
 use tamsin_protocol::{
-    Attestation, Attested, Commitment, Departure, Digest, Entry, ErasureRequest, Event, Genesis, Layout,
-    Manifest, ModelSpec, Pseudonym, Publication, Retirement, RosterSignature, ShardHead, SignedHead, Signer,
-    SiteId, SlotChange, State, TrainingPlan, Wanted, Work,
+    Attestation, Attested, Commitment, Departure, Digest, Entry, ErasureRequest, Event, Genesis,
+    Layout, Manifest, ModelSpec, Pseudonym, Publication, Retirement, RosterSignature, ShardHead,
+    SignedHead, Signer, SiteId, SlotChange, State, TrainingPlan, Wanted, Work,
 };
 
 use crate::{Certificate, Content, Evidence, Explanation, Invalid, ProofTask, Prover, Signed};
@@ -17,7 +17,10 @@ pub const SITES: [SiteId; 4] = [SiteId(1), SiteId(2), SiteId(3), SiteId(4)];
 pub const ISSUER: SiteId = SiteId(1);
 /// Not a site: stands for the hub where a key is wanted.
 pub const HUB: SiteId = SiteId(0);
-const LAYOUT: Layout = Layout { shards: 2, slices: 3 };
+const LAYOUT: Layout = Layout {
+    shards: 2,
+    slices: 3,
+};
 
 pub fn key(of: SiteId) -> SigningKey {
     SigningKey::from_bytes(&[of.0 as u8; 32])
@@ -52,7 +55,10 @@ pub fn issue<T: Content>(content: T) -> Signed<T> {
 
 /// The verdict on evidence that the issuing site signs without looking.
 pub fn judge(evidence: Evidence) -> Result<Explanation, Invalid> {
-    crate::verify(&serde_json::to_vec(&issue(Certificate::from(evidence))).unwrap(), &trust())
+    crate::verify(
+        &serde_json::to_vec(&issue(Certificate::from(evidence))).unwrap(),
+        &trust(),
+    )
 }
 
 #[derive(Clone)]
@@ -63,18 +69,40 @@ pub struct Story {
 
 impl Story {
     pub fn new() -> Self {
-        let spec =
-            ModelSpec { learner: "mlp".into(), seed: 1, features: String::new(), settings: String::new() };
-        let plan = TrainingPlan { spec, layout: LAYOUT };
-        let genesis = Genesis { origin: ORIGIN.into(), sites: trust().sites, plan, lease_ms: 5_000 };
-        let mut story = Self { state: State::new(&genesis), entries: Vec::new() };
-        story.write([Event::Genesis(genesis)].into_iter().chain(SITES.map(|site| Event::Vouch { site })));
+        let spec = ModelSpec {
+            learner: "mlp".into(),
+            seed: 1,
+            features: String::new(),
+            settings: String::new(),
+        };
+        let plan = TrainingPlan {
+            spec,
+            layout: LAYOUT,
+        };
+        let genesis = Genesis {
+            origin: ORIGIN.into(),
+            sites: trust().sites,
+            plan,
+            lease_ms: 5_000,
+        };
+        let mut story = Self {
+            state: State::new(&genesis),
+            entries: Vec::new(),
+        };
+        story.write(
+            [Event::Genesis(genesis)]
+                .into_iter()
+                .chain(SITES.map(|site| Event::Vouch { site })),
+        );
         story
     }
 
     pub fn write(&mut self, events: impl IntoIterator<Item = Event>) {
         let time_ms = 1_800_000_000_000 + 1_000 * self.state.last_index();
-        let entry = Entry { time_ms, events: events.into_iter().collect() };
+        let entry = Entry {
+            time_ms,
+            events: events.into_iter().collect(),
+        };
         self.state.apply(&entry);
         self.entries.push(entry);
     }
@@ -92,24 +120,52 @@ impl Story {
 
     pub fn request(&mut self, patients: impl IntoIterator<Item = u32>) {
         let accepted_ms = self.entries.last().unwrap().time_ms + 1_000;
-        let requests =
-            patients.into_iter().map(|number| ErasureRequest { pseudonym: patient(number), accepted_ms });
-        self.write([Event::Erase { site: SiteId(2), requests: requests.collect(), restored: false }]);
+        let requests = patients.into_iter().map(|number| ErasureRequest {
+            pseudonym: patient(number),
+            accepted_ms,
+        });
+        self.write([Event::Erase {
+            site: SiteId(2),
+            requests: requests.collect(),
+            restored: false,
+        }]);
     }
 
     /// Publishes a version in which `site` is clean of all its pending erasures.
     pub fn publish_clean(&mut self, site: SiteId) {
         let name = digest(self.state.last_index());
-        let shards = vec![ShardHead { slices: LAYOUT.slices, checkpoint: name }; 2];
-        let manifest = Manifest { spec: digest(0), shards, rows_serving: 9, rows_held: 9 };
+        let shards = vec![
+            ShardHead {
+                slices: LAYOUT.slices,
+                checkpoint: name
+            };
+            2
+        ];
+        let manifest = Manifest {
+            spec: digest(0),
+            shards,
+            rows_serving: 9,
+            rows_held: 9,
+        };
         let clean_through = self.state.erasures().last_erasure(site);
         let slot = self.state.member(site).unwrap().slot;
-        let changes = vec![SlotChange::new(site, slot, clean_through, Some((name, &manifest)))];
-        self.write([Event::Describe { site, manifest }, Event::Publish(Publication { name, changes })]);
+        let changes = vec![SlotChange::new(
+            site,
+            slot,
+            clean_through,
+            Some((name, &manifest)),
+        )];
+        self.write([
+            Event::Describe { site, manifest },
+            Event::Publish(Publication { name, changes }),
+        ]);
     }
 
     pub fn departure(&self, site: SiteId) -> Departure {
-        Departure { site, cosigned: SignedHead::sign(self.state.head(), ORIGIN, &signer(site)) }
+        Departure {
+            site,
+            cosigned: SignedHead::sign(self.state.head(), ORIGIN, &signer(site)),
+        }
     }
 
     pub fn fence(&mut self, departures: impl IntoIterator<Item = Departure>) {
@@ -123,14 +179,30 @@ impl Story {
     pub fn attest(&mut self, site: SiteId) {
         let erasures = self.state.erasures();
         let open = erasures.open().map(|(&pseudonym, _)| pseudonym);
-        let owed: Vec<Pseudonym> =
-            open.filter(|&pseudonym| erasures.waiting_for(pseudonym).any(|by| by == site)).collect();
+        let owed: Vec<Pseudonym> = open
+            .filter(|&pseudonym| erasures.waiting_for(pseudonym).any(|by| by == site))
+            .collect();
         let purge = |(pseudonyms, number): (&[Pseudonym], u64)| {
-            let heads =
-                |base| [2, 3].map(|slices| ShardHead { slices, checkpoint: digest(base + number) }).into();
+            let heads = |base| {
+                [2, 3]
+                    .map(|slices| ShardHead {
+                        slices,
+                        checkpoint: digest(base + number),
+                    })
+                    .into()
+            };
             let (retired, replacements) = (heads(1 << 32), heads(2 << 32));
-            let retirement = Retirement { spec: digest(0), layout: LAYOUT, shard: 1, retired, replacements };
-            Attested { pseudonyms: pseudonyms.into(), work: Work::Listed(vec![retirement]) }
+            let retirement = Retirement {
+                spec: digest(0),
+                layout: LAYOUT,
+                shard: 1,
+                retired,
+                replacements,
+            };
+            Attested {
+                pseudonyms: pseudonyms.into(),
+                work: Work::Listed(vec![retirement]),
+            }
         };
         let purges = owed.chunks(3).zip(0..).map(purge).collect();
         let attestation = Attestation::sign(purges, self.state.head(), site, ORIGIN, &signer(site));
@@ -145,8 +217,9 @@ impl Story {
             admission: member.admission,
             roster: member.roster.clone(),
             commitment: member.commitment,
-            roster_signature: (present.contains(&site))
-                .then(|| RosterSignature::sign(head, member.roster.root(), site, ORIGIN, &signer(site))),
+            roster_signature: (present.contains(&site)).then(|| {
+                RosterSignature::sign(head, member.roster.root(), site, ORIGIN, &signer(site))
+            }),
         });
         RosterSnapshot {
             head: SignedHead::sign(head, ORIGIN, &signer(HUB)),
@@ -164,8 +237,12 @@ impl Story {
         let entries = self.entries.clone();
         let source = move |log_index| Ok(entries[log_index as usize - 1].clone());
         let (proof_task, _) = ProofTask::new(&self.state, ISSUER, wanted).unwrap();
-        crate::decode(&Prover::new(Box::new(source), key(HUB)).fulfil(proof_task, roster_snapshot).unwrap())
-            .unwrap()
+        crate::decode(
+            &Prover::new(Box::new(source), key(HUB))
+                .fulfil(proof_task, roster_snapshot)
+                .unwrap(),
+        )
+        .unwrap()
     }
 
     pub fn evidence(&self, number: u32, roster_snapshot: &RosterSnapshot) -> Evidence {
@@ -177,7 +254,14 @@ impl Story {
 pub fn mutants(value: &Value) -> Vec<(String, Value)> {
     let mut found: Vec<(String, Value)> = Vec::new();
     let mut here = |change: &str, mutant: Value| found.push((format!(" {change}"), mutant));
-    here("nulled", if value.is_null() { 0.into() } else { Value::Null });
+    here(
+        "nulled",
+        if value.is_null() {
+            0.into()
+        } else {
+            Value::Null
+        },
+    );
     match value {
         Value::Null => {}
         Value::Bool(truth) => here("flipped", (!truth).into()),
@@ -190,16 +274,23 @@ pub fn mutants(value: &Value) -> Vec<(String, Value)> {
         Value::String(text) => {
             for at in [0, text.len() / 2, text.trim_end_matches('=').len() - 1] {
                 let other = if &text[at..=at] == "1" { "2" } else { "1" };
-                here("changed", format!("{}{other}{}", &text[..at], &text[at + 1..]).into());
+                here(
+                    "changed",
+                    format!("{}{other}{}", &text[..at], &text[at + 1..]).into(),
+                );
             }
             here("lengthened", format!("{text} ").into());
         }
         Value::Array(items) => {
             here("padded", [&items[..], &[Value::Null]].concat().into());
             for (at, item) in items.iter().enumerate() {
-                let spliced = |with: &[Value]| Value::from([&items[..at], with, &items[at + 1..]].concat());
+                let spliced =
+                    |with: &[Value]| Value::from([&items[..at], with, &items[at + 1..]].concat());
                 found.push((format!("/{at} dropped"), spliced(&[])));
-                found.push((format!("/{at} repeated"), spliced(&[item.clone(), item.clone()])));
+                found.push((
+                    format!("/{at} repeated"),
+                    spliced(&[item.clone(), item.clone()]),
+                ));
                 found.extend(
                     mutants(item)
                         .into_iter()

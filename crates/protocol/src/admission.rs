@@ -1,7 +1,8 @@
 //! How a hospital joins a running federation.
 //!
-//! A site vouches for a one-time *ticket* key and hands its private half to the newcomer, who signs its own
-//! new identity with it. The hub only keeps order: it lets each ticket be used once, and can invent nobody.
+//! A site vouches for a one-time *ticket* key and hands its private half to the newcomer, who signs
+//! its own new identity with it. The hub only keeps order: it lets each ticket be used once, and
+//! can invent nobody.
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -23,17 +24,26 @@ impl Ticket {
     ) -> Invitation {
         let ticket = self.0.verifying_key().to_bytes();
         let signature = inviter.sign(&statement(INVITING, origin, &ticket));
-        Invitation { ticket, signature, expires_ms, masked_pseudonym_key: self.mask(pseudonym_key) }
+        Invitation {
+            ticket,
+            signature,
+            expires_ms,
+            masked_pseudonym_key: self.mask(pseudonym_key),
+        }
     }
 
     /// Asks that `key` be admitted.
     pub fn application(&self, origin: &str, key: &VerifyingKey) -> Application {
         let signature = self.0.sign(&statement(APPLYING, origin, key.as_bytes()));
-        Application { ticket: self.0.verifying_key().to_bytes(), signature }
+        Application {
+            ticket: self.0.verifying_key().to_bytes(),
+            signature,
+        }
     }
 
-    /// Hides the pseudonym key, or uncovers it again. Hubs hold only the masked key and an invitation file only
-    /// the mask, so neither a hub nor whoever finds a used invitation learns it.
+    /// Hides the pseudonym key, or uncovers it again. Hubs hold only the masked key and an
+    /// invitation file only the mask, so neither a hub nor whoever finds a used invitation learns
+    /// it.
     pub fn mask(&self, pseudonym_key: [u8; 32]) -> [u8; 32] {
         let mask = Digest::of("tamsin pseudonym key mask 1", &[self.0.as_bytes()]).0;
         std::array::from_fn(|index| pseudonym_key[index] ^ mask[index])
@@ -55,7 +65,9 @@ pub struct Invitation {
 impl Invitation {
     /// Whether the site with this key issued it.
     pub fn is_by(&self, inviter: &VerifyingKey, origin: &str) -> bool {
-        inviter.verify_strict(&statement(INVITING, origin, &self.ticket), &self.signature).is_ok()
+        inviter
+            .verify_strict(&statement(INVITING, origin, &self.ticket), &self.signature)
+            .is_ok()
     }
 }
 
@@ -67,10 +79,15 @@ pub struct Application {
 }
 
 impl Application {
-    /// What admitting `key` would write, if the rules allow it. An applicant that is a member already, because
-    /// the reply to its first attempt was lost, is told its number again. If the ledger has lost its invitation
-    /// too, a new one will do.
-    pub(crate) fn judge(&self, state: &State, key: VerifyingKey, wall_ms: u64) -> Result<Admission, Denial> {
+    /// What admitting `key` would write, if the rules allow it. An applicant that is a member
+    /// already, because the reply to its first attempt was lost, is told its number again. If the
+    /// ledger has lost its invitation too, a new one will do.
+    pub(crate) fn judge(
+        &self,
+        state: &State,
+        key: VerifyingKey,
+        wall_ms: u64,
+    ) -> Result<Admission, Denial> {
         let &(inviter, invitation) = state.invitation(&self.ticket).ok_or(Denial::Unknown)?;
         let admission = Admission {
             inviter,
@@ -80,14 +97,20 @@ impl Application {
             applied: self.signature,
         };
         let sponsor = state.member(inviter).ok_or(Denial::Unknown)?;
-        admission.vouched_key(&sponsor.key, state.origin()).ok_or(Denial::Unknown)?;
+        admission
+            .vouched_key(&sponsor.key, state.origin())
+            .ok_or(Denial::Unknown)?;
         let mut admissions = state.members().filter_map(|(_, member)| member.admission);
-        let user = admissions.find(|used| used.ticket == self.ticket).map(|used| used.key);
+        let user = admissions
+            .find(|used| used.ticket == self.ticket)
+            .map(|used| used.key);
         match state.site_of(key.as_bytes()) {
             _ if user.is_some_and(|user| user != admission.key) => Err(Denial::Used),
             Some(site)
                 if !state.belongs(site)
-                    || state.member(site).is_some_and(|member| member.admission.is_none()) =>
+                    || state
+                        .member(site)
+                        .is_some_and(|member| member.admission.is_none()) =>
             {
                 Err(Denial::Used)
             }
@@ -95,14 +118,16 @@ impl Application {
             None if wall_ms >= invitation.expires_ms => Err(Denial::Expired),
             None if sponsor.removed => Err(Denial::InviterRemoved),
             None if state.is_full() => Err(Denial::Full),
-            // A site that a recovery left out may know of a newcomer who has the next number already.
+            // A site that a recovery left out may know of a newcomer who has the next number
+            // already.
             None if state.lacks_a_member() => Err(Denial::Recovering),
             None => Ok(admission),
         }
     }
 }
 
-/// The chain of signatures from a site to a newcomer. With it, `trust.json` vouches for the newcomer too.
+/// The chain of signatures from a site to a newcomer. With it, `trust.json` vouches for the
+/// newcomer too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     /// Who invited it.
@@ -120,9 +145,13 @@ pub struct Admission {
 impl Admission {
     /// The newcomer's key, provided that the chain starts at the key `inviter`.
     pub fn vouched_key(&self, inviter: &VerifyingKey, origin: &str) -> Option<VerifyingKey> {
-        inviter.verify_strict(&statement(INVITING, origin, &self.ticket), &self.invited).ok()?;
+        inviter
+            .verify_strict(&statement(INVITING, origin, &self.ticket), &self.invited)
+            .ok()?;
         let ticket = VerifyingKey::from_bytes(&self.ticket).ok()?;
-        ticket.verify_strict(&statement(APPLYING, origin, &self.key), &self.applied).ok()?;
+        ticket
+            .verify_strict(&statement(APPLYING, origin, &self.key), &self.applied)
+            .ok()?;
         VerifyingKey::from_bytes(&self.key).ok()
     }
 }

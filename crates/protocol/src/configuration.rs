@@ -1,7 +1,8 @@
 //! Who belongs to the federation and what it trains, in a form that outlives the ledger.
 //!
-//! Hubs sign it whenever it changes, and every site keeps the latest. A ledger that has lost entries takes back
-//! what any site can show. Since no site can forge one, it does not matter who shows it, or who shows it first.
+//! Hubs sign it whenever it changes, and every site keeps the latest. A ledger that has lost
+//! entries takes back what any site can show. Since no site can forge one, it does not matter who
+//! shows it, or who shows it first.
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,8 @@ pub struct Removal {
     pub roster: Option<Hash>,
 }
 
-/// Orders changes of model, across histories too: one made after a recovery beats all that the recovery lost.
+/// Orders changes of model, across histories too: one made after a recovery beats all that the
+/// recovery lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revision {
     pub(crate) epoch: u32,
@@ -52,12 +54,16 @@ pub struct SignedConfiguration {
 impl SignedConfiguration {
     /// Signs `configuration`.
     pub fn sign(configuration: Configuration, origin: &str, signer: &Signer) -> Self {
-        Self { signature: signer.sign(&statement(&configuration, origin)), configuration }
+        Self {
+            signature: signer.sign(&statement(&configuration, origin)),
+            configuration,
+        }
     }
 
     /// Whether `key` signed it.
     pub fn is_by(&self, key: &VerifyingKey, origin: &str) -> bool {
-        key.verify_strict(&statement(&self.configuration, origin), &self.signature).is_ok()
+        key.verify_strict(&statement(&self.configuration, origin), &self.signature)
+            .is_ok()
     }
 }
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::{
-    Admission, Attestation, Commitment, Configuration, Digest, Invitation, LogIndex, Manifest, Millis,
-    Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Admission, Attestation, Commitment, Configuration, Digest, Invitation, LogIndex, Manifest,
+    Millis, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
@@ -18,7 +18,8 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// How many bytes `value` takes, in an entry or on a link.
 pub fn encoded_bytes(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).expect("protocol types have no sequence of unknown length")
+    postcard::experimental::serialized_size(value)
+        .expect("protocol types have no sequence of unknown length")
 }
 
 /// One write to the ledger: all that the leading hub decided since its last.
@@ -52,7 +53,9 @@ impl Entry {
     /// The inverse of [`Entry::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, UnreadableEntry> {
         match bytes {
-            [FORMAT, rest @ ..] => postcard::from_bytes(rest).map_err(|_| UnreadableEntry::Malformed),
+            [FORMAT, rest @ ..] => {
+                postcard::from_bytes(rest).map_err(|_| UnreadableEntry::Malformed)
+            }
             [format, ..] => Err(UnreadableEntry::Format(*format)),
             [] => Err(UnreadableEntry::Malformed),
         }
@@ -63,7 +66,11 @@ impl Entry {
         let mut facts = Vec::new();
         for event in &self.events {
             match event {
-                &Event::Erase { site, ref requests, restored } => {
+                &Event::Erase {
+                    site,
+                    ref requests,
+                    restored,
+                } => {
                     facts.extend(requests.iter().map(|&request| Fact::ErasureRequest {
                         site,
                         request,
@@ -71,19 +78,33 @@ impl Entry {
                     }));
                 }
                 Event::Publish(publication) => {
-                    facts.push(Fact::Version { name: publication.name });
+                    facts.push(Fact::Version {
+                        name: publication.name,
+                    });
                     facts.extend(publication.changes.iter().map(|change| Fact::Slot {
                         site: change.site,
                         clean_through: change.slot.clean_through,
                         contribution: change.slot.contribution.zip(change.manifest),
                     }));
                 }
-                Event::Fence { watermark, departures } => {
-                    facts.push(Fact::Fence { watermark: *watermark, departures: departures.clone() });
+                Event::Fence {
+                    watermark,
+                    departures,
+                } => {
+                    facts.push(Fact::Fence {
+                        watermark: *watermark,
+                        departures: departures.clone(),
+                    });
                 }
                 Event::Attest { site, attestation } => {
-                    let Attestation { root, signature, .. } = *attestation;
-                    facts.push(Fact::Attestation { site: *site, root, signature });
+                    let Attestation {
+                        root, signature, ..
+                    } = *attestation;
+                    facts.push(Fact::Attestation {
+                        site: *site,
+                        root,
+                        signature,
+                    });
                 }
                 other => facts.push(Fact::Other(digest(other))),
             }
@@ -99,7 +120,10 @@ impl Entry {
     ) -> Result<Option<Manifest>, E> {
         for log_index in (1..=log_index).rev() {
             for event in read(log_index)?.events {
-                if let Event::Describe { site: described, manifest } = event
+                if let Event::Describe {
+                    site: described,
+                    manifest,
+                } = event
                     && described == site
                 {
                     return Ok(Some(manifest));
@@ -133,24 +157,42 @@ pub enum Event {
     /// Its last lease has run out, and no later hub need wait for it.
     Lapse(Incarnation),
     /// Pseudonyms enter a site's roster.
-    Enrol { site: SiteId, pseudonyms: Vec<Pseudonym>, commitment: Commitment },
+    Enrol {
+        site: SiteId,
+        pseudonyms: Vec<Pseudonym>,
+        commitment: Commitment,
+    },
     /// What a site now holds of some patients.
-    Confirm { site: SiteId, seals: Vec<(Pseudonym, Seal)> },
-    /// Requests that `site` took are *accepted*; or accepted again, if it has `restored` them to a ledger that
-    /// lost them.
-    Erase { site: SiteId, requests: Vec<ErasureRequest>, restored: bool },
-    /// What the next version will have of `site`. A version's manifests may be too large for one entry.
+    Confirm {
+        site: SiteId,
+        seals: Vec<(Pseudonym, Seal)>,
+    },
+    /// Requests that `site` took are *accepted*; or accepted again, if it has `restored` them to a
+    /// ledger that lost them.
+    Erase {
+        site: SiteId,
+        requests: Vec<ErasureRequest>,
+        restored: bool,
+    },
+    /// What the next version will have of `site`. A version's manifests may be too large for one
+    /// entry.
     Describe { site: SiteId, manifest: Manifest },
     /// A new version.
     Publish(Publication),
     /// No site serves a version from before `watermark`: each signed so, or its lease ran out.
-    Fence { watermark: LogIndex, departures: Vec<Departure> },
+    Fence {
+        watermark: LogIndex,
+        departures: Vec<Departure>,
+    },
     /// A holder has purged some patients.
-    Attest { site: SiteId, attestation: Attestation },
+    Attest {
+        site: SiteId,
+        attestation: Attestation,
+    },
     /// An operator's order, given at `site`.
     Reconfigure { site: SiteId, change: ConfigChange },
-    /// Somebody has shown a signed head that is not in this log. A new epoch begins, in which no member's roster
-    /// is known, and all stops.
+    /// Somebody has shown a signed head that is not in this log. A new epoch begins, in which no
+    /// member's roster is known, and all stops.
     Halt { epoch: u32 },
     /// The log takes back what it has lost of a configuration.
     Reinstate(Box<Configuration>),
@@ -226,7 +268,12 @@ impl SlotChange {
         contribution: Option<(Digest, &Manifest)>,
     ) -> Self {
         let slot = match contribution {
-            None => Slot { contribution: None, clean_through, coverage: slot.coverage.withdrawn(), ..slot },
+            None => Slot {
+                contribution: None,
+                clean_through,
+                coverage: slot.coverage.withdrawn(),
+                ..slot
+            },
             Some((name, manifest)) => Slot {
                 contribution: Some(name),
                 clean_through,
@@ -235,11 +282,16 @@ impl SlotChange {
                 coverage: slot.coverage.after(manifest),
             },
         };
-        Self { site, slot, manifest: contribution.map(|(_, manifest)| digest(manifest)) }
+        Self {
+            site,
+            slot,
+            manifest: contribution.map(|(_, manifest)| digest(manifest)),
+        }
     }
 }
 
-/// A site's signature on a head, by which it has left every version before that head's low watermark.
+/// A site's signature on a head, by which it has left every version before that head's low
+/// watermark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
     /// Who signed.
@@ -251,7 +303,8 @@ pub struct Departure {
 /// What an operator can order for the whole federation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ConfigChange {
-    /// Withdraws a hospital for good. It may still attest, and its erasures stay open until it does.
+    /// Withdraws a hospital for good. It may still attest, and its erasures stay open until it
+    /// does.
     Remove(SiteId),
     /// Starts to train a candidate.
     Propose(TrainingPlan),
@@ -267,11 +320,28 @@ pub enum ConfigChange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant mirrors an event")]
 pub enum Fact {
-    ErasureRequest { site: SiteId, request: ErasureRequest, restored: bool },
-    Version { name: Digest },
-    Slot { site: SiteId, clean_through: LogIndex, contribution: Option<(Digest, Digest)> },
-    Fence { watermark: LogIndex, departures: Vec<Departure> },
-    Attestation { site: SiteId, root: Hash, signature: Signature },
+    ErasureRequest {
+        site: SiteId,
+        request: ErasureRequest,
+        restored: bool,
+    },
+    Version {
+        name: Digest,
+    },
+    Slot {
+        site: SiteId,
+        clean_through: LogIndex,
+        contribution: Option<(Digest, Digest)>,
+    },
+    Fence {
+        watermark: LogIndex,
+        departures: Vec<Departure>,
+    },
+    Attestation {
+        site: SiteId,
+        root: Hash,
+        signature: Signature,
+    },
     Other(Digest),
 }
 
@@ -300,7 +370,10 @@ pub struct Header {
 impl Header {
     /// What [`Header::rosters`] is for these roots.
     pub fn rosters_root(roots: impl Iterator<Item = Hash>) -> Hash {
-        roots.map(|root| leaf_hash(&root.0)).collect::<Tree>().root()
+        roots
+            .map(|root| leaf_hash(&root.0))
+            .collect::<Tree>()
+            .root()
     }
 
     /// The leaf itself.

@@ -1,9 +1,9 @@
 //! The erasure rules, as state machines without I/O or clocks.
 //!
-//! The ledger is a log of [`Entry`]s, and [`State`] is what they add up to. A [`hub::Hub`] decides what
-//! to write next; a [`site::Site`] decides what a hospital may train and serve. Both take messages and
-//! the time as arguments, and hand back things to send and to save, so the daemons and the simulator
-//! run the very same rules.
+//! The ledger is a log of [`Entry`]s, and [`State`] is what they add up to. A [`hub::Hub`] decides
+//! what to write next; a [`site::Site`] decides what a hospital may train and serve. Both take
+//! messages and the time as arguments, and hand back things to send and to save, so the daemons and
+//! the simulator run the very same rules.
 
 mod admission;
 mod configuration;
@@ -23,14 +23,14 @@ mod statement;
 pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
 pub use configuration::{Configuration, Removal, Revision, SignedConfiguration};
 pub use entry::{
-    ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, Publication,
-    SlotChange, UnreadableEntry, encoded_bytes,
+    ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
+    Publication, SlotChange, UnreadableEntry, encoded_bytes,
 };
 pub use holding::{Holding, Seal};
 pub use message::{Call, CallId, Hello, Reply, RosterStatus, ToHub, ToSite, Version, Welcome};
 pub use model::{
-    Contribution, Keep, Layout, Manifest, ModelSpec, Part, Purge, Retirement, ShardHead, TrainingPlan,
-    TrainingPlans,
+    Contribution, Keep, Layout, Manifest, ModelSpec, Part, Purge, Retirement, ShardHead,
+    TrainingPlan, TrainingPlans,
 };
 pub use names::{Digest, LogIndex, MalformedName, MalformedSite, Millis, Pseudonym, SiteId};
 pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
 use crate::{
-    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Contribution, Denial, Digest,
-    ErasureStatus, Incarnation, LogIndex, Millis, Part, Pseudonym, Query, Receipt, RosterSignature, Seal,
-    SignedConfiguration, SignedHead, SiteId,
+    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Contribution, Denial,
+    Digest, ErasureStatus, Incarnation, LogIndex, Millis, Part, Pseudonym, Query, Receipt,
+    RosterSignature, Seal, SignedConfiguration, SignedHead, SiteId,
 };
 
 /// Matches a reply to its call.
@@ -26,7 +26,10 @@ pub enum ToHub {
     /// Asks for a lease, at this time on the site's clock.
     Ask { asked_at: Millis },
     /// A contribution that owes nothing to the site's pending erasures up to `applied`.
-    Offer { applied: LogIndex, contribution: Arc<Contribution> },
+    Offer {
+        applied: LogIndex,
+        contribution: Arc<Contribution>,
+    },
     /// The site has checked this head, and left every version before its low watermark.
     Cosign(SignedHead),
     /// Answers [`ToSite::SignRoster`].
@@ -53,9 +56,10 @@ impl ToHub {
             Self::Cosign(head) => head.is_by(key, origin),
             Self::RosterSignature(roster_signature) => roster_signature.is_by(site, key, origin),
             Self::Attest(attestation) => attestation.is_by(site, key, origin),
-            Self::Call(_, Call::Enrol { commitment, .. } | Call::RestoreRoster { commitment, .. }) => {
-                commitment.is_by(site, key, origin)
-            }
+            Self::Call(
+                _,
+                Call::Enrol { commitment, .. } | Call::RestoreRoster { commitment, .. },
+            ) => commitment.is_by(site, key, origin),
             Self::Call(_, Call::Reconfigure(ConfigChange::Invite(invitation))) => {
                 invitation.is_by(key, origin)
             }
@@ -71,7 +75,8 @@ impl ToHub {
 pub struct Hello {
     /// Who it is.
     pub incarnation: Incarnation,
-    /// The newest head that it remembers. If the ledger lacks that head, the ledger was rolled back.
+    /// The newest head that it remembers. If the ledger lacks that head, the ledger was rolled
+    /// back.
     pub head: Option<SignedHead>,
     /// The newest configuration that it remembers.
     pub configuration: Option<Arc<SignedConfiguration>>,
@@ -82,8 +87,10 @@ pub struct Hello {
 impl Hello {
     /// Whether hubs signed all that it shows.
     pub fn is_authentic(&self, hubs: &[VerifyingKey], origin: &str) -> bool {
-        self.head.is_none_or(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
-            && (self.configuration.iter()).all(|signed| hubs.iter().any(|hub| signed.is_by(hub, origin)))
+        self.head
+            .is_none_or(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
+            && (self.configuration.iter())
+                .all(|signed| hubs.iter().any(|hub| signed.is_by(hub, origin)))
     }
 }
 
@@ -94,7 +101,10 @@ pub enum Call {
     /// Accepts requests.
     Erase(Vec<Pseudonym>),
     /// Adds all of `pseudonyms` to the roster, whose root then is the committed one, or adds none.
-    Enrol { pseudonyms: Vec<Pseudonym>, commitment: Commitment },
+    Enrol {
+        pseudonyms: Vec<Pseudonym>,
+        commitment: Commitment,
+    },
     /// Records what the site holds.
     Confirm(Vec<(Pseudonym, Seal)>),
     /// Asks a question.
@@ -103,9 +113,14 @@ pub enum Call {
     Reconfigure(ConfigChange),
     /// Puts back requests that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
-    /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them wait for it anew.
-    RestoreRoster { pseudonyms: Vec<Pseudonym>, commitment: Commitment },
-    /// Says that the ledger has all that the site remembers, and lets a halt end without the `excused` sites.
+    /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them
+    /// wait for it anew.
+    RestoreRoster {
+        pseudonyms: Vec<Pseudonym>,
+        commitment: Commitment,
+    },
+    /// Says that the ledger has all that the site remembers, and lets a halt end without the
+    /// `excused` sites.
     Vouch { excused: Vec<SiteId> },
 }
 
@@ -141,16 +156,27 @@ pub enum ToSite {
     /// The ledger has grown; `proof` shows that it extends the head last sent.
     Head { head: SignedHead, proof: Vec<Hash> },
     /// Versions from `watermark` on may be served for one lease, counted from the asking.
-    Grant { asked_at: Millis, watermark: LogIndex, hubs_voting: u32 },
+    Grant {
+        asked_at: Millis,
+        watermark: LogIndex,
+        hubs_voting: u32,
+    },
     /// Erasures at this log index name the site as a holder.
-    Erase { log_index: LogIndex, requests: Vec<Receipt> },
-    /// Requests for the site to keep: those that it has just asked for; those of a hospital that was just removed,
-    /// which may be switched off for good; or, ahead of a welcome, those that it may have missed or forgotten.
+    Erase {
+        log_index: LogIndex,
+        requests: Vec<Receipt>,
+    },
+    /// Requests for the site to keep: those that it has just asked for; those of a hospital that
+    /// was just removed, which may be switched off for good; or, ahead of a welcome, those that it
+    /// may have missed or forgotten.
     Receipts(Vec<Receipt>),
     /// The ledger has the site's attestation for these.
     Attested(Vec<Pseudonym>),
     /// The newest version, and the name of this site's contribution to it.
-    Version { version: Version, yours: Option<Digest> },
+    Version {
+        version: Version,
+        yours: Option<Digest>,
+    },
     /// Asks the site to sign the head last sent, together with its roster.
     SignRoster,
     /// An operator has changed the membership, or what is trained.

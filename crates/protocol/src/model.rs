@@ -21,8 +21,18 @@ pub struct ModelSpec {
 impl ModelSpec {
     /// Names the model spec by its content.
     pub fn name(&self) -> Digest {
-        let Self { learner, seed, features, settings } = self;
-        let fields = [learner.as_bytes(), &seed.to_le_bytes(), features.as_bytes(), settings.as_bytes()];
+        let Self {
+            learner,
+            seed,
+            features,
+            settings,
+        } = self;
+        let fields = [
+            learner.as_bytes(),
+            &seed.to_le_bytes(),
+            features.as_bytes(),
+            settings.as_bytes(),
+        ];
         Digest::of("tamsin recipe 1", &fields)
     }
 }
@@ -74,7 +84,8 @@ pub struct TrainingPlans {
 pub enum Keep {
     /// One for each slice. An erasure replays from the last one that is clean.
     EverySlice,
-    /// The last only. An erasure is subtracted from it. Learners that cannot do so keep every slice.
+    /// The last only. An erasure is subtracted from it. Learners that cannot do so keep every
+    /// slice.
     Head,
 }
 
@@ -89,7 +100,10 @@ impl Part {
     /// Names `bytes` by their hash.
     pub fn new(bytes: impl Into<Bytes>) -> Self {
         let bytes = bytes.into();
-        Self { digest: Digest::of("tamsin part 1", &[&bytes]), bytes }
+        Self {
+            digest: Digest::of("tamsin part 1", &[&bytes]),
+            bytes,
+        }
     }
 
     /// The hash of the bytes.
@@ -155,7 +169,10 @@ impl Contribution {
             heads.extend(head.checkpoint.0);
         }
         let parts: Vec<u8> = self.parts.iter().flat_map(|part| part.digest.0).collect();
-        Digest::of("tamsin contribution 1", &[&site.0.to_le_bytes(), &self.manifest.spec.0, &heads, &parts])
+        Digest::of(
+            "tamsin contribution 1",
+            &[&site.0.to_le_bytes(), &self.manifest.spec.0, &heads, &parts],
+        )
     }
 }
 
@@ -170,7 +187,8 @@ pub struct Retirement {
     pub shard: u32,
     /// The checkpoints that saw the patient, now deleted.
     pub retired: Vec<ShardHead>,
-    /// Those trained in their place. None for a lineage that did not contribute, since its retraining is not awaited.
+    /// Those trained in their place. None for a lineage that did not contribute, since its
+    /// retraining is not awaited.
     pub replacements: Vec<ShardHead>,
 }
 

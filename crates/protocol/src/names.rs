@@ -78,7 +78,9 @@ impl Digest {
     pub fn of(purpose: &str, fields: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key(purpose);
         for field in fields {
-            hasher.update(&(field.len() as u64).to_le_bytes()).update(field);
+            hasher
+                .update(&(field.len() as u64).to_le_bytes())
+                .update(field);
         }
         Self(hasher.finalize().into())
     }
@@ -103,7 +105,10 @@ impl FromStr for SiteId {
     type Err = MalformedSite;
 
     fn from_str(text: &str) -> Result<Self, MalformedSite> {
-        text.strip_prefix("site-").and_then(|number| number.parse().ok()).map(Self).ok_or(MalformedSite)
+        text.strip_prefix("site-")
+            .and_then(|number| number.parse().ok())
+            .map(Self)
+            .ok_or(MalformedSite)
     }
 }
 

@@ -1,7 +1,8 @@
 //! A hub's word that it accepted a request, which any hub can check after the ledger is lost.
 //!
-//! A removed hospital may hold the last copy of a request, and may not erase anyone on its own say. A signature
-//! would let it prove the request too, but a storm needs tens of thousands at once, and only hubs ever check them.
+//! A removed hospital may hold the last copy of a request, and may not erase anyone on its own say.
+//! A signature would let it prove the request too, but a storm needs tens of thousands at once, and
+//! only hubs ever check them.
 
 use serde::{Deserialize, Serialize};
 
@@ -32,14 +33,24 @@ impl ReceiptKey {
         Receipt { request, tag }
     }
 
-    pub(crate) fn issue_all(&self, requests: impl IntoIterator<Item = ErasureRequest>) -> Vec<Receipt> {
-        requests.into_iter().map(|request| self.issue(request)).collect()
+    pub(crate) fn issue_all(
+        &self,
+        requests: impl IntoIterator<Item = ErasureRequest>,
+    ) -> Vec<Receipt> {
+        requests
+            .into_iter()
+            .map(|request| self.issue(request))
+            .collect()
     }
 
     /// The request, if a hub accepted it.
     pub(crate) fn redeem(&self, receipt: Receipt) -> Option<ErasureRequest> {
-        let differences =
-            self.issue(receipt.request).tag.into_iter().zip(receipt.tag).fold(0, |all, (a, b)| all | (a ^ b));
+        let differences = self
+            .issue(receipt.request)
+            .tag
+            .into_iter()
+            .zip(receipt.tag)
+            .fold(0, |all, (a, b)| all | (a ^ b));
         (differences == 0).then_some(receipt.request)
     }
 }

@@ -23,12 +23,16 @@ pub struct SignedHead {
 impl SignedHead {
     /// Signs `head`.
     pub fn sign(head: Head, origin: &str, signer: &Signer) -> Self {
-        Self { head, signature: signer.sign(head.text(origin).as_bytes()) }
+        Self {
+            head,
+            signature: signer.sign(head.text(origin).as_bytes()),
+        }
     }
 
     /// Whether `key` signed it.
     pub fn is_by(&self, key: &VerifyingKey, origin: &str) -> bool {
-        key.verify_strict(self.head.text(origin).as_bytes(), &self.signature).is_ok()
+        key.verify_strict(self.head.text(origin).as_bytes(), &self.signature)
+            .is_ok()
     }
 }
 
@@ -45,12 +49,16 @@ pub struct Commitment {
 impl Commitment {
     /// Commits `site` to the roster with this root.
     pub fn sign(root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
-        Self { root, signature: signer.sign(&Self::statement(root, site, origin)) }
+        Self {
+            root,
+            signature: signer.sign(&Self::statement(root, site, origin)),
+        }
     }
 
     /// Whether `site`, whose key is `key`, signed it.
     pub fn is_by(&self, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
-        key.verify_strict(&Self::statement(self.root, site, origin), &self.signature).is_ok()
+        key.verify_strict(&Self::statement(self.root, site, origin), &self.signature)
+            .is_ok()
     }
 
     fn statement(root: Hash, site: SiteId, origin: &str) -> Vec<u8> {
@@ -58,8 +66,18 @@ impl Commitment {
     }
 
     /// Whether `site` signed that this was its roster when the ledger was at `head`.
-    pub fn is_renewed_by(&self, head: Head, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
-        key.verify_strict(&Self::renewal(self.root, head, site, origin), &self.signature).is_ok()
+    pub fn is_renewed_by(
+        &self,
+        head: Head,
+        site: SiteId,
+        key: &VerifyingKey,
+        origin: &str,
+    ) -> bool {
+        key.verify_strict(
+            &Self::renewal(self.root, head, site, origin),
+            &self.signature,
+        )
+        .is_ok()
     }
 
     fn renewal(root: Hash, head: Head, site: SiteId, origin: &str) -> Vec<u8> {
@@ -80,12 +98,18 @@ impl RosterSignature {
     /// Answers the roster snapshot at `head`, for the roster with this root.
     pub fn sign(head: Head, root: Hash, site: SiteId, origin: &str, signer: &Signer) -> Self {
         let signature = signer.sign(&Commitment::renewal(root, head, site, origin));
-        Self { cosigned: SignedHead::sign(head, origin, signer), roster: Commitment { root, signature } }
+        Self {
+            cosigned: SignedHead::sign(head, origin, signer),
+            roster: Commitment { root, signature },
+        }
     }
 
     /// Whether `site`, whose key is `key`, signed both.
     pub fn is_by(&self, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
-        self.cosigned.is_by(key, origin) && self.roster.is_renewed_by(self.cosigned.head, site, key, origin)
+        self.cosigned.is_by(key, origin)
+            && self
+                .roster
+                .is_renewed_by(self.cosigned.head, site, key, origin)
     }
 }
 
@@ -112,8 +136,9 @@ pub struct Attested {
     pub work: Work,
 }
 
-/// The checkpoints that a purge retired, and their replacements. A signature covers only their digest, so a list
-/// that the ledger has no room for can be left out, and no erasure ever waits for room.
+/// The checkpoints that a purge retired, and their replacements. A signature covers only their
+/// digest, so a list that the ledger has no room for can be left out, and no erasure ever waits for
+/// room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
     /// The list itself.
@@ -126,7 +151,9 @@ impl Work {
     /// The same for a list and its abridgement.
     pub fn digest(&self) -> Digest {
         match self {
-            Self::Listed(retirements) => Digest::of("tamsin retirements 1", &[&encode(retirements)]),
+            Self::Listed(retirements) => {
+                Digest::of("tamsin retirements 1", &[&encode(retirements)])
+            }
             Self::Abridged(digest) => *digest,
         }
     }
@@ -146,42 +173,68 @@ impl Attestation {
         const LIST_BYTES_MAX: usize = Attestation::BYTES_MAX / 2;
         const PSEUDONYMS_MAX: usize = Attestation::BYTES_MAX / 4 / size_of::<Pseudonym>();
         let (mut batches, mut room) = (Vec::<Vec<Attested>>::new(), 0);
-        for Purge { pseudonyms, retirements } in purges {
+        for Purge {
+            pseudonyms,
+            retirements,
+        } in purges
+        {
             let mut work = Work::Listed(retirements);
             if encoded_bytes(&work) > LIST_BYTES_MAX {
                 work.abridge();
             }
             for pseudonyms in pseudonyms.chunks(PSEUDONYMS_MAX) {
-                let purge = Attested { pseudonyms: pseudonyms.to_vec(), work: work.clone() };
+                let purge = Attested {
+                    pseudonyms: pseudonyms.to_vec(),
+                    work: work.clone(),
+                };
                 let bytes = encoded_bytes(&purge);
                 if bytes > room {
                     batches.push(Vec::new());
                     room = Self::BYTES_MAX;
                 }
                 room -= bytes;
-                batches.last_mut().expect("there is no room without a batch").push(purge);
+                batches
+                    .last_mut()
+                    .expect("there is no room without a batch")
+                    .push(purge);
             }
         }
         batches
     }
 
     /// Signs for all of `purges` at once.
-    pub fn sign(purges: Vec<Attested>, head: Head, site: SiteId, origin: &str, signer: &Signer) -> Self {
+    pub fn sign(
+        purges: Vec<Attested>,
+        head: Head,
+        site: SiteId,
+        origin: &str,
+        signer: &Signer,
+    ) -> Self {
         let root = Self::tree(&purges).root();
-        Self { head, purges, root, signature: signer.sign(&Self::statement(root, head, site, origin)) }
+        Self {
+            head,
+            purges,
+            root,
+            signature: signer.sign(&Self::statement(root, head, site, origin)),
+        }
     }
 
     /// Whether `site`, whose key is `key`, signed it and all that it lists.
     pub fn is_by(&self, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
         Self::tree(&self.purges).root() == self.root
             && key
-                .verify_strict(&Self::statement(self.root, self.head, site, origin), &self.signature)
+                .verify_strict(
+                    &Self::statement(self.root, self.head, site, origin),
+                    &self.signature,
+                )
                 .is_ok()
     }
 
     /// The patients, in the order of the tree's leaves.
     pub fn pseudonyms(&self) -> impl Iterator<Item = Pseudonym> {
-        self.purges.iter().flat_map(|purge| purge.pseudonyms.iter().copied())
+        self.purges
+            .iter()
+            .flat_map(|purge| purge.pseudonyms.iter().copied())
     }
 
     /// One leaf for each patient.
@@ -190,7 +243,10 @@ impl Attestation {
             .iter()
             .flat_map(|purge| {
                 let work = purge.work.digest();
-                purge.pseudonyms.iter().map(move |&pseudonym| Self::leaf(pseudonym, work))
+                purge
+                    .pseudonyms
+                    .iter()
+                    .map(move |&pseudonym| Self::leaf(pseudonym, work))
             })
             .collect()
     }

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use crate::{Column, Error, Fault, MEASUREMENT_COUNT, PatientId, Record, Row, Stay};
 
-/// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds any number.
+/// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds
+/// any number.
 pub const ROWS_MAX: usize = 8_000_000;
 
 /// The most memory that one request's stays may take besides their rows.
@@ -32,14 +33,19 @@ impl Batch {
     /// How many rows of the request each stay had, counting those that repeated an earlier one.
     pub fn rows_sent(&self) -> Vec<u64> {
         let mut counts = vec![0; self.stays.len()];
-        self.places.iter().for_each(|place| counts[place.stay as usize] += 1);
+        self.places
+            .iter()
+            .for_each(|place| counts[place.stay as usize] += 1);
         counts
     }
 
     /// One answer for each row of the request, given one for each row of each of `stays`.
     pub fn in_row_order<T: Copy>(&self, answers: impl IntoIterator<Item = Vec<T>>) -> Vec<T> {
         let answers = Vec::from_iter(answers);
-        self.places.iter().map(|place| answers[place.stay as usize][place.row as usize]).collect()
+        self.places
+            .iter()
+            .map(|place| answers[place.stay as usize][place.row as usize])
+            .collect()
     }
 }
 
@@ -55,17 +61,26 @@ pub struct BatchBuilder {
 impl BatchBuilder {
     /// One that refuses more than `max_rows`, and more keys than a request may hold.
     pub fn bounded(max_rows: usize) -> Self {
-        Self { max_rows: Some(max_rows), ..Self::default() }
+        Self {
+            max_rows: Some(max_rows),
+            ..Self::default()
+        }
     }
 
     /// Adds the next record.
     pub fn push(&mut self, record: Record) -> Result<(), Error> {
-        if self.max_rows.is_some_and(|max| self.batch.places.len() == max || self.key_bytes > KEY_BYTES_MAX) {
+        if self
+            .max_rows
+            .is_some_and(|max| self.batch.places.len() == max || self.key_bytes > KEY_BYTES_MAX)
+        {
             return Err(Error::TooLarge);
         }
         let stay = self.stay_of(record)?;
         let rows = &mut self.batch.stays[stay as usize].rows;
-        self.batch.places.push(Place { stay, row: rows.len() as u32 });
+        self.batch.places.push(Place {
+            stay,
+            row: rows.len() as u32,
+        });
         rows.push(*record.row);
         Ok(())
     }
@@ -79,12 +94,18 @@ impl BatchBuilder {
             }
         }
         let row = places.len() as u64 + 1;
-        let patient = PatientId::new(record.patient).ok_or(Fault::TooLong.at(row, Column::Patient))?;
-        let entry = self.stays_by_key.entry((patient, record.encounter.to_owned()));
+        let patient =
+            PatientId::new(record.patient).ok_or(Fault::TooLong.at(row, Column::Patient))?;
+        let entry = self
+            .stays_by_key
+            .entry((patient, record.encounter.to_owned()));
         Ok(*entry.or_insert_with_key(|(patient, encounter)| {
             self.key_bytes += 2 * (size_of::<Stay>() + record.patient.len() + encounter.len());
             // Stays mostly come one after another, so the last has no use for its spare room.
-            stays.last_mut().into_iter().for_each(|last| last.rows.shrink_to_fit());
+            stays
+                .last_mut()
+                .into_iter()
+                .for_each(|last| last.rows.shrink_to_fit());
             stays.push(Stay {
                 patient: patient.clone(),
                 encounter: encounter.clone(),
@@ -113,8 +134,13 @@ impl BatchBuilder {
     }
 }
 
-/// Sorts one stay's `rows`, drops repeats, and updates the `places` at `indices`, which point into them.
-fn put_in_order(rows: &[Row], mut indices: Vec<usize>, places: &mut [Place]) -> Result<Vec<Row>, Error> {
+/// Sorts one stay's `rows`, drops repeats, and updates the `places` at `indices`, which point into
+/// them.
+fn put_in_order(
+    rows: &[Row],
+    mut indices: Vec<usize>,
+    places: &mut [Place],
+) -> Result<Vec<Row>, Error> {
     indices.sort_by_key(|&index| rows[places[index].row as usize].hour);
     let mut ordered: Vec<Row> = Vec::with_capacity(rows.len());
     let mut earlier = 0;
@@ -125,8 +151,14 @@ fn put_in_order(rows: &[Row], mut indices: Vec<usize>, places: &mut [Place]) -> 
             Some(kept) if kept == row => {}
             Some(kept) => {
                 let differs = |&at: &usize| kept.values[at].to_bits() != row.values[at].to_bits();
-                let column = (0..MEASUREMENT_COUNT).find(differs).map_or(Column::Label, Column::Measurement);
-                return Err(Error::Conflict { row: index as u64 + 1, column, earlier });
+                let column = (0..MEASUREMENT_COUNT)
+                    .find(differs)
+                    .map_or(Column::Label, Column::Measurement);
+                return Err(Error::Conflict {
+                    row: index as u64 + 1,
+                    column,
+                    earlier,
+                });
             }
         }
         earlier = index as u64 + 1;

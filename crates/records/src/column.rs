@@ -32,7 +32,10 @@ impl Column {
     /// Every column, in the order in which we write them.
     pub fn all() -> impl Iterator<Item = Self> {
         let measurements = (0..MEASUREMENT_COUNT).map(Self::Measurement);
-        [Self::Patient, Self::Encounter, Self::Hour].into_iter().chain(measurements).chain([Self::Label])
+        [Self::Patient, Self::Encounter, Self::Hour]
+            .into_iter()
+            .chain(measurements)
+            .chain([Self::Label])
     }
 
     /// Its name in a header.
@@ -49,7 +52,10 @@ impl Column {
     /// The column with exactly this name.
     #[inline]
     pub fn named(name: &str) -> Option<Self> {
-        match MEASUREMENTS.iter().position(|&measurement| measurement == name) {
+        match MEASUREMENTS
+            .iter()
+            .position(|&measurement| measurement == name)
+        {
             Some(index) => Some(Self::Measurement(index)),
             None => [Self::Hour, Self::Patient, Self::Encounter, Self::Label]
                 .into_iter()
@@ -88,7 +94,8 @@ impl fmt::Display for Column {
     }
 }
 
-/// Gives equal measurements equal bits, whichever format they came in, since lineages are named by those bits.
+/// Gives equal measurements equal bits, whichever format they came in, since lineages are named by
+/// those bits.
 #[inline]
 fn narrow(number: f64) -> Result<f32, Fault> {
     if number.is_nan() {
@@ -105,7 +112,11 @@ fn narrow(number: f64) -> Result<f32, Fault> {
 pub(crate) const KEY: [Column; 3] = [Column::Patient, Column::Encounter, Column::Hour];
 
 /// Resolves a header, which must have the `key` columns.
-pub(crate) fn resolve(names: &[&str], key: &[Column], labels: Labels) -> Result<Vec<Column>, Error> {
+pub(crate) fn resolve(
+    names: &[&str],
+    key: &[Column],
+    labels: Labels,
+) -> Result<Vec<Column>, Error> {
     // Without a header, the first "unknown column" would be a patient's id.
     if names.iter().all(|name| Column::named(name).is_none()) {
         return Err(Error::NoHeader);
@@ -119,7 +130,11 @@ pub(crate) fn resolve(names: &[&str], key: &[Column], labels: Labels) -> Result<
         columns.push(column);
     }
     let label = (labels == Labels::Required).then_some(&Column::Label);
-    match key.iter().chain(label).find(|required| !columns.contains(required)) {
+    match key
+        .iter()
+        .chain(label)
+        .find(|required| !columns.contains(required))
+    {
         Some(&missing) => Err(Error::MissingColumn(missing)),
         None => Ok(columns),
     }

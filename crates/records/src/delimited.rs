@@ -35,25 +35,44 @@ fn scan<E: From<Error>>(
 ) -> Result<(), E> {
     let psv = psv_patient.is_some();
     let delimiter = if psv { b'|' } else { b',' };
-    let mut reader =
-        ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(input);
-    let mut next =
-        |cells: &mut ByteRecord| reader.read_byte_record(cells).map_err(|error| Error::Io(error.into()));
+    let mut reader = ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(input);
+    let mut next = |cells: &mut ByteRecord| {
+        reader
+            .read_byte_record(cells)
+            .map_err(|error| Error::Io(error.into()))
+    };
 
     let mut cells = ByteRecord::new();
     next(&mut cells)?;
-    let names = cells.iter().take(Column::all().count() + 1).map(|name| match str::from_utf8(name) {
-        Ok("ICULOS") if psv => Column::Hour.name(),
-        name => name.unwrap_or("\u{fffd}"),
-    });
-    let columns = resolve(&names.collect::<Vec<_>>(), if psv { &[Column::Hour] } else { &KEY }, labels)?;
+    let names =
+        cells
+            .iter()
+            .take(Column::all().count() + 1)
+            .map(|name| match str::from_utf8(name) {
+                Ok("ICULOS") if psv => Column::Hour.name(),
+                name => name.unwrap_or("\u{fffd}"),
+            });
+    let columns = resolve(
+        &names.collect::<Vec<_>>(),
+        if psv { &[Column::Hour] } else { &KEY },
+        labels,
+    )?;
 
     let mut row = Row::empty(0);
     let mut number = 0;
     while next(&mut cells)? {
         number += 1;
         if cells.len() != columns.len() {
-            return Err(Error::Ragged { row: number, found: cells.len(), expected: columns.len() }.into());
+            return Err(Error::Ragged {
+                row: number,
+                found: cells.len(),
+                expected: columns.len(),
+            }
+            .into());
         }
         let (mut patient, mut encounter) = (psv_patient.unwrap_or_default(), PSV_ENCOUNTER);
         for (&column, cell) in columns.iter().zip(&cells) {
@@ -64,7 +83,11 @@ fn scan<E: From<Error>>(
             }
             .map_err(|fault| fault.at(number, column))?;
         }
-        sink(Record { patient, encounter, row: &row })?;
+        sink(Record {
+            patient,
+            encounter,
+            row: &row,
+        })?;
     }
     Ok(())
 }
@@ -73,7 +96,10 @@ fn scan<E: From<Error>>(
 fn parse_number(cell: &[u8]) -> Result<f64, Fault> {
     match cell.trim_ascii() {
         [] => Ok(f64::NAN),
-        digits => str::from_utf8(digits).ok().and_then(|text| text.parse().ok()).ok_or(Fault::NotNumber),
+        digits => str::from_utf8(digits)
+            .ok()
+            .and_then(|text| text.parse().ok())
+            .ok_or(Fault::NotNumber),
     }
 }
 
@@ -93,8 +119,18 @@ pub struct CsvWriter<W> {
 impl<W: Write> CsvWriter<W> {
     /// Writes the header.
     pub fn new(mut output: W) -> io::Result<Self> {
-        writeln!(output, "{}", Column::all().map(Column::name).collect::<Vec<_>>().join(","))?;
-        Ok(Self { output, line: Vec::new() })
+        writeln!(
+            output,
+            "{}",
+            Column::all()
+                .map(Column::name)
+                .collect::<Vec<_>>()
+                .join(",")
+        )?;
+        Ok(Self {
+            output,
+            line: Vec::new(),
+        })
     }
 
     /// Writes one line.
@@ -102,7 +138,10 @@ impl<W: Write> CsvWriter<W> {
         let line = &mut self.line;
         line.clear();
         for id in [record.patient, record.encounter] {
-            if id.bytes().any(|byte| matches!(byte, b',' | b'"' | b'\r' | b'\n')) {
+            if id
+                .bytes()
+                .any(|byte| matches!(byte, b',' | b'"' | b'\r' | b'\n'))
+            {
                 write!(line, "\"{}\"", id.replace('"', "\"\""))?;
             } else {
                 line.extend_from_slice(id.as_bytes());
@@ -136,7 +175,10 @@ impl<W: Write> CsvWriter<W> {
 /// The body of a request that loads `stays`.
 pub fn to_csv<'a>(stays: impl IntoIterator<Item = &'a Stay>) -> Vec<u8> {
     let written = CsvWriter::new(Vec::new()).and_then(|mut writer| {
-        stays.into_iter().flat_map(Stay::records).try_for_each(|record| writer.write(record))?;
+        stays
+            .into_iter()
+            .flat_map(Stay::records)
+            .try_for_each(|record| writer.write(record))?;
         writer.finish()
     });
     written.expect("writing to memory cannot fail")

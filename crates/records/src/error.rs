@@ -1,4 +1,5 @@
-//! Why records were refused. Errors end up in replies and logs, so they point at a cell and never quote it.
+//! Why records were refused. Errors end up in replies and logs, so they point at a cell and never
+//! quote it.
 
 use crate::Column;
 
@@ -7,13 +8,25 @@ use crate::Column;
 #[allow(missing_docs, reason = "the messages are the documentation")]
 pub enum Error {
     #[error("row {row}, column {column}: {fault}")]
-    Cell { row: u64, column: Column, fault: Fault },
+    Cell {
+        row: u64,
+        column: Column,
+        fault: Fault,
+    },
     #[error(
         "row {row}, column {column}: differs from row {earlier}, which has the same patient, encounter and hour"
     )]
-    Conflict { row: u64, column: Column, earlier: u64 },
+    Conflict {
+        row: u64,
+        column: Column,
+        earlier: u64,
+    },
     #[error("row {row}: has {found} cells, but the header names {expected} columns")]
-    Ragged { row: u64, found: usize, expected: usize },
+    Ragged {
+        row: u64,
+        found: usize,
+        expected: usize,
+    },
     #[error("row {row}, column {name:?}: there is no such column; names are case-sensitive")]
     UnknownColumn { row: u64, name: String },
     #[error("column {0} appears twice")]
@@ -22,7 +35,10 @@ pub enum Error {
     MissingColumn(Column),
     #[error("the first line must name the columns, among them patient_id, encounter_id and hour")]
     NoHeader,
-    #[error("too much to take in one request; send at most {} rows at a time", crate::ROWS_MAX)]
+    #[error(
+        "too much to take in one request; send at most {} rows at a time",
+        crate::ROWS_MAX
+    )]
     TooLarge,
     #[error("not a readable Parquet file")]
     Parquet,
@@ -60,11 +76,16 @@ impl Error {
         }
     }
 
-    /// A lost line break turns cells into column names, so a name that could be an id or a value is not repeated.
+    /// A lost line break turns cells into column names, so a name that could be an id or a value is
+    /// not repeated.
     pub(crate) fn unknown_column(row: u64, name: &str) -> Self {
-        let is_word = name.contains(char::is_alphabetic) && name.matches(char::is_numeric).count() <= 2;
-        let name =
-            if is_word { name.chars().take(64).collect() } else { "(a name that looks like data)".into() };
+        let is_word =
+            name.contains(char::is_alphabetic) && name.matches(char::is_numeric).count() <= 2;
+        let name = if is_word {
+            name.chars().take(64).collect()
+        } else {
+            "(a name that looks like data)".into()
+        };
         Self::UnknownColumn { row, name }
     }
 }
@@ -97,6 +118,10 @@ pub enum Fault {
 
 impl Fault {
     pub(crate) fn at(self, row: u64, column: Column) -> Error {
-        Error::Cell { row, column, fault: self }
+        Error::Cell {
+            row,
+            column,
+            fault: self,
+        }
     }
 }

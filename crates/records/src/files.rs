@@ -24,7 +24,8 @@ fn kind(path: &Path) -> Option<Kind> {
     }
 }
 
-/// `path` itself if it is a file; otherwise the files of records anywhere below it, in order of name.
+/// `path` itself if it is a file; otherwise the files of records anywhere below it, in order of
+/// name.
 pub fn list_files(path: &Path) -> Result<Vec<PathBuf>, Error> {
     if !path.metadata()?.is_dir() {
         return Ok(vec![path.to_owned()]);
@@ -55,7 +56,9 @@ pub fn scan<E: From<Error>>(
         Kind::Parquet => parquet::scan_file(file, labels, &mut sink),
         Kind::Psv => {
             let name = path.file_stem().unwrap_or_default().as_encoded_bytes();
-            let patient = Column::Patient.id(name).map_err(|fault| fault.at(1, Column::Patient))?;
+            let patient = Column::Patient
+                .id(name)
+                .map_err(|fault| fault.at(1, Column::Patient))?;
             delimited::scan_psv(file, patient, labels, &mut sink)
         }
     }
@@ -70,16 +73,21 @@ pub fn read_file(path: &Path, labels: Labels) -> Result<Batch, Error> {
     batch.finish()
 }
 
-/// Finds whatever a site would refuse in `files`, were they one request, and otherwise counts their rows.
+/// Finds whatever a site would refuse in `files`, were they one request, and otherwise counts their
+/// rows.
 ///
-/// It keeps a few bytes for each stay, and for each row only of those stays whose hours are out of order.
+/// It keeps a few bytes for each stay, and for each row only of those stays whose hours are out of
+/// order.
 pub fn check_files(files: &[PathBuf], progress: impl Fn(u64)) -> Result<u64, (&Path, Error)> {
     let hasher = RandomState::new();
     let stay_of = |record: Record| hasher.hash_one((record.patient, record.encounter));
     let (mut last_hours, mut disordered, mut rows) = (HashMap::new(), HashSet::new(), 0);
     scan_each(files, |_, record| {
         let stay = stay_of(record);
-        if last_hours.insert(stay, record.row.hour).is_some_and(|last| last >= record.row.hour) {
+        if last_hours
+            .insert(stay, record.row.hour)
+            .is_some_and(|last| last >= record.row.hour)
+        {
             disordered.insert(stay);
         }
         rows += 1;
@@ -93,10 +101,13 @@ pub fn check_files(files: &[PathBuf], progress: impl Fn(u64)) -> Result<u64, (&P
         scan_each(files, |row, record| {
             let stay = stay_of(record);
             let content = hasher.hash_one((record.row.values.map(f32::to_bits), record.row.label));
-            let earlier =
-                disordered.contains(&stay).then(|| contents.insert((stay, record.row.hour), content));
+            let earlier = disordered
+                .contains(&stay)
+                .then(|| contents.insert((stay, record.row.hour), content));
             match earlier.flatten() {
-                Some(earlier) if earlier != content => Err(Fault::Contradicts.at(row, Column::Hour)),
+                Some(earlier) if earlier != content => {
+                    Err(Fault::Contradicts.at(row, Column::Hour))
+                }
                 _ => Ok(()),
             }
         })?;

@@ -1,8 +1,8 @@
 //! Hourly patient records and the formats they arrive in.
 //!
-//! [`parse`] reads a request's body into a [`Batch`] of stays, [`parse_question`] reads the body of one
-//! prediction, and [`scan`] streams a file of any size. All three apply the same rules, and no [`Error`]
-//! quotes an id or a value.
+//! [`parse`] reads a request's body into a [`Batch`] of stays, [`parse_question`] reads the body of
+//! one prediction, and [`scan`] streams a file of any size. All three apply the same rules, and no
+//! [`Error`] quotes an id or a value.
 
 mod batch;
 mod column;
@@ -57,7 +57,12 @@ pub fn parse(format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error
 }
 
 /// The same, for a caller who has room for only `max_rows`.
-pub fn parse_within(max_rows: usize, format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error> {
+pub fn parse_within(
+    max_rows: usize,
+    format: Format,
+    body: Bytes,
+    labels: Labels,
+) -> Result<Batch, Error> {
     let mut batch = BatchBuilder::bounded(max_rows.min(ROWS_MAX));
     let sink = &mut |record: Record| batch.push(record);
     match format {

@@ -1,6 +1,7 @@
 //! The body of one prediction: `{"hours": [{"hour": 1, "HR": 92.0}, ...]}`.
 //!
-//! Reading it costs more than the model does, so it goes straight into rows, with no tree and no strings.
+//! Reading it costs more than the model does, so it goes straight into rows, with no tree and no
+//! strings.
 
 use std::cell::Cell;
 use std::fmt;
@@ -22,16 +23,22 @@ pub struct Question {
 /// Reads the body of a prediction.
 pub fn parse_question(body: &[u8]) -> Result<Question, Error> {
     // Checking the whole body at once is cheaper than checking each key.
-    let text =
-        str::from_utf8(body).map_err(|error| Error::Json { line: 1, character: error.valid_up_to() })?;
+    let text = str::from_utf8(body).map_err(|error| Error::Json {
+        line: 1,
+        character: error.valid_up_to(),
+    })?;
     let blame = Blame::default();
     let mut json = serde_json::Deserializer::from_str(text);
-    match json.deserialize_map(Body(&blame)).and_then(|question| json.end().map(|()| question)) {
+    match json
+        .deserialize_map(Body(&blame))
+        .and_then(|question| json.end().map(|()| question))
+    {
         Ok(question) if question.hours.is_empty() => Err(Error::NoHours),
         Ok(question) => Ok(question),
-        Err(error) => {
-            Err(blame.0.take().unwrap_or(Error::Json { line: error.line(), character: error.column() }))
-        }
+        Err(error) => Err(blame.0.take().unwrap_or(Error::Json {
+            line: error.line(),
+            character: error.column(),
+        })),
     }
 }
 
@@ -39,8 +46,19 @@ pub fn parse_question(body: &[u8]) -> Result<Question, Error> {
 pub fn to_question(hours: &[Row]) -> Vec<u8> {
     let mut json = b"{\"hours\":[".to_vec();
     for (index, row) in hours.iter().enumerate() {
-        json.extend(format!("{}{{\"hour\":{}", if index == 0 { "" } else { "," }, row.hour).bytes());
-        for (name, value) in MEASUREMENTS.iter().zip(row.values).filter(|(_, value)| !value.is_nan()) {
+        json.extend(
+            format!(
+                "{}{{\"hour\":{}",
+                if index == 0 { "" } else { "," },
+                row.hour
+            )
+            .bytes(),
+        );
+        for (name, value) in MEASUREMENTS
+            .iter()
+            .zip(row.values)
+            .filter(|(_, value)| !value.is_nan())
+        {
             json.extend([",\"", name, "\":"].into_iter().flat_map(str::bytes));
             write_number(&mut json, value);
         }
@@ -69,7 +87,10 @@ macro_rules! seed {
             type Value = <Self as Visitor<'de>>::Value;
 
             #[inline]
-            fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+            fn deserialize<D: Deserializer<'de>>(
+                self,
+                deserializer: D,
+            ) -> Result<Self::Value, D::Error> {
                 deserializer.$deserialize(self)
             }
         }
@@ -122,9 +143,14 @@ impl<'de> Visitor<'de> for Hours<'_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Row>, A::Error> {
         let mut rows: Vec<Row> = Vec::with_capacity(24);
-        while let Some(row) = list.next_element_seed(Hour { blame: self.0, number: rows.len() as u64 + 1 })? {
+        while let Some(row) = list.next_element_seed(Hour {
+            blame: self.0,
+            number: rows.len() as u64 + 1,
+        })? {
             if rows.last().is_some_and(|last| last.hour >= row.hour) {
-                return Err(self.0.on(Fault::OutOfOrder.at(rows.len() as u64 + 1, Column::Hour)));
+                return Err(self
+                    .0
+                    .on(Fault::OutOfOrder.at(rows.len() as u64 + 1, Column::Hour)));
             }
             rows.push(row);
         }
@@ -164,12 +190,18 @@ impl<'de> Visitor<'de> for Hour<'_> {
                 return Err(refuse(Fault::Repeated, column));
             }
             seen |= bit;
-            let value: Option<f64> = map.next_value().map_err(|_| refuse(Fault::NotNumber, column))?;
+            let value: Option<f64> = map
+                .next_value()
+                .map_err(|_| refuse(Fault::NotNumber, column))?;
             column
                 .store(value.unwrap_or(f64::NAN), Labels::Optional, &mut row)
                 .map_err(|f| refuse(f, column))?;
         }
-        if seen & HOUR_BIT == 0 { Err(refuse(Fault::Empty, Column::Hour)) } else { Ok(row) }
+        if seen & HOUR_BIT == 0 {
+            Err(refuse(Fault::Empty, Column::Hour))
+        } else {
+            Ok(row)
+        }
     }
 }
 
@@ -184,6 +216,7 @@ impl Visitor<'_> for Key<'_> {
 
     #[inline]
     fn visit_str<E: de::Error>(self, name: &str) -> Result<Column, E> {
-        Column::named(name).ok_or_else(|| self.0.blame.on(Error::unknown_column(self.0.number, name)))
+        Column::named(name)
+            .ok_or_else(|| self.0.blame.on(Error::unknown_column(self.0.number, name)))
     }
 }

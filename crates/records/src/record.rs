@@ -28,7 +28,11 @@ pub struct Row {
 impl Row {
     /// An hour in which nothing was measured.
     pub const fn empty(hour: u32) -> Self {
-        Self { hour, values: [f32::NAN; MEASUREMENT_COUNT], label: None }
+        Self {
+            hour,
+            values: [f32::NAN; MEASUREMENT_COUNT],
+            label: None,
+        }
     }
 }
 
@@ -64,11 +68,16 @@ pub struct Stay {
 impl Stay {
     /// Its rows, each under its key.
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.rows.iter().map(|row| Record { patient: self.patient.expose(), encounter: &self.encounter, row })
+        self.rows.iter().map(|row| Record {
+            patient: self.patient.expose(),
+            encounter: &self.encounter,
+            row,
+        })
     }
 }
 
-/// A patient's identifier. It can be neither displayed nor serialized, so it reaches no log or hub by accident.
+/// A patient's identifier. It can be neither displayed nor serialized, so it reaches no log or hub
+/// by accident.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PatientId(String);
 
@@ -79,7 +88,9 @@ impl PatientId {
     /// Accepts 1 to [`Self::BYTES_MAX`] bytes.
     pub fn new(id: impl Into<String>) -> Option<Self> {
         let id = id.into();
-        (1..=Self::BYTES_MAX).contains(&id.len()).then_some(Self(id))
+        (1..=Self::BYTES_MAX)
+            .contains(&id.len())
+            .then_some(Self(id))
     }
 
     /// The id itself, for hashing it or for sending it to the hospital's own site.

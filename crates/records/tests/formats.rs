@@ -7,12 +7,19 @@ use tamsin_records::*;
 const HEADER: &str = "patient_id,encounter_id,hour,HR,SepsisLabel\n";
 
 fn csv(lines: &str) -> Result<Batch, Error> {
-    parse(Format::Csv, format!("{HEADER}{lines}").into(), Labels::Required)
+    parse(
+        Format::Csv,
+        format!("{HEADER}{lines}").into(),
+        Labels::Required,
+    )
 }
 
 fn to_parquet(stays: &[Stay]) -> Vec<u8> {
     let mut writer = ParquetWriter::new(Vec::new()).unwrap();
-    stays.iter().flat_map(Stay::records).for_each(|record| writer.write(record).unwrap());
+    stays
+        .iter()
+        .flat_map(Stay::records)
+        .for_each(|record| writer.write(record).unwrap());
     writer.finish().unwrap()
 }
 
@@ -22,33 +29,58 @@ fn a_bad_cell_is_named_and_never_quoted() {
     for (line, message) in [
         ("p,e,1,fast,0", "row 2, column HR: must be a number"),
         ("p,e,1,-inf,0", "row 2, column HR: must be finite"),
-        ("p,e,-1,80,0", "row 2, column hour: must be a whole number from 0 to 4294967295"),
-        ("p,e,1.5,80,0", "row 2, column hour: must be a whole number from 0 to 4294967295"),
-        ("p,e,,80,0", "row 2, column hour: must be a whole number from 0 to 4294967295"),
+        (
+            "p,e,-1,80,0",
+            "row 2, column hour: must be a whole number from 0 to 4294967295",
+        ),
+        (
+            "p,e,1.5,80,0",
+            "row 2, column hour: must be a whole number from 0 to 4294967295",
+        ),
+        (
+            "p,e,,80,0",
+            "row 2, column hour: must be a whole number from 0 to 4294967295",
+        ),
         ("p,e,1,80,2", "row 2, column SepsisLabel: must be 0 or 1"),
         ("p,e,1,80,", "row 2, column SepsisLabel: must be 0 or 1"),
         (",e,1,80,0", "row 2, column patient_id: must not be empty"),
         (&long, "row 2, column patient_id: must be at most 128 bytes"),
-        ("p,e,1,80", "row 2: has 4 cells, but the header names 5 columns"),
+        (
+            "p,e,1,80",
+            "row 2: has 4 cells, but the header names 5 columns",
+        ),
         (
             "p,e,0,81,0",
             "row 2, column HR: differs from row 1, which has the same patient, encounter and hour",
         ),
     ] {
-        assert_eq!(csv(&format!("p,e,0,80,0\n{line}\n")).unwrap_err().to_string(), message);
+        assert_eq!(
+            csv(&format!("p,e,0,80,0\n{line}\n"))
+                .unwrap_err()
+                .to_string(),
+            message
+        );
     }
 }
 
 #[test]
 fn a_bad_header_is_refused() {
     for (text, message) in [
-        ("patient_id,encounter_id,hour,hr", "row 1, column \"hr\": there is no such column"),
-        ("patient_id,encounter_id,hour", "row 1, column SepsisLabel: this column is required"),
+        (
+            "patient_id,encounter_id,hour,hr",
+            "row 1, column \"hr\": there is no such column",
+        ),
+        (
+            "patient_id,encounter_id,hour",
+            "row 1, column SepsisLabel: this column is required",
+        ),
         ("patient_id,hour,hour", "column hour appears twice"),
         ("secret,e,1,80,0", "the first line must name the columns"),
         ("", "the first line must name the columns"),
     ] {
-        let error = parse(Format::Csv, text.into(), Labels::Required).unwrap_err().to_string();
+        let error = parse(Format::Csv, text.into(), Labels::Required)
+            .unwrap_err()
+            .to_string();
         assert!(error.starts_with(message), "{error}");
     }
 }
@@ -56,12 +88,18 @@ fn a_bad_header_is_refused() {
 #[test]
 fn rows_in_any_order_become_stays_and_keep_their_places() {
     let batch = csv("a,1,7,70,0\nb,1,0,,1\na,1,2,20,0\na,2,2,22,0\na,1,7,70.0,0\n").unwrap();
-    let hours: Vec<Vec<u32>> =
-        batch.stays.iter().map(|s| s.rows.iter().map(|row| row.hour).collect()).collect();
+    let hours: Vec<Vec<u32>> = batch
+        .stays
+        .iter()
+        .map(|s| s.rows.iter().map(|row| row.hour).collect())
+        .collect();
     assert_eq!(hours, [vec![2, 7], vec![0], vec![2]]);
     assert_eq!(batch.rows_sent(), [3, 1, 1]);
     let pulses = batch.in_row_order(
-        batch.stays.iter().map(|stay| stay.rows.iter().map(|row| row.values[0] as u32).collect()),
+        batch
+            .stays
+            .iter()
+            .map(|stay| stay.rows.iter().map(|row| row.values[0] as u32).collect()),
     );
     assert_eq!(pulses, [70, 0, 20, 22, 70]);
 }
@@ -69,55 +107,93 @@ fn rows_in_any_order_become_stays_and_keep_their_places() {
 #[test]
 fn implausible_values_are_kept_and_equal_ones_have_equal_bits() {
     let batch = csv("p,e,0,1e300,0\np,e,1,-0.0,0\np,e,2,-NaN,0\n").unwrap();
-    let bits: Vec<u32> = batch.stays[0].rows.iter().map(|row| row.values[0].to_bits()).collect();
+    let bits: Vec<u32> = batch.stays[0]
+        .rows
+        .iter()
+        .map(|row| row.values[0].to_bits())
+        .collect();
     assert_eq!(bits, [f32::MAX, 0.0, f32::NAN].map(f32::to_bits));
 }
 
 #[test]
 fn a_physionet_folder_names_patients_by_file() {
     let folder = tempfile::tempdir().unwrap();
-    std::fs::write(folder.path().join("p000007.psv"), "HR|ICULOS|SepsisLabel\nNaN|1|0\n97|2|1\n").unwrap();
+    std::fs::write(
+        folder.path().join("p000007.psv"),
+        "HR|ICULOS|SepsisLabel\nNaN|1|0\n97|2|1\n",
+    )
+    .unwrap();
     std::fs::write(folder.path().join("index.html"), "").unwrap();
     let expected = csv("p000007,1,1,,0\np000007,1,2,97,1\n").unwrap();
-    assert_eq!(read_file(folder.path(), Labels::Required).unwrap(), expected);
+    assert_eq!(
+        read_file(folder.path(), Labels::Required).unwrap(),
+        expected
+    );
 }
 
 #[test]
 fn a_bad_question_is_named_and_never_quoted() {
     for (body, message) in [
-        (r#"{"hours":[{"hour":1},{"hour":2,"HR":"secret"}]}"#, "row 2, column HR: must be a number"),
-        (r#"{"hours":[{"hour":1,"HR":1e999}]}"#, "row 1, column HR: must be a number"),
-        (r#"{"hours":[{"hour":2},{"hour":2}]}"#, "row 2, column hour: must be later"),
-        (r#"{"hours":[{"HR":80}]}"#, "row 1, column hour: must not be empty"),
-        (r#"{"hours":[{"hour":1,"HR":1,"HR":2}]}"#, "row 1, column HR: appears twice"),
-        (r#"{"hours":[{"hour":1,"Pulse":1}]}"#, "row 1, column \"Pulse\": there is no such column"),
+        (
+            r#"{"hours":[{"hour":1},{"hour":2,"HR":"secret"}]}"#,
+            "row 2, column HR: must be a number",
+        ),
+        (
+            r#"{"hours":[{"hour":1,"HR":1e999}]}"#,
+            "row 1, column HR: must be a number",
+        ),
+        (
+            r#"{"hours":[{"hour":2},{"hour":2}]}"#,
+            "row 2, column hour: must be later",
+        ),
+        (
+            r#"{"hours":[{"HR":80}]}"#,
+            "row 1, column hour: must not be empty",
+        ),
+        (
+            r#"{"hours":[{"hour":1,"HR":1,"HR":2}]}"#,
+            "row 1, column HR: appears twice",
+        ),
+        (
+            r#"{"hours":[{"hour":1,"Pulse":1}]}"#,
+            "row 1, column \"Pulse\": there is no such column",
+        ),
         (r#"{"hours":[]}"#, "\"hours\" must list"),
         (r#"{"hours":"secret"}"#, "expected JSON like"),
         (r#"{"hours":[{"hour":1}]} secret"#, "expected JSON like"),
     ] {
         let error = parse_question(body.as_bytes()).unwrap_err().to_string();
-        assert!(error.starts_with(message) && !error.contains("secret"), "{error}");
+        assert!(
+            error.starts_with(message) && !error.contains("secret"),
+            "{error}"
+        );
     }
 }
 
 fn stays() -> impl Strategy<Value = Vec<Stay>> {
     let value = prop_oneof![Just(f32::NAN), prop::num::f32::NORMAL];
-    let hour = (prop::collection::vec(value, MEASUREMENT_COUNT), any::<bool>());
-    prop::collection::btree_map("[a-zé,\" \r\n]{1,9}", prop::collection::vec(hour, 1..5), 1..4).prop_map(
-        |stays| {
-            let row = |(hour, (values, label)): (u32, (Vec<f32>, bool))| Row {
-                hour,
-                values: values.try_into().unwrap(),
-                label: Some(label),
-            };
-            let stay = |(id, rows): (String, Vec<_>)| Stay {
-                patient: PatientId::new(&id).unwrap(),
-                encounter: id,
-                rows: (0..).zip(rows).map(row).collect(),
-            };
-            stays.into_iter().map(stay).collect()
-        },
+    let hour = (
+        prop::collection::vec(value, MEASUREMENT_COUNT),
+        any::<bool>(),
+    );
+    prop::collection::btree_map(
+        "[a-zé,\" \r\n]{1,9}",
+        prop::collection::vec(hour, 1..5),
+        1..4,
     )
+    .prop_map(|stays| {
+        let row = |(hour, (values, label)): (u32, (Vec<f32>, bool))| Row {
+            hour,
+            values: values.try_into().unwrap(),
+            label: Some(label),
+        };
+        let stay = |(id, rows): (String, Vec<_>)| Stay {
+            patient: PatientId::new(&id).unwrap(),
+            encounter: id,
+            rows: (0..).zip(rows).map(row).collect(),
+        };
+        stays.into_iter().map(stay).collect()
+    })
 }
 
 proptest! {

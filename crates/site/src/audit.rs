@@ -1,4 +1,5 @@
-//! A site's small part in its own audit: it passes on the hub's extract, and keeps its files still for a moment.
+//! A site's small part in its own audit: it passes on the hub's extract, and keeps its files still
+//! for a moment.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,8 +33,12 @@ impl LoadGate {
 }
 
 impl Site {
-    /// Answers an auditor, with no load under way. This ends any pause that an earlier challenge began.
-    pub async fn statement(&self, Challenge { nonce, pause_loads }: Challenge) -> Result<Statement, Error> {
+    /// Answers an auditor, with no load under way. This ends any pause that an earlier challenge
+    /// began.
+    pub async fn statement(
+        &self,
+        Challenge { nonce, pause_loads }: Challenge,
+    ) -> Result<Statement, Error> {
         let mut pause = self.loads.pause.lock().await;
         let closed = match pause.take() {
             Some((_, closed)) => closed,
@@ -47,16 +52,26 @@ impl Site {
         }
         let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
         let after = self.status().await?;
-        let layout =
-            after.engine.layout.ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
+        let layout = after
+            .engine
+            .layout
+            .ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
         if pause_loads {
             *pause = Some((nonce, closed));
             let gate = Arc::clone(&self.loads);
             tokio::spawn(async move {
                 sleep(PAUSE_MAX).await;
-                gate.pause.lock().await.take_if(|(begun_by, _)| *begun_by == nonce);
+                gate.pause
+                    .lock()
+                    .await
+                    .take_if(|(begun_by, _)| *begun_by == nonce);
             });
         }
-        Ok(Statement { extract, annex, layout, settled: before.settled && after.settled })
+        Ok(Statement {
+            extract,
+            annex,
+            layout,
+            settled: before.settled && after.settled,
+        })
     }
 }

@@ -13,7 +13,11 @@ pub(crate) async fn report_progress(site: Site) {
         tokio::time::sleep(REPORT_EVERY).await;
         let status = site.engine.status();
         if let Some(candidate) = status.candidate {
-            let progress = Progress { candidate, ready: status.candidate_ready, trouble: status.trouble };
+            let progress = Progress {
+                candidate,
+                ready: status.candidate_ready,
+                trouble: status.trouble,
+            };
             // A report that is lost is followed by another.
             _ = site.ask(Query::Changeover(Some(progress))).await;
         }

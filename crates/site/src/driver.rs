@@ -11,8 +11,8 @@ use tamsin_learn::Learner;
 use tamsin_node::clock;
 use tamsin_protocol::site::{ClientRequest, Disk, Note, Outcome, Output, Site, Trouble};
 use tamsin_protocol::{
-    CallId, Digest, Holding, Layout, LogIndex, Pseudonym, Receipt, Reply, SignedHead, ToHub, ToSite,
-    TrainingPlan, TrainingPlans,
+    CallId, Digest, Holding, Layout, LogIndex, Pseudonym, Receipt, Reply, SignedHead, ToHub,
+    ToSite, TrainingPlan, TrainingPlans,
 };
 use tamsin_unlearn::{Engine, Report};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -42,7 +42,11 @@ pub(crate) enum Input {
 
 /// For the recovery log's thread, which takes them in order.
 enum LogTask {
-    Save { head: Box<SignedHead>, notes: Vec<Note>, then: Option<(Waiter, Outcome)> },
+    Save {
+        head: Box<SignedHead>,
+        notes: Vec<Note>,
+        then: Option<(Waiter, Outcome)>,
+    },
     Recall(LinkId),
 }
 
@@ -91,7 +95,9 @@ impl Driver {
         let (log_tasks, queue) = std::sync::mpsc::channel();
         let driver = Self {
             rules,
-            disk: SiteDisk { engine: Arc::clone(&site.engine) },
+            disk: SiteDisk {
+                engine: Arc::clone(&site.engine),
+            },
             installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
             log_tasks,
             data_dir: site.config.data_dir.clone(),
@@ -128,7 +134,9 @@ impl Driver {
             self.carry_out();
             if self.logged_trouble.as_ref() != self.rules.trouble() {
                 self.logged_trouble = self.rules.trouble().cloned();
-                self.logged_trouble.iter().for_each(|trouble| tracing::error!("{trouble}"));
+                self.logged_trouble
+                    .iter()
+                    .for_each(|trouble| tracing::error!("{trouble}"));
             }
         }
     }
@@ -145,14 +153,19 @@ impl Driver {
                 self.rules.receive(clock::now(), *message, &self.disk);
             }
             Input::Disconnected(link) if Some(link) == leader => self.hang_up(),
-            Input::Recalled(link, requests) if Some(link) == leader => self.rules.recalled(requests),
+            Input::Recalled(link, requests) if Some(link) == leader => {
+                self.rules.recalled(requests)
+            }
             Input::Message(..) | Input::Disconnected(_) | Input::Recalled(..) => {}
             Input::ClientRequest(request, waiter) => {
-                _ = self.waiters.insert(self.rules.submit(clock::now(), request), waiter)
+                _ = self
+                    .waiters
+                    .insert(self.rules.submit(clock::now(), request), waiter)
             }
-            Input::Report(Report::Contribution { batch, contribution }) => {
-                self.rules.contributed(batch, contribution)
-            }
+            Input::Report(Report::Contribution {
+                batch,
+                contribution,
+            }) => self.rules.contributed(batch, contribution),
             Input::Report(Report::CaughtUp) => self.rules.caught_up(),
             Input::Report(Report::Purged(purges)) => self.rules.purged(purges),
             Input::Report(Report::Damaged(pseudonyms)) => self.rules.damaged(pseudonyms),
@@ -169,7 +182,11 @@ impl Driver {
         for output in self.rules.take_outputs() {
             match output {
                 Output::Send(message) => {
-                    if self.leader.as_ref().is_some_and(|(_, outbox)| outbox.try_send(message).is_err()) {
+                    if self
+                        .leader
+                        .as_ref()
+                        .is_some_and(|(_, outbox)| outbox.try_send(message).is_err())
+                    {
                         self.hang_up();
                     }
                 }
@@ -178,13 +195,21 @@ impl Driver {
                     _ = self.waiters.remove(&id).map(|waiter| waiter.send(outcome))
                 }
                 Output::Save { head, notes, then } => {
-                    let then = then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
-                    _ = self.log_tasks.send(LogTask::Save { head: Box::new(head), notes, then });
+                    let then =
+                        then.and_then(|(id, outcome)| Some((self.waiters.remove(&id)?, outcome)));
+                    _ = self.log_tasks.send(LogTask::Save {
+                        head: Box::new(head),
+                        notes,
+                        then,
+                    });
                 }
-                Output::Recall => {
-                    self.leader.iter().for_each(|&(link, _)| _ = self.log_tasks.send(LogTask::Recall(link)))
+                Output::Recall => self
+                    .leader
+                    .iter()
+                    .for_each(|&(link, _)| _ = self.log_tasks.send(LogTask::Recall(link))),
+                Output::Remember(configuration) => {
+                    self.remember(recovery_log::CONFIGURATION, &configuration)
                 }
-                Output::Remember(configuration) => self.remember(recovery_log::CONFIGURATION, &configuration),
                 Output::RememberLosses(losses) => self.remember(recovery_log::LOSSES, &losses),
                 Output::Follow(plans) => {
                     self.plans = Some(plans);
@@ -192,7 +217,11 @@ impl Driver {
                 }
                 Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
                 Output::Attested(pseudonyms) => self.disk.engine.attested(&pseudonyms),
-                Output::Install { version, watermark, until } => {
+                Output::Install {
+                    version,
+                    watermark,
+                    until,
+                } => {
                     let learner = self.learners.get(&version.spec).cloned();
                     self.installed_spec = version.spec;
                     self.forget_learners();
@@ -204,7 +233,8 @@ impl Driver {
         }
     }
 
-    /// This waits for the disk on the driver's thread, but only when an operator or a fault has changed something.
+    /// This waits for the disk on the driver's thread, but only when an operator or a fault has
+    /// changed something.
     fn remember(&self, name: &str, value: &impl serde::Serialize) {
         if let Err(error) = recovery_log::write_whole(&self.data_dir, name, value) {
             tracing::error!(%error, "cannot save the recovery log's {name}; restart the site to try again");
@@ -217,7 +247,9 @@ impl Driver {
     }
 
     fn follow(&mut self) {
-        let Some(TrainingPlans { serving, candidate }) = self.plans.clone() else { return };
+        let Some(TrainingPlans { serving, candidate }) = self.plans.clone() else {
+            return;
+        };
         if let Some(serving) = self.prepare(serving) {
             let candidate = candidate.and_then(|candidate| self.prepare(candidate));
             self.disk.engine.follow(serving, candidate);
@@ -225,15 +257,21 @@ impl Driver {
         self.forget_learners();
     }
 
-    /// Lets go of old learners, and so of their workers. The newest version may still be of an old model spec.
+    /// Lets go of old learners, and so of their workers. The newest version may still be of an old
+    /// model spec.
     fn forget_learners(&mut self) {
         let Some(TrainingPlans { serving, candidate }) =
             self.plans.as_ref().filter(|_| self.learners.len() > 1)
         else {
             return;
         };
-        let wanted: Vec<_> = candidate.iter().chain([serving]).map(|plan| plan.spec.name()).collect();
-        self.learners.retain(|name, _| *name == self.installed_spec || wanted.contains(name));
+        let wanted: Vec<_> = candidate
+            .iter()
+            .chain([serving])
+            .map(|plan| plan.spec.name())
+            .collect();
+        self.learners
+            .retain(|name, _| *name == self.installed_spec || wanted.contains(name));
     }
 
     fn prepare(
@@ -250,7 +288,11 @@ impl Driver {
                 .ok()?,
         };
         self.learners.insert(name, Arc::clone(&learner));
-        Some(tamsin_unlearn::TrainingPlan { spec, learner, layout: self.layout.unwrap_or(layout) })
+        Some(tamsin_unlearn::TrainingPlan {
+            spec,
+            learner,
+            layout: self.layout.unwrap_or(layout),
+        })
     }
 }
 
@@ -272,17 +314,25 @@ fn keep_recovery_log(
                 LogTask::Recall(link) => recall = Some(link),
             }
         }
-        let saved = newest.map_or(Ok(()), |head| recovery_log.save(head, &batch, !waiters.is_empty()));
-        let failure = saved.err().map(|error| format!("this site cannot write its recovery log: {error}"));
-        failure.iter().for_each(|failure| tracing::error!("{failure}"));
+        let saved = newest.map_or(Ok(()), |head| {
+            recovery_log.save(head, &batch, !waiters.is_empty())
+        });
+        let failure = saved
+            .err()
+            .map(|error| format!("this site cannot write its recovery log: {error}"));
+        failure
+            .iter()
+            .for_each(|failure| tracing::error!("{failure}"));
         for (waiter, outcome) in waiters {
-            _ = waiter
-                .send(failure.clone().map_or(outcome, |failure| Outcome::Reply(Reply::Unavailable(failure))));
+            _ = waiter.send(failure.clone().map_or(outcome, |failure| {
+                Outcome::Reply(Reply::Unavailable(failure))
+            }));
         }
         if let Some(link) = recall {
             // To go on would be to vouch for a ledger that may lack them.
-            let requests =
-                recovery_log.requests().expect("a site that cannot read its recovery log must stop");
+            let requests = recovery_log
+                .requests()
+                .expect("a site that cannot read its recovery log must stop");
             _ = inputs.send(Input::Recalled(link, requests));
         }
     }

@@ -31,7 +31,9 @@ pub enum Error {
 impl Error {
     /// A refusal that is safe to retry.
     pub fn unavailable(reason: impl Into<String>) -> Self {
-        Self::Unavailable { reason: reason.into() }
+        Self::Unavailable {
+            reason: reason.into(),
+        }
     }
 
     pub(crate) fn stopping() -> Self {

@@ -1,4 +1,5 @@
-//! Following the layout in the settings file, so that a hospital can change its shard count without stopping.
+//! Following the layout in the settings file, so that a hospital can change its shard count without
+//! stopping.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +11,8 @@ use crate::driver::Input;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
-/// Tells the driver of each new layout. A reading counts once it has been made twice running, lest a file
-/// that is half saved set off a retrain.
+/// Tells the driver of each new layout. A reading counts once it has been made twice running, lest
+/// a file that is half saved set off a retrain.
 pub(crate) fn watch(config: &Arc<SiteConfig>, inputs: &UnboundedSender<Input>) {
     let (config, inputs) = (Arc::clone(config), inputs.clone());
     tokio::spawn(async move {
@@ -19,8 +20,9 @@ pub(crate) fn watch(config: &Arc<SiteConfig>, inputs: &UnboundedSender<Input>) {
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
             let config = Arc::clone(&config);
-            let reading =
-                tokio::task::spawn_blocking(move || config.read_layout().map_err(|error| error.to_string()));
+            let reading = tokio::task::spawn_blocking(move || {
+                config.read_layout().map_err(|error| error.to_string())
+            });
             let Ok(read) = reading.await else { return };
             if read == last_read && read != last_counted {
                 match &read {
@@ -28,7 +30,9 @@ pub(crate) fn watch(config: &Arc<SiteConfig>, inputs: &UnboundedSender<Input>) {
                         tracing::info!(?layout, "following the layout in the settings file");
                         _ = inputs.send(Input::Layout(*layout));
                     }
-                    Err(error) => tracing::error!(%error, "the settings file is broken; keeping the layout"),
+                    Err(error) => {
+                        tracing::error!(%error, "the settings file is broken; keeping the layout")
+                    }
                 }
                 last_counted = read.clone();
             }

@@ -1,8 +1,8 @@
 //! The site daemon: thin I/O around [`tamsin_protocol::site`].
 //!
-//! One thread, the `driver`, owns the rules. Around it, `links` talks to the hubs, `recovery_log` saves
-//! requests, the [`Engine`] keeps records and trains, and `serving` holds the model. A prediction
-//! touches only the last of these, and takes no lock.
+//! One thread, the `driver`, owns the rules. Around it, `links` talks to the hubs, `recovery_log`
+//! saves requests, the [`Engine`] keeps records and trains, and `serving` holds the model. A
+//! prediction touches only the last of these, and takes no lock.
 
 mod audit;
 mod changeover;
@@ -56,11 +56,15 @@ impl Site {
     pub fn start(config: SiteConfig) -> Result<Self, StartError> {
         let (inputs, inbox) = mpsc::unbounded_channel();
         let reports = inputs.clone();
-        let engine =
-            Engine::open(engine_settings(&config), move |report| _ = reports.send(Input::Report(report)))?;
+        let engine = Engine::open(engine_settings(&config), move |report| {
+            _ = reports.send(Input::Report(report))
+        })?;
         let (recovery_log, memory) = RecoveryLog::open(&config.data_dir)?;
         let settings = rules::Settings {
-            incarnation: Incarnation { site: config.id, run: getrandom::u64().map_err(StartError::Random)? },
+            incarnation: Incarnation {
+                site: config.id,
+                run: getrandom::u64().map_err(StartError::Random)?,
+            },
             origin: config.trust.origin.clone(),
             signer: Box::new(config.signing_key.clone()),
             secret: config.secret,
@@ -75,7 +79,12 @@ impl Site {
             loads: Arc::default(),
             inputs,
         };
-        Driver::start(&site, rules::Site::new(settings, memory), recovery_log, inbox)?;
+        Driver::start(
+            &site,
+            rules::Site::new(settings, memory),
+            recovery_log,
+            inbox,
+        )?;
         links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));
@@ -98,8 +107,8 @@ impl Site {
         self.serving.predict(ask)
     }
 
-    /// The same for work that may take long. `ask` should often consult its second argument, and if an
-    /// erasure is waiting return nothing. It is then run again, on the newer model.
+    /// The same for work that may take long. `ask` should often consult its second argument, and if
+    /// an erasure is waiting return nothing. It is then run again, on the newer model.
     pub fn predict_batch<T>(
         &self,
         ask: impl Fn(&dyn Model, Impatience) -> Option<T>,
@@ -107,7 +116,8 @@ impl Site {
         self.serving.predict_batch(ask)
     }
 
-    /// Accepts erasures, durably here and on a quorum of hubs, and then waits for a stage if asked to.
+    /// Accepts erasures, durably here and on a quorum of hubs, and then waits for a stage if asked
+    /// to.
     pub async fn erase(
         &self,
         ids: &[PatientId],
@@ -115,7 +125,12 @@ impl Site {
     ) -> Result<Vec<ErasureStatus>, Error> {
         let pseudonyms = self.pseudonyms(ids);
         let accepted = match self.call(ClientRequest::Erase(pseudonyms.clone())).await? {
-            Reply::Accepted(statuses) if statuses.iter().map(|status| &status.pseudonym).eq(&pseudonyms) => {
+            Reply::Accepted(statuses)
+                if statuses
+                    .iter()
+                    .map(|status| &status.pseudonym)
+                    .eq(&pseudonyms) =>
+            {
                 statuses
             }
             other => return Err(other.into()),
@@ -125,15 +140,23 @@ impl Site {
         else {
             return Ok(accepted);
         };
-        // The requests are durable whatever happens now, so a failed wait must not look like a refusal.
+        // The requests are durable whatever happens now, so a failed wait must not look like a
+        // refusal.
         let waiting = self.statuses(pseudonyms, Some((stage, limit.as_millis() as u64)));
-        let later =
-            tokio::time::timeout(limit + Duration::from_millis(500), waiting).await.ok().and_then(Result::ok);
-        Ok(later.and_then(|later| later.into_iter().collect()).unwrap_or(accepted))
+        let later = tokio::time::timeout(limit + Duration::from_millis(500), waiting)
+            .await
+            .ok()
+            .and_then(Result::ok);
+        Ok(later
+            .and_then(|later| later.into_iter().collect())
+            .unwrap_or(accepted))
     }
 
     /// The status of erasures, as of some moment during the call.
-    pub async fn lookup(&self, pseudonyms: Vec<Pseudonym>) -> Result<Vec<Option<ErasureStatus>>, Error> {
+    pub async fn lookup(
+        &self,
+        pseudonyms: Vec<Pseudonym>,
+    ) -> Result<Vec<Option<ErasureStatus>>, Error> {
         let mut statuses = Vec::with_capacity(pseudonyms.len());
         for pseudonyms in pseudonyms.chunks(CALL_PATIENTS_MAX) {
             statuses.extend(self.statuses(pseudonyms.to_vec(), None).await?);
@@ -165,8 +188,8 @@ impl Site {
         self.engine.placements(&self.pseudonyms(ids))
     }
 
-    /// Refuses until the site has purged whoever was erased while it was away. Before that, its disk may be an
-    /// old copy, and says nothing reliable about who is held.
+    /// Refuses until the site has purged whoever was erased while it was away. Before that, its
+    /// disk may be an old copy, and says nothing reliable about who is held.
     pub async fn ensure_caught_up(&self) -> Result<(), Error> {
         let caught_up = self.with_rules(|rules| rules.is_caught_up()).await?;
         caught_up
@@ -180,13 +203,17 @@ impl Site {
         work: impl FnOnce(&mut rules::Site) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (reply, result) = oneshot::channel();
-        _ = self.inputs.send(Input::With(Box::new(move |rules| _ = reply.send(work(rules)))));
+        _ = self.inputs.send(Input::With(Box::new(move |rules| {
+            _ = reply.send(work(rules))
+        })));
         result.await.map_err(|_| Error::stopping())
     }
 
     /// The pseudonyms of patients, which are also the ids of their erasures.
     pub fn pseudonyms(&self, ids: &[PatientId]) -> Vec<Pseudonym> {
-        ids.iter().map(|id| self.config.pseudonym_key.pseudonym(id)).collect()
+        ids.iter()
+            .map(|id| self.config.pseudonym_key.pseudonym(id))
+            .collect()
     }
 
     async fn statuses(

@@ -1,4 +1,5 @@
-//! One task for each hub. All stay connected, and whichever hub last said that it leads is listened to.
+//! One task for each hub. All stay connected, and whichever hub last said that it leads is listened
+//! to.
 
 use std::io;
 use std::sync::Arc;
@@ -41,7 +42,11 @@ async fn keep_linked(config: Arc<SiteConfig>, hub: u8, inputs: mpsc::UnboundedSe
             ended => tracing::debug!(hub, ?ended, "a link ended"),
         }
         _ = inputs.send(Input::Disconnected(link));
-        backoff = if dialled_at.elapsed() > BACKOFF_MAX { BACKOFF_MIN } else { BACKOFF_MAX.min(2 * backoff) };
+        backoff = if dialled_at.elapsed() > BACKOFF_MAX {
+            BACKOFF_MIN
+        } else {
+            BACKOFF_MAX.min(2 * backoff)
+        };
         // Jitter, so that the sites of a hub that comes back do not all dial at once.
         sleep(backoff / 2 + backoff * (getrandom::u32().unwrap_or(0) % 128) / 256).await;
     }
@@ -81,7 +86,10 @@ async fn receive_all(
         if !message.is_authentic(&trust.hubs[usize::from(hub) - 1], &trust.origin) {
             return Err(invalid("a head is not signed by the hub"));
         }
-        let place = Arc::clone(&room).acquire_owned().await.map_err(io::Error::other)?;
+        let place = Arc::clone(&room)
+            .acquire_owned()
+            .await
+            .map_err(io::Error::other)?;
         _ = inputs.send(Input::Message(link, Box::new(message), place));
     }
 }

@@ -7,20 +7,28 @@ use tamsin_protocol::{Answer, Pseudonym, Query, Wanted};
 use crate::{Error, Site};
 
 impl Site {
-    /// Checks the hub's evidence for the erasure `id`, and signs it. This takes a millisecond or more.
+    /// Checks the hub's evidence for the erasure `id`, and signs it. This takes a millisecond or
+    /// more.
     ///
-    /// It verifies only with this site's own answer to the roster snapshot, so its head is one that the site had
-    /// found to extend all the history it has seen.
+    /// It verifies only with this site's own answer to the roster snapshot, so its head is one that
+    /// the site had found to extend all the history it has seen.
     pub fn certify(
         &self,
         id: Pseudonym,
         evidence: Evidence,
     ) -> Result<(Signed<Certificate>, Explanation), Error> {
         if evidence.id != id {
-            return Err(Error::unavailable("the hub sent the evidence of another erasure"));
+            return Err(Error::unavailable(
+                "the hub sent the evidence of another erasure",
+            ));
         }
         let config = &self.config;
-        let certificate = Signed::new(evidence.into(), &config.trust.origin, config.id, &config.signing_key);
+        let certificate = Signed::new(
+            evidence.into(),
+            &config.trust.origin,
+            config.id,
+            &config.signing_key,
+        );
         let explanation = certificate.verify(&config.trust).map_err(|invalid| {
             tracing::error!(%invalid, "the hub's evidence of an erasure does not hold");
             Error::unavailable(format!("the hub's evidence does not hold: {invalid}"))
@@ -31,9 +39,8 @@ impl Site {
     /// A proof as the hub gave it, of the type that `wanted` describes.
     pub async fn proof<T: DeserializeOwned>(&self, wanted: Wanted) -> Result<T, Error> {
         match self.ask(Query::Proof(wanted)).await? {
-            Answer::Proof(bytes) => {
-                tamsin_proof::decode(&bytes).map_err(|invalid| Error::unavailable(invalid.to_string()))
-            }
+            Answer::Proof(bytes) => tamsin_proof::decode(&bytes)
+                .map_err(|invalid| Error::unavailable(invalid.to_string())),
             Answer::NotComplete => Err(Error::NotComplete),
             other => Err(other.into()),
         }

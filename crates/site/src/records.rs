@@ -39,30 +39,48 @@ impl Site {
             *rows_sent.entry(pseudonym).or_default() += rows;
         }
         let (stored, kept) = self.store(patients, Engine::load).await?;
-        let held: u64 = kept.iter().filter_map(|pseudonym| rows_sent.remove(pseudonym)).sum();
-        Ok(LoadCounts { stored, unchanged: held - stored, suppressed: rows_sent.values().sum() })
+        let held: u64 = kept
+            .iter()
+            .filter_map(|pseudonym| rows_sent.remove(pseudonym))
+            .sum();
+        Ok(LoadCounts {
+            stored,
+            unchanged: held - stored,
+            suppressed: rows_sent.values().sum(),
+        })
     }
 
-    /// The patients of whom the site lacks a row or a correction that it acknowledged, or cannot tell.
+    /// The patients of whom the site lacks a row or a correction that it acknowledged, or cannot
+    /// tell.
     pub async fn missing(&self) -> Result<BTreeSet<Pseudonym>, Error> {
         let engine = Arc::clone(&self.engine);
-        let missing =
-            self.with_rules(move |rules| rules.missing(|pseudonym| engine.holding(pseudonym))).await?;
-        missing.ok_or_else(|| Error::unavailable("this site needs the ledger to tell what it lacks"))
+        let missing = self
+            .with_rules(move |rules| rules.missing(|pseudonym| engine.holding(pseudonym)))
+            .await?;
+        missing
+            .ok_or_else(|| Error::unavailable("this site needs the ledger to tell what it lacks"))
     }
 
-    /// Gives up for good what is missing of these patients, or else of all. Says how many lacked something.
+    /// Gives up for good what is missing of these patients, or else of all. Says how many lacked
+    /// something.
     pub async fn write_off(&self, ids: Option<&[PatientId]>) -> Result<usize, Error> {
         let mut pseudonyms = self.missing().await?;
         if let Some(ids) = ids {
-            pseudonyms =
-                self.pseudonyms(ids).into_iter().filter(|pseudonym| pseudonyms.contains(pseudonym)).collect();
+            pseudonyms = self
+                .pseudonyms(ids)
+                .into_iter()
+                .filter(|pseudonym| pseudonyms.contains(pseudonym))
+                .collect();
         }
-        let patients = pseudonyms.into_iter().map(|pseudonym| (pseudonym, Vec::new())).collect();
+        let patients = pseudonyms
+            .into_iter()
+            .map(|pseudonym| (pseudonym, Vec::new()))
+            .collect();
         Ok(self.store(patients, Engine::write_off).await?.1.len())
     }
 
-    /// Enrols, writes and confirms. Returns how many rows were news, and the patients who are not erased.
+    /// Enrols, writes and confirms. Returns how many rows were news, and the patients who are not
+    /// erased.
     async fn store(
         &self,
         mut patients: BTreeMap<Pseudonym, Vec<Stay>>,
@@ -70,9 +88,13 @@ impl Site {
     ) -> Result<(u64, Vec<Pseudonym>), Error> {
         let (mut stored, mut kept) = (0, Vec::new());
         while !patients.is_empty() {
-            let pseudonyms: Vec<Pseudonym> = patients.keys().copied().take(CALL_PATIENTS_MAX).collect();
+            let pseudonyms: Vec<Pseudonym> =
+                patients.keys().copied().take(CALL_PATIENTS_MAX).collect();
             // Enrolments go in the recovery log, whose reserve is for erasures.
-            if pseudonyms.iter().any(|&pseudonym| self.engine.holding(pseudonym).is_none()) {
+            if pseudonyms
+                .iter()
+                .any(|&pseudonym| self.engine.holding(pseudonym).is_none())
+            {
                 self.engine.ensure_room()?;
             }
             let enrolled = match self.run(ClientRequest::Enrol(pseudonyms.clone())).await? {
@@ -81,11 +103,17 @@ impl Site {
             };
             let enrolled: Vec<Patient> = (enrolled.into_iter())
                 .filter_map(|(pseudonym, confirmed)| {
-                    Some(Patient { pseudonym, stays: patients.remove(&pseudonym)?, confirmed })
+                    Some(Patient {
+                        pseudonym,
+                        stays: patients.remove(&pseudonym)?,
+                        confirmed,
+                    })
                 })
                 .collect();
             // The others are erased.
-            pseudonyms.iter().for_each(|pseudonym| drop(patients.remove(pseudonym)));
+            pseudonyms
+                .iter()
+                .for_each(|pseudonym| drop(patients.remove(pseudonym)));
 
             let (engine, entered) = (Arc::clone(&self.engine), self.loads.enter().await);
             let loaded = spawn_blocking(move || {
@@ -108,10 +136,16 @@ pub(crate) async fn scrub(engine: Arc<Engine>) {
     loop {
         tokio::time::sleep(pause).await;
         let engine = Arc::clone(&engine);
-        let Ok((read, next)) = spawn_blocking(move || (engine.scrub(&mut scrub), scrub)).await else {
+        let Ok((read, next)) = spawn_blocking(move || (engine.scrub(&mut scrub), scrub)).await
+        else {
             return;
         };
-        let bytes = read.inspect_err(|error| tracing::warn!(%error, "cannot scrub the records")).unwrap_or(0);
-        (scrub, pause) = (next, SCRUB_PAUSE_MIN.max(Duration::from_secs(bytes / SCRUB_BYTES_PER_SECOND)));
+        let bytes = read
+            .inspect_err(|error| tracing::warn!(%error, "cannot scrub the records"))
+            .unwrap_or(0);
+        (scrub, pause) = (
+            next,
+            SCRUB_PAUSE_MIN.max(Duration::from_secs(bytes / SCRUB_BYTES_PER_SECOND)),
+        );
     }
 }

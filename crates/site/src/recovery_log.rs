@@ -1,8 +1,9 @@
-//! The site's own memory of the ledger: its newest head and configuration, and notes of the erasure requests
-//! that it has seen and the patients whom it has enrolled.
+//! The site's own memory of the ledger: its newest head and configuration, and notes of the erasure
+//! requests that it has seen and the patients whom it has enrolled.
 //!
 //! The head exposes a ledger that was rolled back; the rest is what such a ledger is recovered
-//! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record hit.
+//! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record
+//! hit.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,7 +31,8 @@ const UNSYNCED_BYTES_MAX: usize = 64 << 10;
 const SLOT_BYTES: usize = 4_096;
 /// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
 const LAZY_SLOT: u64 = 2;
-/// Room that is set aside for requests, so that a full disk refuses none: a month's worth at 2,000 a day.
+/// Room that is set aside for requests, so that a full disk refuses none: a month's worth at 2,000
+/// a day.
 const RESERVE_BYTES: u64 = 60_000 * NOTE_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +49,8 @@ pub(crate) struct RecoveryLog {
     notes_path: PathBuf,
     /// How much of the file is durable.
     notes_end: u64,
-    /// The records after that. A failed sync may drop them from the cache, so they are then written again.
+    /// The records after that. A failed sync may drop them from the cache, so they are then written
+    /// again.
     unsynced: Vec<u8>,
     /// How much of `unsynced` has been written.
     written_bytes: usize,
@@ -64,24 +67,37 @@ impl RecoveryLog {
 
     fn open_in(dir: &Path) -> io::Result<(Self, Memory)> {
         fs::create_dir_all(dir)?;
-        let open =
-            |path: &Path| File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let open = |path: &Path| {
+            File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(path)
+        };
         let (heads_path, notes_path) = (dir.join("heads"), dir.join("notes"));
         let (heads, notes) = (open(&heads_path)?, open(&notes_path)?);
         // What an earlier run wrote and did not sync is about to be relied on.
         heads.sync_all()?;
         notes.sync_all()?;
-        dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())?;
+        dir.ancestors()
+            .take(2)
+            .try_for_each(|dir| File::open(dir)?.sync_all())?;
 
-        let slots: Vec<Option<Slot>> =
-            fs::read(&heads_path)?.chunks(SLOT_BYTES).map(decode).collect::<io::Result<_>>()?;
+        let slots: Vec<Option<Slot>> = fs::read(&heads_path)?
+            .chunks(SLOT_BYTES)
+            .map(decode)
+            .collect::<io::Result<_>>()?;
         let sequence_in = |slot: usize| Some(slots.get(slot)?.as_ref()?.sequence);
         let is_intact = |offset| {
             let mut record = [0; NOTE_BYTES];
-            notes.read_exact_at(&mut record, offset).is_ok() && matches!(decode::<Note>(&record), Ok(Some(_)))
+            notes.read_exact_at(&mut record, offset).is_ok()
+                && matches!(decode::<Note>(&record), Ok(Some(_)))
         };
-        let whole =
-            slots.iter().flatten().filter(|slot| slot.unsynced.clone().step_by(NOTE_BYTES).all(is_intact));
+        let whole = slots
+            .iter()
+            .flatten()
+            .filter(|slot| slot.unsynced.clone().step_by(NOTE_BYTES).all(is_intact));
         let head = whole.max_by_key(|slot| slot.sequence).map(|slot| slot.head);
         let recovery_log = Self {
             notes_end: notes.metadata()?.len().next_multiple_of(NOTE_BYTES as u64),
@@ -93,9 +109,13 @@ impl RecoveryLog {
             notes,
             notes_path,
         };
-        let roster = recovery_log
-            .notes()?
-            .filter_map(|note| if let Note::Enrolled(pseudonym) = note { Some(pseudonym) } else { None });
+        let roster = recovery_log.notes()?.filter_map(|note| {
+            if let Note::Enrolled(pseudonym) = note {
+                Some(pseudonym)
+            } else {
+                None
+            }
+        });
         let memory = Memory {
             head,
             configuration: read_whole(dir, CONFIGURATION)?,
@@ -108,20 +128,30 @@ impl RecoveryLog {
 
     fn top_up_reserve(&self) {
         let heads_bytes = (LAZY_SLOT + 1) * SLOT_BYTES as u64;
-        for (file, start, bytes) in
-            [(&self.heads, 0, heads_bytes), (&self.notes, self.notes_end, RESERVE_BYTES)]
-        {
-            // This fails on a disk that is full already, and on file systems that set no room aside.
+        for (file, start, bytes) in [
+            (&self.heads, 0, heads_bytes),
+            (&self.notes, self.notes_end, RESERVE_BYTES),
+        ] {
+            // This fails on a disk that is full already, and on file systems that set no room
+            // aside.
             _ = fallocate(file, FallocateFlags::KEEP_SIZE, start, bytes);
         }
     }
 
-    /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests after the
-    /// saved head, so no head is written until those of every earlier call are, even of one that failed.
-    pub(crate) fn save(&mut self, head: SignedHead, notes: &[Note], durable: bool) -> io::Result<()> {
-        self.unsynced.extend(notes.iter().flat_map(|note| encode(note, NOTE_BYTES)));
+    /// Writes, and if `durable` also waits for the disk. The hub sends again only the requests
+    /// after the saved head, so no head is written until those of every earlier call are, even of
+    /// one that failed.
+    pub(crate) fn save(
+        &mut self,
+        head: SignedHead,
+        notes: &[Note],
+        durable: bool,
+    ) -> io::Result<()> {
+        self.unsynced
+            .extend(notes.iter().flat_map(|note| encode(note, NOTE_BYTES)));
         let start = std::mem::take(&mut self.written_bytes);
-        self.notes.write_all_at(&self.unsynced[start..], self.notes_end + start as u64)?;
+        self.notes
+            .write_all_at(&self.unsynced[start..], self.notes_end + start as u64)?;
         if self.unsynced.len() > if durable { 0 } else { UNSYNCED_BYTES_MAX } {
             self.notes.sync_data()?;
             self.notes_end += std::mem::take(&mut self.unsynced).len() as u64;
@@ -129,9 +159,20 @@ impl RecoveryLog {
         }
         self.written_bytes = self.unsynced.len();
         self.sequence += 1;
-        let slot = if durable { 1 - self.durable_slot } else { LAZY_SLOT };
+        let slot = if durable {
+            1 - self.durable_slot
+        } else {
+            LAZY_SLOT
+        };
         let unsynced = self.notes_end..self.notes_end + self.unsynced.len() as u64;
-        let record = encode(&Slot { sequence: self.sequence, head, unsynced }, SLOT_BYTES);
+        let record = encode(
+            &Slot {
+                sequence: self.sequence,
+                head,
+                unsynced,
+            },
+            SLOT_BYTES,
+        );
         self.heads.write_all_at(&record, slot * SLOT_BYTES as u64)?;
         if durable {
             self.heads.sync_data()?;
@@ -142,7 +183,13 @@ impl RecoveryLog {
 
     /// Every intact request that was handed to [`Self::save`], even if that failed.
     pub(crate) fn requests(&self) -> io::Result<Vec<Receipt>> {
-        let request = |note| if let Note::ErasureRequest(request) = note { Some(request) } else { None };
+        let request = |note| {
+            if let Note::ErasureRequest(request) = note {
+                Some(request)
+            } else {
+                None
+            }
+        };
         Ok(self.notes()?.filter_map(request).collect())
     }
 
@@ -150,7 +197,9 @@ impl RecoveryLog {
         let mut bytes = fs::read(&self.notes_path)?;
         bytes.resize(self.notes_end as usize, 0);
         bytes.extend(&self.unsynced);
-        let notes = bytes.chunks(NOTE_BYTES).filter_map(|record| decode(record).transpose());
+        let notes = bytes
+            .chunks(NOTE_BYTES)
+            .filter_map(|record| decode(record).transpose());
         Ok(notes.collect::<io::Result<Vec<Note>>>()?.into_iter())
     }
 }
@@ -167,7 +216,10 @@ fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<
 pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
     let path = data_dir.join("recovery_log").join(name);
     let mut draft = File::create(path.with_extension("new"))?;
-    draft.write_all(&encode(value, encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES))?;
+    draft.write_all(&encode(
+        value,
+        encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES,
+    ))?;
     draft.sync_all()?;
     fs::rename(path.with_extension("new"), &path)?;
     File::open(path.with_file_name(""))?.sync_all()
@@ -181,15 +233,20 @@ fn encode(value: &impl Serialize, record_bytes: usize) -> Vec<u8> {
     record
 }
 
-/// Nothing for a record that is torn or damaged; an error for an intact one that cannot be understood.
+/// Nothing for a record that is torn or damaged; an error for an intact one that cannot be
+/// understood.
 fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
     let intact = record
         .split_last_chunk::<CHECKSUM_BYTES>()
         .filter(|(body, checksum)| blake3::hash(body).as_bytes().starts_with(*checksum));
     match intact {
         None => Ok(None),
-        Some(([FORMAT, rest @ ..], _)) => postcard::from_bytes(rest).map(Some).map_err(io::Error::other),
-        Some(_) => Err(io::Error::other(format!("it is not in format {FORMAT}; a newer release wrote it"))),
+        Some(([FORMAT, rest @ ..], _)) => postcard::from_bytes(rest)
+            .map(Some)
+            .map_err(io::Error::other),
+        Some(_) => Err(io::Error::other(format!(
+            "it is not in format {FORMAT}; a newer release wrote it"
+        ))),
     }
 }
 
@@ -204,18 +261,31 @@ mod tests {
 
     fn head(size: u64) -> SignedHead {
         let signature = ed25519_dalek::Signature::from_bytes(&[7; 64]);
-        SignedHead { head: Head { size, root: Hash([1; 32]), ..Head::default() }, signature }
+        SignedHead {
+            head: Head {
+                size,
+                root: Hash([1; 32]),
+                ..Head::default()
+            },
+            signature,
+        }
     }
 
     fn request(number: u8) -> Note {
-        Note::ErasureRequest(
-            ReceiptKey([0; 32])
-                .issue(ErasureRequest { pseudonym: Pseudonym([number; 16]), accepted_ms: u64::MAX }),
-        )
+        Note::ErasureRequest(ReceiptKey([0; 32]).issue(ErasureRequest {
+            pseudonym: Pseudonym([number; 16]),
+            accepted_ms: u64::MAX,
+        }))
     }
 
     fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {
-        Ok(RecoveryLog::open(data_dir).unwrap().0.requests()?.into_iter().map(Note::ErasureRequest).collect())
+        Ok(RecoveryLog::open(data_dir)
+            .unwrap()
+            .0
+            .requests()?
+            .into_iter()
+            .map(Note::ErasureRequest)
+            .collect())
     }
 
     fn flip(path: &Path, offset: usize) {
@@ -233,7 +303,10 @@ mod tests {
             recovery_log.save(head(size), &[], durable).unwrap();
         }
         assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(3)));
-        flip(&dir.path().join("recovery_log/heads"), LAZY_SLOT as usize * SLOT_BYTES + 5);
+        flip(
+            &dir.path().join("recovery_log/heads"),
+            LAZY_SLOT as usize * SLOT_BYTES + 5,
+        );
         assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(9)));
     }
 
@@ -249,7 +322,10 @@ mod tests {
 
             recovery_log.notes = sound;
             recovery_log.save(head(3), &[], true).unwrap();
-            assert_eq!(requests_on_disk(dir.path()).unwrap(), [request(1), request(2)]);
+            assert_eq!(
+                requests_on_disk(dir.path()).unwrap(),
+                [request(1), request(2)]
+            );
         }
     }
 
@@ -260,12 +336,27 @@ mod tests {
         // This file takes every write and fails every sync.
         let null = || File::options().write(true).open("/dev/null").unwrap();
         let journals = [
-            ("notes", RecoveryLog { notes: null(), ..open() }),
-            ("heads", RecoveryLog { heads: null(), ..open() }),
+            (
+                "notes",
+                RecoveryLog {
+                    notes: null(),
+                    ..open()
+                },
+            ),
+            (
+                "heads",
+                RecoveryLog {
+                    heads: null(),
+                    ..open()
+                },
+            ),
         ];
         for (file, mut recovery_log) in journals {
             recovery_log.save(head(1), &[request(1)], false).unwrap();
-            assert!(recovery_log.save(head(2), &[], true).is_err(), "saved without syncing the {file}");
+            assert!(
+                recovery_log.save(head(2), &[], true).is_err(),
+                "saved without syncing the {file}"
+            );
         }
     }
 
@@ -288,7 +379,9 @@ mod tests {
             [&recovery_log.heads, &recovery_log.notes].map(|file| file.metadata().unwrap().blocks())
         };
         let set_aside = blocks(&recovery_log);
-        recovery_log.save(head(1), &vec![request(1); 1_000], false).unwrap();
+        recovery_log
+            .save(head(1), &vec![request(1); 1_000], false)
+            .unwrap();
         assert_eq!(blocks(&recovery_log), set_aside);
     }
 
@@ -296,12 +389,20 @@ mod tests {
     fn damage_and_a_torn_tail_cost_only_the_requests_hit() {
         let dir = tempfile::tempdir().unwrap();
         let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
-        recovery_log.save(head(1), &[request(1), request(2), request(3)], true).unwrap();
+        recovery_log
+            .save(head(1), &[request(1), request(2), request(3)], true)
+            .unwrap();
         flip(&recovery_log.notes_path, 3);
-        recovery_log.notes.set_len(3 * NOTE_BYTES as u64 - 5).unwrap();
+        recovery_log
+            .notes
+            .set_len(3 * NOTE_BYTES as u64 - 5)
+            .unwrap();
 
         let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
         recovery_log.save(head(2), &[request(4)], true).unwrap();
-        assert_eq!(requests_on_disk(dir.path()).unwrap(), [request(2), request(4)]);
+        assert_eq!(
+            requests_on_disk(dir.path()).unwrap(),
+            [request(2), request(4)]
+        );
     }
 }

@@ -19,7 +19,8 @@ use crate::driver::Input;
 
 /// A batch may hold up a fence until it has run for this long.
 const BRIEF_MS: Millis = 200;
-/// After giving way for this long a batch runs to its end, so that a stream of erasures cannot starve it.
+/// After giving way for this long a batch runs to its end, so that a stream of erasures cannot
+/// starve it.
 const PATIENCE_MS: Millis = 10_000;
 
 /// Tells a batch whether an erasure is waiting for it to give up.
@@ -82,7 +83,11 @@ pub(crate) struct Serving {
 
 impl Serving {
     pub(crate) fn new(min_share: f64) -> Self {
-        Self { current: ArcSwapOption::empty(), watermark: AtomicU64::new(0), min_share }
+        Self {
+            current: ArcSwapOption::empty(),
+            watermark: AtomicU64::new(0),
+            min_share,
+        }
     }
 
     pub(crate) fn predict<T>(&self, ask: impl Fn(&dyn Model) -> T) -> Result<Served<T>, Error> {
@@ -95,28 +100,57 @@ impl Serving {
     ) -> Result<Served<T>, Error> {
         let began = clock::now();
         loop {
-            let Served { value, version, shards_serving, shards_total } =
-                self.answer(|model, log_index| {
-                    let is_waited_for = || log_index < self.watermark.load(Ordering::SeqCst);
-                    let (since, may_give_way) = (clock::now(), clock::now() < began + PATIENCE_MS);
-                    ask(model, &|| may_give_way && is_waited_for() && clock::now() >= since + BRIEF_MS)
-                })?;
+            let Served {
+                value,
+                version,
+                shards_serving,
+                shards_total,
+            } = self.answer(|model, log_index| {
+                let is_waited_for = || log_index < self.watermark.load(Ordering::SeqCst);
+                let (since, may_give_way) = (clock::now(), clock::now() < began + PATIENCE_MS);
+                ask(model, &|| {
+                    may_give_way && is_waited_for() && clock::now() >= since + BRIEF_MS
+                })
+            })?;
             if let Some(value) = value {
-                return Ok(Served { value, version, shards_serving, shards_total });
+                return Ok(Served {
+                    value,
+                    version,
+                    shards_serving,
+                    shards_total,
+                });
             }
         }
     }
 
     fn answer<T>(&self, ask: impl Fn(&dyn Model, LogIndex) -> T) -> Result<Served<T>, Error> {
-        // A long batch can outlast the lease of a version that was fenced meanwhile, so it gets a second go.
+        // A long batch can outlast the lease of a version that was fenced meanwhile, so it gets a
+        // second go.
         for _ in 0..2 {
-            let Some(current) = self.current.load_full().filter(|current| current.lease.is_live()) else {
+            let Some(current) = self
+                .current
+                .load_full()
+                .filter(|current| current.lease.is_live())
+            else {
                 break;
             };
-            let value = ask(&**current.model.as_ref().map_err(Error::clone)?, current.version.log_index);
+            let value = ask(
+                &**current.model.as_ref().map_err(Error::clone)?,
+                current.version.log_index,
+            );
             if current.lease.is_live() {
-                let Version { name, shards_serving, shards_total, .. } = current.version;
-                return Ok(Served { value, version: name, shards_serving, shards_total });
+                let Version {
+                    name,
+                    shards_serving,
+                    shards_total,
+                    ..
+                } = current.version;
+                return Ok(Served {
+                    value,
+                    version: name,
+                    shards_serving,
+                    shards_total,
+                });
             }
         }
         Err(Error::unavailable(
@@ -133,18 +167,28 @@ impl Serving {
         })
     }
 
-    fn read_model(&self, version: &Version, learner: Option<&dyn Learner>) -> Result<Arc<dyn Model>, Error> {
-        let Version { rows_serving, rows_held, .. } = *version;
+    fn read_model(
+        &self,
+        version: &Version,
+        learner: Option<&dyn Learner>,
+    ) -> Result<Arc<dyn Model>, Error> {
+        let Version {
+            rows_serving,
+            rows_held,
+            ..
+        } = *version;
         if rows_held == 0 {
-            return Err(Error::unavailable("there is no model yet, because no records have been trained"));
+            return Err(Error::unavailable(
+                "there is no model yet, because no records have been trained",
+            ));
         }
         if rows_serving == 0 || (rows_serving as f64) < self.min_share * rows_held as f64 {
             return Err(Error::unavailable(format!(
                 "too little of the model is serving: {rows_serving} of {rows_held} records"
             )));
         }
-        let learner =
-            learner.ok_or_else(|| Error::unavailable("this site cannot build the version's learner"))?;
+        let learner = learner
+            .ok_or_else(|| Error::unavailable("this site cannot build the version's learner"))?;
         learner
             .model(&version.parts)
             .map_err(|error| Error::unavailable(format!("the model is unusable: {error}")))
@@ -169,21 +213,34 @@ pub(crate) struct Installer {
 impl Installer {
     pub(crate) fn start(serving: Arc<Serving>, inputs: UnboundedSender<Input>) -> io::Result<Self> {
         let (deliveries, queue) = mpsc::channel::<Option<Delivery>>();
-        std::thread::Builder::new().name("installer".into()).spawn(move || {
-            while let Ok(first) = queue.recv() {
-                let newest = queue.try_iter().fold(first, |_, later| later);
-                let watermark = newest.as_ref().map_or(0, |delivery| delivery.watermark);
-                serving.current.store(newest.map(|Delivery { version, learner, lease, .. }| {
-                    Arc::new(Leased {
-                        model: serving.read_model(&version, learner.as_deref()),
-                        version,
-                        lease,
-                    })
-                }));
-                serving.watermark.store(watermark, Ordering::SeqCst);
-            }
-        })?;
-        Ok(Self { deliveries, leases: Vec::new(), inputs })
+        std::thread::Builder::new()
+            .name("installer".into())
+            .spawn(move || {
+                while let Ok(first) = queue.recv() {
+                    let newest = queue.try_iter().fold(first, |_, later| later);
+                    let watermark = newest.as_ref().map_or(0, |delivery| delivery.watermark);
+                    serving.current.store(newest.map(
+                        |Delivery {
+                             version,
+                             learner,
+                             lease,
+                             ..
+                         }| {
+                            Arc::new(Leased {
+                                model: serving.read_model(&version, learner.as_deref()),
+                                version,
+                                lease,
+                            })
+                        },
+                    ));
+                    serving.watermark.store(watermark, Ordering::SeqCst);
+                }
+            })?;
+        Ok(Self {
+            deliveries,
+            leases: Vec::new(),
+            inputs,
+        })
     }
 
     pub(crate) fn install(
@@ -194,14 +251,26 @@ impl Installer {
         until: Millis,
     ) {
         let log_index = version.log_index;
-        let lease = Arc::new(Lease { log_index, until: until.into(), inputs: self.inputs.clone() });
+        let lease = Arc::new(Lease {
+            log_index,
+            until: until.into(),
+            inputs: self.inputs.clone(),
+        });
         self.leases.retain(|(_, lease)| lease.strong_count() > 0);
         self.leases.push((log_index, Arc::downgrade(&lease)));
-        _ = self.deliveries.send(Some(Delivery { version, learner, watermark, lease }));
+        _ = self.deliveries.send(Some(Delivery {
+            version,
+            learner,
+            watermark,
+            lease,
+        }));
     }
 
     pub(crate) fn extend(&self, watermark: LogIndex, until: Millis) {
-        let covered = self.leases.iter().filter(|(log_index, _)| *log_index >= watermark);
+        let covered = self
+            .leases
+            .iter()
+            .filter(|(log_index, _)| *log_index >= watermark);
         covered
             .filter_map(|(_, lease)| lease.upgrade())
             .for_each(|lease| lease.until.store(until, Ordering::SeqCst));
@@ -232,20 +301,42 @@ mod tests {
         }
     }
 
-    fn serve(serving: &Serving, inputs: &UnboundedSender<Input>, log_index: LogIndex, watermark: LogIndex) {
+    fn serve(
+        serving: &Serving,
+        inputs: &UnboundedSender<Input>,
+        log_index: LogIndex,
+        watermark: LogIndex,
+    ) {
         let (name, spec) = (Digest([log_index as u8; 32]), Digest::default());
         let (shards_serving, shards_total, rows_serving, rows_held, parts) = Default::default();
-        let version =
-            Version { log_index, name, spec, shards_serving, shards_total, rows_serving, rows_held, parts };
-        let lease = Arc::new(Lease { log_index, until: Millis::MAX.into(), inputs: inputs.clone() });
-        serving.current.store(Some(Arc::new(Leased { model: Ok(Arc::new(Blank)), version, lease })));
+        let version = Version {
+            log_index,
+            name,
+            spec,
+            shards_serving,
+            shards_total,
+            rows_serving,
+            rows_held,
+            parts,
+        };
+        let lease = Arc::new(Lease {
+            log_index,
+            until: Millis::MAX.into(),
+            inputs: inputs.clone(),
+        });
+        serving.current.store(Some(Arc::new(Leased {
+            model: Ok(Arc::new(Blank)),
+            version,
+            lease,
+        })));
         serving.watermark.store(watermark, Ordering::SeqCst);
     }
 
     #[test]
     fn a_long_batch_starts_again_only_for_an_erasure() {
         for (watermark, answered_by) in [(1, 1), (2, 2)] {
-            let (serving, (inputs, _inbox)) = (Serving::new(0.0), tokio::sync::mpsc::unbounded_channel());
+            let (serving, (inputs, _inbox)) =
+                (Serving::new(0.0), tokio::sync::mpsc::unbounded_channel());
             serve(&serving, &inputs, 1, 1);
             let served = serving.predict_batch(|_, must_give_way| {
                 serve(&serving, &inputs, 2, watermark);

@@ -15,7 +15,8 @@ pub struct Status {
     pub refusal: Option<Error>,
     /// The newest version that the site has, leased or not.
     pub version: Option<Digest>,
-    /// Nothing is left to train, purge or publish, and that version has the site's latest contribution.
+    /// Nothing is left to train, purge or publish, and that version has the site's latest
+    /// contribution.
     pub settled: bool,
     /// The number of the hub that the site is in session with, if any.
     pub leader: Option<u8>,
@@ -32,7 +33,8 @@ pub struct Status {
 impl Site {
     /// How the site is doing.
     pub async fn status(&self) -> Result<Status, Error> {
-        // The engine first: once it is idle, its last report is ahead of this question in the queue.
+        // The engine first: once it is idle, its last report is ahead of this question in the
+        // queue.
         let engine = self.engine.status();
         let (serving, leader) = (Arc::clone(&self.serving), Arc::clone(&self.last_leader));
         self.with_rules(move |rules| {

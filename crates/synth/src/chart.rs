@@ -1,4 +1,5 @@
-//! What gets written down during a stay: vital signs most hours, and blood tests when someone orders them.
+//! What gets written down during a stay: vital signs most hours, and blood tests when someone
+//! orders them.
 //!
 //! The numbers are textbook values for adults in intensive care. None was fitted to a data set.
 
@@ -23,7 +24,8 @@ enum Panel {
     Cardiac,
 }
 
-/// For each [`Panel`], the chance of it in one hour: when all seems well, and added for each unit of worry.
+/// For each [`Panel`], the chance of it in one hour: when all seems well, and added for each unit
+/// of worry.
 const ORDERS: [(f32, f32); 10] = [
     (0.9, 0.03),
     (0.32, 0.06),
@@ -51,11 +53,22 @@ struct Measure {
 }
 
 const fn even(panel: Panel, typical: f32, spread: f32, steps: f32, response: Strain) -> Measure {
-    Measure { panel, typical, spread, skewed: false, steps, response, highest: f32::MAX }
+    Measure {
+        panel,
+        typical,
+        spread,
+        skewed: false,
+        steps,
+        response,
+        highest: f32::MAX,
+    }
 }
 
 const fn skewed(panel: Panel, typical: f32, spread: f32, steps: f32, response: Strain) -> Measure {
-    Measure { skewed: true, ..even(panel, typical, spread, steps, response) }
+    Measure {
+        skewed: true,
+        ..even(panel, typical, spread, steps, response)
+    }
 }
 
 const fn up_to(highest: f32, measure: Measure) -> Measure {
@@ -110,9 +123,15 @@ const MEASURES: [Measure; 34] = [
 
 impl Measure {
     fn read(&self, habit: f32, strain: &Strain, formula: f32, dice: &mut Dice) -> f32 {
-        let illness: f32 = (0..SYSTEMS).map(|system| self.response[system] * strain[system]).sum();
+        let illness: f32 = (0..SYSTEMS)
+            .map(|system| self.response[system] * strain[system])
+            .sum();
         let shift = self.spread * (0.75 * habit + 0.55 * dice.normal() + illness);
-        let value = if self.skewed { self.typical * libm::expf(shift) } else { self.typical + shift };
+        let value = if self.skewed {
+            self.typical * libm::expf(shift)
+        } else {
+            self.typical + shift
+        };
         // Adding zero turns -0 into 0, as every reader does.
         ((value + formula).min(self.highest) * self.steps).round() / self.steps + 0.0
     }
@@ -127,10 +146,18 @@ pub(super) fn write(illness: &Illness, dice: &mut Dice) -> Vec<Row> {
     let hour = |hour| {
         let strain = illness.strain_at(hour);
         let ordered = orders(illness, hour, &strain, dice);
-        let mut row = Row { label: Some(illness.label_at(hour)), ..Row::empty(hour.into()) };
+        let mut row = Row {
+            label: Some(illness.label_at(hour)),
+            ..Row::empty(hour.into())
+        };
         row.values[MEASURES.len()..].copy_from_slice(&admission);
-        // Backwards, so that the terms of each formula come first; only MAP needs one from before it.
-        for at in (0..MEASURES.len()).rev().filter(|&at| at != MAP).chain([MAP]) {
+        // Backwards, so that the terms of each formula come first; only MAP needs one from before
+        // it.
+        for at in (0..MEASURES.len())
+            .rev()
+            .filter(|&at| at != MAP)
+            .chain([MAP])
+        {
             if ordered[MEASURES[at].panel as usize] {
                 let formula = match at {
                     MAP => (row.values[SBP] + 2.0 * row.values[DBP]) / 3.0,
@@ -147,16 +174,32 @@ pub(super) fn write(illness: &Illness, dice: &mut Dice) -> Vec<Row> {
 
 /// Age, Gender, Unit1, Unit2 and HospAdmTime.
 fn admission(illness: &Illness, dice: &mut Dice) -> [f32; 5] {
-    let surgical = if dice.chance(0.65) { f32::from(illness.surgical) } else { f32::NAN };
+    let surgical = if dice.chance(0.65) {
+        f32::from(illness.surgical)
+    } else {
+        f32::NAN
+    };
     let ward_hours = libm::expf(1.8 + 1.7 * dice.normal()).ceil();
-    let medical = if surgical.is_nan() { surgical } else { 1.0 - surgical };
-    [illness.person.age, illness.person.male.into(), medical, surgical, -ward_hours]
+    let medical = if surgical.is_nan() {
+        surgical
+    } else {
+        1.0 - surgical
+    };
+    [
+        illness.person.age,
+        illness.person.male.into(),
+        medical,
+        surgical,
+        -ward_hours,
+    ]
 }
 
 /// Which panels are taken in this hour. Worried clinicians test more, so a test is itself a sign.
 fn orders(illness: &Illness, hour: u16, strain: &Strain, dice: &mut Dice) -> [bool; ORDERS.len()] {
-    let worry = strain.iter().map(|part| part.abs()).sum::<f32>() / 3.0 + if hour <= 2 { 2.0 } else { 0.0 };
-    let mut chances = ORDERS.map(|(calm, worried)| calm + worried * worry * illness.hospital.testing);
+    let worry =
+        strain.iter().map(|part| part.abs()).sum::<f32>() / 3.0 + if hour <= 2 { 2.0 } else { 0.0 };
+    let mut chances =
+        ORDERS.map(|(calm, worried)| calm + worried * worry * illness.hospital.testing);
     chances[Ventilator as usize] = if illness.ventilated { 0.25 } else { 0.0 };
     chances.map(|chance| dice.chance(chance))
 }

@@ -1,7 +1,8 @@
 //! Random numbers that cost a nanosecond, and are the same on every machine and in every release.
 //!
-//! Only the raw bits come from a library. `rand` turns them into other floats and indexes than these, and may do so
-//! differently in its next release, while a seed must always give the same records.
+//! Only the raw bits come from a library. `rand` turns them into other floats and indexes than
+//! these, and may do so differently in its next release, while a seed must always give the same
+//! records.
 
 use rand_xoshiro::SplitMix64;
 use rand_xoshiro::rand_core::{RngCore, SeedableRng};
@@ -14,7 +15,9 @@ impl Dice {
     /// A stream of its own for each `path`, such as a seed and then a patient's number.
     pub fn new(path: &[u64]) -> Self {
         let first = |seed| SplitMix64::seed_from_u64(seed).next_u64();
-        let seed = path.iter().fold(0, |seed, &step| first(seed) ^ first(step).rotate_left(17));
+        let seed = path
+            .iter()
+            .fold(0, |seed, &step| first(seed) ^ first(step).rotate_left(17));
         Self(SplitMix64::seed_from_u64(seed))
     }
 
@@ -46,14 +49,19 @@ impl Dice {
     /// Nearly a standard normal: the sum of four uniforms, so never beyond 3.5.
     pub fn normal(&mut self) -> f32 {
         let bits = self.bits();
-        let sum: u32 = [0, 16, 32, 48].map(|shift| u32::from((bits >> shift) as u16)).iter().sum();
+        let sum: u32 = [0, 16, 32, 48]
+            .map(|shift| u32::from((bits >> shift) as u16))
+            .iter()
+            .sum();
         (sum as f32 / 65536.0 - 2.0) * 1.732
     }
 
     /// An index, as likely as its step in the increasing list `cumulative`.
     pub fn weighted(&mut self, cumulative: &[f32]) -> usize {
         let point = self.unit() * cumulative[cumulative.len() - 1];
-        cumulative.partition_point(|&edge| edge <= point).min(cumulative.len() - 1)
+        cumulative
+            .partition_point(|&edge| edge <= point)
+            .min(cumulative.len() - 1)
     }
 
     /// Puts `items` in a random order.

@@ -1,7 +1,8 @@
 //! Synthetic hospitals and their patients.
 //!
-//! A [`Population`] only remembers who stayed where, in a few bytes a stay. A stay's records are a function of
-//! the seed and that entry, made when asked for, so any hospital can be streamed alone and in any order.
+//! A [`Population`] only remembers who stayed where, in a few bytes a stay. A stay's records are a
+//! function of the seed and that entry, made when asked for, so any hospital can be streamed alone
+//! and in any order.
 
 mod chart;
 mod dice;
@@ -33,7 +34,13 @@ pub struct Settings {
 impl Settings {
     /// Hospitals that differ fourfold in size, and a fifth of whose patients also go elsewhere.
     pub const fn new(hospitals: usize, records: u64) -> Self {
-        Self { seed: 1, hospitals, records, skew: 4.0, shared: 0.2 }
+        Self {
+            seed: 1,
+            hospitals,
+            records,
+            skew: 4.0,
+            shared: 0.2,
+        }
     }
 }
 
@@ -96,9 +103,15 @@ impl Population {
         while left > 0 {
             let patient = population.patients;
             for (ordinal, hospital) in (0..).zip(population.itinerary(patient)) {
-                let hours = population.illness(Cohort::Enrolled, patient, ordinal, hospital).hours;
+                let hours = population
+                    .illness(Cohort::Enrolled, patient, ordinal, hospital)
+                    .hours;
                 let hours = u64::from(hours).min(left) as u16;
-                population.visits[hospital].extend((hours > 0).then_some(Visit { patient, ordinal, hours }));
+                population.visits[hospital].extend((hours > 0).then_some(Visit {
+                    patient,
+                    ordinal,
+                    hours,
+                }));
                 left -= u64::from(hours);
             }
             population.patients += 1;
@@ -123,12 +136,17 @@ impl Population {
 
     /// How many records a hospital has.
     pub fn records_at(&self, hospital: usize) -> u64 {
-        self.visits[hospital].iter().map(|visit| u64::from(visit.hours)).sum()
+        self.visits[hospital]
+            .iter()
+            .map(|visit| u64::from(visit.hours))
+            .sum()
     }
 
     /// A hospital's patients, in increasing order.
     pub fn patients_at(&self, hospital: usize) -> impl Iterator<Item = u32> {
-        self.visits[hospital].chunk_by(|a, b| a.patient == b.patient).map(|visits| visits[0].patient)
+        self.visits[hospital]
+            .chunk_by(|a, b| a.patient == b.patient)
+            .map(|visits| visits[0].patient)
     }
 
     /// The hospitals that hold a patient, in increasing order.
@@ -137,7 +155,11 @@ impl Population {
         hospitals.sort_unstable();
         hospitals.dedup();
         // The last patient's travels may have been cut short.
-        hospitals.retain(|&at| self.visits[at].binary_search_by_key(&patient, |visit| visit.patient).is_ok());
+        hospitals.retain(|&at| {
+            self.visits[at]
+                .binary_search_by_key(&patient, |visit| visit.patient)
+                .is_ok()
+        });
         hospitals
     }
 
@@ -150,7 +172,8 @@ impl Population {
         })
     }
 
-    /// The stay of one of an endless supply of patients who are in no hospital's records, for judging a model.
+    /// The stay of one of an endless supply of patients who are in no hospital's records, for
+    /// judging a model.
     pub fn held_out(&self, number: u32) -> Stay {
         self.newcomer(Cohort::HeldOut, number).1
     }
@@ -161,7 +184,9 @@ impl Population {
     }
 
     fn newcomer(&self, cohort: Cohort, number: u32) -> (usize, Stay) {
-        let hospital = self.dice(cohort, number, Purpose::Travel).weighted(&self.cumulative_sizes);
+        let hospital = self
+            .dice(cohort, number, Purpose::Travel)
+            .weighted(&self.cumulative_sizes);
         (hospital, self.stay(cohort, number, 0, hospital))
     }
 
@@ -194,13 +219,21 @@ impl Population {
 
     fn stay(&self, cohort: Cohort, patient: u32, ordinal: u8, hospital: usize) -> Stay {
         let illness = self.illness(cohort, patient, ordinal, hospital);
-        let rows = chart::write(&illness, &mut self.dice(cohort, patient, Purpose::Chart(ordinal)));
-        Stay { patient: self.id_in(cohort, patient), encounter: format!("stay-{}", ordinal + 1), rows }
+        let rows = chart::write(
+            &illness,
+            &mut self.dice(cohort, patient, Purpose::Chart(ordinal)),
+        );
+        Stay {
+            patient: self.id_in(cohort, patient),
+            encounter: format!("stay-{}", ordinal + 1),
+            rows,
+        }
     }
 
     fn id_in(&self, cohort: Cohort, patient: u32) -> PatientId {
         let prefix = ["patient", "held-out", "arrival"][cohort as usize];
-        PatientId::new(format!("{prefix}-{}-{patient:08}", self.settings.seed)).expect("under 128 bytes")
+        PatientId::new(format!("{prefix}-{}-{patient:08}", self.settings.seed))
+            .expect("under 128 bytes")
     }
 
     fn dice(&self, cohort: Cohort, patient: u32, purpose: Purpose) -> Dice {
@@ -210,7 +243,13 @@ impl Population {
             Purpose::Illness(ordinal) => (2, ordinal),
             Purpose::Chart(ordinal) => (3, ordinal),
         };
-        Dice::new(&[self.settings.seed, cohort as u64, patient.into(), kind, ordinal.into()])
+        Dice::new(&[
+            self.settings.seed,
+            cohort as u64,
+            patient.into(),
+            kind,
+            ordinal.into(),
+        ])
     }
 }
 
@@ -228,12 +267,19 @@ mod tests {
     use super::*;
 
     fn all_stays(population: &Population) -> Vec<Stay> {
-        (0..population.settings.hospitals).flat_map(|hospital| population.stays_at(hospital)).collect()
+        (0..population.settings.hospitals)
+            .flat_map(|hospital| population.stays_at(hospital))
+            .collect()
     }
 
     #[test]
     fn the_seed_decides_everything() {
-        let stays = |seed| all_stays(&Population::new(Settings { seed, ..Settings::new(3, 5000) }));
+        let stays = |seed| {
+            all_stays(&Population::new(Settings {
+                seed,
+                ..Settings::new(3, 5000)
+            }))
+        };
         assert_eq!(stays(1), stays(1));
         assert_ne!(stays(1)[0].rows, stays(2)[0].rows);
     }
@@ -244,28 +290,43 @@ mod tests {
         let rows: Vec<_> = stays.iter().flat_map(|stay| &stay.rows).collect();
         let share = |count: usize| count as f64 / rows.len() as f64;
         let measured = |name| {
-            let at = tamsin_records::MEASUREMENTS.iter().position(|&m| m == name).unwrap();
+            let at = tamsin_records::MEASUREMENTS
+                .iter()
+                .position(|&m| m == name)
+                .unwrap();
             share(rows.iter().filter(|row| row.values[at].is_finite()).count())
         };
         assert_eq!(rows.len(), 400_000);
         assert!((35..43).contains(&(rows.len() / stays.len())));
         assert!(stays.iter().any(|stay| stay.rows.len() > 200));
-        assert!((0.016..0.025).contains(&share(rows.iter().filter(|row| row.label == Some(true)).count())));
+        assert!((0.016..0.025).contains(&share(
+            rows.iter().filter(|row| row.label == Some(true)).count()
+        )));
         assert!(measured("HR") > 0.85 && (0.01..0.1).contains(&measured("Lactate")));
     }
 
     #[test]
     fn hospitals_differ_in_size_and_share_patients() {
-        let population =
-            Population::new(Settings { skew: 100.0, shared: 0.3, ..Settings::new(40, 4_000_000) });
+        let population = Population::new(Settings {
+            skew: 100.0,
+            shared: 0.3,
+            ..Settings::new(40, 4_000_000)
+        });
         assert!((70..130).contains(&(population.records_at(0) / population.records_at(39))));
-        let counts: Vec<_> = (0..population.patients()).map(|p| population.hospitals_of(p).len()).collect();
+        let counts: Vec<_> = (0..population.patients())
+            .map(|p| population.hospitals_of(p).len())
+            .collect();
         let shared = counts.iter().filter(|&&count| count > 1).count() as f64 / counts.len() as f64;
         assert!((0.29..0.31).contains(&shared));
-        assert_eq!((counts.iter().min(), counts.iter().max()), (Some(&1), Some(&HOSPITALS_A_PATIENT_MAX)));
+        assert_eq!(
+            (counts.iter().min(), counts.iter().max()),
+            (Some(&1), Some(&HOSPITALS_A_PATIENT_MAX))
+        );
         assert_eq!(
             counts.iter().sum::<usize>(),
-            (0..40).map(|at| population.patients_at(at).count()).sum::<usize>()
+            (0..40)
+                .map(|at| population.patients_at(at).count())
+                .sum::<usize>()
         );
     }
 }

@@ -16,10 +16,20 @@ pub struct Target {
     #[arg(value_name = "SITE")]
     place: String,
     /// The authority to trust, if SITE is a URL
-    #[arg(long, value_name = "PEM", env = "TAMSIN_CA", help_heading = "Connection")]
+    #[arg(
+        long,
+        value_name = "PEM",
+        env = "TAMSIN_CA",
+        help_heading = "Connection"
+    )]
     ca: Option<PathBuf>,
     /// A file with your access token [default: the admin token in the site's folder]
-    #[arg(long, value_name = "FILE", env = "TAMSIN_TOKEN_FILE", help_heading = "Connection")]
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "TAMSIN_TOKEN_FILE",
+        help_heading = "Connection"
+    )]
     token_file: Option<PathBuf>,
 }
 
@@ -32,17 +42,25 @@ impl Target {
     /// The site that was named, or each of the federation's. There is at least one.
     pub fn sites(&self) -> Result<Vec<Client>> {
         let folder = self.folder();
-        let sites = if self.place.contains("://") {
-            let ca = self.ca.as_ref().context("a URL needs --ca, the ca.pem that `tamsin init` made")?;
-            self.token_file.as_ref().context("a URL needs --token-file; make a token with `tamsin token`")?;
-            vec![Client::new(&self.place, ca)?]
-        } else if folder.join("cluster.json").exists() {
-            Client::sites(folder)?
-        } else {
-            let site = SiteConfig::open(folder)?;
-            let client = Client::new(&site.url, &site.ca_file())?;
-            vec![client.with_token_file(self.token_file.as_ref().unwrap_or(&site.admin_token_file()))?]
-        };
+        let sites =
+            if self.place.contains("://") {
+                let ca = self
+                    .ca
+                    .as_ref()
+                    .context("a URL needs --ca, the ca.pem that `tamsin init` made")?;
+                self.token_file
+                    .as_ref()
+                    .context("a URL needs --token-file; make a token with `tamsin token`")?;
+                vec![Client::new(&self.place, ca)?]
+            } else if folder.join("cluster.json").exists() {
+                Client::sites(folder)?
+            } else {
+                let site = SiteConfig::open(folder)?;
+                let client = Client::new(&site.url, &site.ca_file())?;
+                vec![client.with_token_file(
+                    self.token_file.as_ref().unwrap_or(&site.admin_token_file()),
+                )?]
+            };
         ensure!(!sites.is_empty(), "cluster.json lists no site");
         let as_caller = |site: Client| match &self.token_file {
             Some(file) => Ok(site.with_token_file(file)?),
@@ -51,12 +69,17 @@ impl Target {
         sites.into_iter().map(as_caller).collect()
     }
 
-    /// The site that was named, or the first of the federation's that is serving, or else its first.
+    /// The site that was named, or the first of the federation's that is serving, or else its
+    /// first.
     pub async fn site(&self) -> Result<Client> {
         let sites = self.sites()?;
         if sites.len() > 1 {
             for site in &sites {
-                if site.with_timeout(Duration::from_secs(2)).status().await.is_ok_and(|status| status.serving)
+                if site
+                    .with_timeout(Duration::from_secs(2))
+                    .status()
+                    .await
+                    .is_ok_and(|status| status.serving)
                 {
                     return Ok(site.clone());
                 }

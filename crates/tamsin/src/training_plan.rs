@@ -15,7 +15,8 @@ pub struct PlanArgs {
     /// What trains each shard: ridge or mlp [default: ridge]
     #[arg(long, value_name = "NAME")]
     learner: Option<String>,
-    /// Train with your own learner, started by a command such as "python -m tamsin.worker my_learner.py"
+    /// Train with your own learner, started by a command such as "python -m tamsin.worker
+    /// my_learner.py"
     #[arg(long, value_name = "COMMAND", value_parser = learner::launch, conflicts_with_all = ["learner", "settings"])]
     pub worker: Option<Launch>,
     /// The root of all randomness in training [default: 1]
@@ -36,9 +37,13 @@ pub struct PlanArgs {
 }
 
 impl PlanArgs {
-    /// These changes to `present`, or to the defaults. Another learner brings its own settings and layout.
+    /// These changes to `present`, or to the defaults. Another learner brings its own settings and
+    /// layout.
     pub fn plan(&self, present: Option<TrainingPlan>) -> Result<TrainingPlan> {
-        let seed = self.seed.or(present.as_ref().map(|it| it.spec.seed)).unwrap_or(DEFAULT_SEED);
+        let seed = self
+            .seed
+            .or(present.as_ref().map(|it| it.spec.seed))
+            .unwrap_or(DEFAULT_SEED);
         let features = match (&self.features, &present) {
             (None, Some(present)) => present.spec.features.clone(),
             (path, _) => learner::features(path.as_deref())?,
@@ -47,7 +52,8 @@ impl PlanArgs {
             (Some(worker), ..) => learner::vet(worker, &features)?.spec(seed),
             (_, name, Some(present)) if name.is_none_or(|name| name == present.spec.learner) => {
                 anyhow::ensure!(
-                    present.spec.learner != tamsin_worker::LEARNER || present.spec.features == features,
+                    present.spec.learner != tamsin_worker::LEARNER
+                        || present.spec.features == features,
                     "your learner has to be checked on the new features; say how to start it with --worker"
                 );
                 present.spec.clone()
@@ -55,7 +61,9 @@ impl PlanArgs {
             (_, Some(tamsin_worker::LEARNER), _) => {
                 anyhow::bail!("say how to start your learner with --worker")
             }
-            (_, name, _) => tamsin_learn::default_spec(name.unwrap_or(tamsin_learn::DEFAULT_LEARNER), seed)?,
+            (_, name, _) => {
+                tamsin_learn::default_spec(name.unwrap_or(tamsin_learn::DEFAULT_LEARNER), seed)?
+            }
         };
         (spec.seed, spec.features) = (seed, features);
         if !self.settings.is_empty() {
@@ -64,8 +72,10 @@ impl PlanArgs {
             spec.settings = settings.to_string();
         }
         let kept = present.filter(|present| present.spec.learner == spec.learner);
-        let usual =
-            kept.map_or_else(|| tamsin_learn::default_layout(&spec.learner), |present| present.layout);
+        let usual = kept.map_or_else(
+            || tamsin_learn::default_layout(&spec.learner),
+            |present| present.layout,
+        );
         let layout = Layout {
             shards: self.shards.unwrap_or(usual.shards),
             slices: self.slices.unwrap_or(usual.slices),
@@ -76,6 +86,11 @@ impl PlanArgs {
 
 /// A value that is not TOML is a string, which spares the user two layers of quotes.
 fn key_and_value(text: &str) -> Result<(String, toml::Value)> {
-    let (key, value) = text.split_once('=').context("expected something like epochs=3")?;
-    Ok((key.trim().into(), value.parse().unwrap_or_else(|_| value.into())))
+    let (key, value) = text
+        .split_once('=')
+        .context("expected something like epochs=3")?;
+    Ok((
+        key.trim().into(),
+        value.parse().unwrap_or_else(|_| value.into()),
+    ))
 }

@@ -27,7 +27,12 @@ pub fn code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
         Some(Exit::TryAgain(_)) => ExitCode::from(3),
         Some(Exit::NeedsAttention(_)) => ExitCode::from(4),
-        None if error.downcast_ref().is_some_and(tamsin_client::Error::is_transient) => ExitCode::from(3),
+        None if error
+            .downcast_ref()
+            .is_some_and(tamsin_client::Error::is_transient) =>
+        {
+            ExitCode::from(3)
+        }
         None => ExitCode::FAILURE,
     }
 }

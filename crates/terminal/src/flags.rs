@@ -25,8 +25,20 @@ pub struct PopulationArgs {
 impl PopulationArgs {
     /// The population that they describe.
     pub fn settings(&self) -> Settings {
-        let Self { sites, records, skew, shared, seed } = *self;
-        Settings { seed, hospitals: sites.into(), records, skew, shared }
+        let Self {
+            sites,
+            records,
+            skew,
+            shared,
+            seed,
+        } = *self;
+        Settings {
+            seed,
+            hospitals: sites.into(),
+            records,
+            skew,
+            shared,
+        }
     }
 }
 
@@ -36,13 +48,21 @@ pub fn count(text: &str) -> Result<u64, &'static str> {
         .into_iter()
         .find_map(|(suffix, scale)| Some((text.strip_suffix(suffix)?, scale)))
         .unwrap_or((text, 1.0));
-    let count =
-        digits.parse::<f64>().ok().map(|number| number * scale).filter(|count| (0.0..1e11).contains(count));
-    count.map(|count| count.round() as u64).ok_or("expected a count such as 5000, 50k or 12M")
+    let count = digits
+        .parse::<f64>()
+        .ok()
+        .map(|number| number * scale)
+        .filter(|count| (0.0..1e11).contains(count));
+    count
+        .map(|count| count.round() as u64)
+        .ok_or("expected a count such as 5000, 50k or 12M")
 }
 
 /// Parses a number from `LOW` to `HIGH`.
 pub fn within<const LOW: u16, const HIGH: u16>(text: &str) -> Result<f32, String> {
-    let number = text.parse().ok().filter(|number| (f32::from(LOW)..=f32::from(HIGH)).contains(number));
+    let number = text
+        .parse()
+        .ok()
+        .filter(|number| (f32::from(LOW)..=f32::from(HIGH)).contains(number));
     number.ok_or_else(|| format!("expected a number from {LOW} to {HIGH}"))
 }

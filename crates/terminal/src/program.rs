@@ -9,10 +9,20 @@ use tracing_subscriber::EnvFilter;
 use crate::exit;
 
 #[derive(clap::Args)]
-#[allow(missing_docs, reason = "clap would show them as the program's own description")]
+#[allow(
+    missing_docs,
+    reason = "clap would show them as the program's own description"
+)]
 pub struct Logging {
-    /// How to write logs to standard error. Set TAMSIN_LOG (for example to `debug`) to choose how much
-    #[arg(long, global = true, env = "TAMSIN_LOG_FORMAT", default_value = "text", help_heading = "Logging")]
+    /// How to write logs to standard error. Set TAMSIN_LOG (for example to `debug`) to choose how
+    /// much
+    #[arg(
+        long,
+        global = true,
+        env = "TAMSIN_LOG_FORMAT",
+        default_value = "text",
+        help_heading = "Logging"
+    )]
     log_format: LogFormat,
 }
 
@@ -37,8 +47,11 @@ pub fn run(logging: Logging, command: impl FnOnce() -> anyhow::Result<()>) -> Ex
 }
 
 fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("TAMSIN_LOG").unwrap_or_else(|_| EnvFilter::new("warn,tamsin=info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let filter = EnvFilter::try_from_env("TAMSIN_LOG")
+        .unwrap_or_else(|_| EnvFilter::new("warn,tamsin=info"));
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(stderr);
     match format {
         LogFormat::Text => logs.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
@@ -48,15 +61,23 @@ fn start_logging(format: LogFormat) {
 /// A dump would put records and keys in a file that no erasure knows of.
 fn forbid_core_dumps() {
     use rustix::process::{Resource, Rlimit, setrlimit};
-    _ = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    _ = setrlimit(
+        Resource::Core,
+        Rlimit {
+            current: Some(0),
+            maximum: Some(0),
+        },
+    );
 }
 
-/// A node that has broken one of its own rules stops; restarting is always safe. This is a hook, and not
-/// `panic = "abort"`, so that a damaged Parquet file can cost its sender a refusal and nobody a hospital.
+/// A node that has broken one of its own rules stops; restarting is always safe. This is a hook,
+/// and not `panic = "abort"`, so that a damaged Parquet file can cost its sender a refusal and
+/// nobody a hospital.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        // `println!` panics when its reader has gone, as `head` does. Shells expect a quiet 128 + SIGPIPE.
+        // `println!` panics when its reader has gone, as `head` does. Shells expect a quiet 128 +
+        // SIGPIPE.
         if panic
             .payload_as_str()
             .is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))

@@ -17,7 +17,13 @@ impl Hash {
     pub const EMPTY: Self = Self(tlog_tiles::EMPTY_HASH.0);
 
     pub(crate) fn of(pieces: &[&[u8]]) -> Self {
-        Self(pieces.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
+        Self(
+            pieces
+                .iter()
+                .fold(Sha256::new(), Digest::chain_update)
+                .finalize()
+                .into(),
+        )
     }
 }
 
@@ -85,7 +91,9 @@ impl<'de> Deserialize<'de> for Hash {
 pub(crate) fn from_base64<'de, D: Deserializer<'de>, const N: usize>(
     deserializer: D,
 ) -> Result<[u8; N], D::Error> {
-    let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).ok();
+    let bytes = BASE64_STANDARD
+        .decode(String::deserialize(deserializer)?)
+        .ok();
     let array = bytes.and_then(|bytes| bytes.try_into().ok());
     array.ok_or_else(|| serde::de::Error::custom(format!("expected {N} bytes in base64")))
 }

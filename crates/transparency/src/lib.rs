@@ -1,7 +1,7 @@
 //! Merkle logs, signed heads and roster commitments that outsiders can check.
 //!
-//! The log follows RFC 9162 and its heads follow C2SP, so tools written for certificate transparency
-//! can check them too. Nothing here knows what the leaves mean.
+//! The log follows RFC 9162 and its heads follow C2SP, so tools written for certificate
+//! transparency can check them too. Nothing here knows what the leaves mean.
 
 mod hash;
 mod head;

@@ -35,15 +35,24 @@ impl fmt::Display for NoteKey {
 }
 
 /// Joins `text`, which ends in a newline, with signatures over it: <https://c2sp.org/signed-note>.
-pub fn signed_note(text: &str, signatures: impl IntoIterator<Item = (NoteKey, Signature)>) -> String {
-    let lines: Vec<_> =
-        signatures.into_iter().map(|(key, signature)| key.signature_line(signature)).collect();
-    let note = Note::new(text.as_bytes(), &lines).expect("the text is printable, and ends in a newline");
+pub fn signed_note(
+    text: &str,
+    signatures: impl IntoIterator<Item = (NoteKey, Signature)>,
+) -> String {
+    let lines: Vec<_> = signatures
+        .into_iter()
+        .map(|(key, signature)| key.signature_line(signature))
+        .collect();
+    let note =
+        Note::new(text.as_bytes(), &lines).expect("the text is printable, and ends in a newline");
     String::from_utf8(note.to_bytes()).expect("a note is text")
 }
 
 /// Shows that `leaf` is in the log whose head is the signed `note`: <https://c2sp.org/tlog-proof>.
 pub fn tlog_proof(leaf: &[u8], index: u64, inclusion: &[Hash], note: &str) -> String {
     let hashes: String = inclusion.iter().map(|hash| format!("{hash}\n")).collect();
-    format!("c2sp.org/tlog-proof@v1\nextra {}\nindex {index}\n{hashes}\n{note}", BASE64_STANDARD.encode(leaf))
+    format!(
+        "c2sp.org/tlog-proof@v1\nextra {}\nindex {index}\n{hashes}\n{note}",
+        BASE64_STANDARD.encode(leaf)
+    )
 }

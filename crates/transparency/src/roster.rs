@@ -1,7 +1,8 @@
 //! A set of pseudonyms under one hash, from which both presence and absence can be proven.
 //!
-//! The commitment is a binary trie on the pseudonyms' bits, cut short wherever one pseudonym or none is left.
-//! A pseudonym has one possible path, so no root can prove it both present and absent.
+//! The commitment is a binary trie on the pseudonyms' bits, cut short wherever one pseudonym or
+//! none is left. A pseudonym has one possible path, so no root can prove it both present and
+//! absent.
 
 use std::sync::Arc;
 
@@ -11,8 +12,8 @@ use crate::hash::{Hash, leaf_hash, node_hash};
 
 type Pseudonym = [u8; 16];
 
-/// Subtrees up to this size keep only their pseudonyms and root. That trades hashing for memory, and has
-/// no effect on the commitment.
+/// Subtrees up to this size keep only their pseudonyms and root. That trades hashing for memory,
+/// and has no effect on the commitment.
 const BUCKET_PSEUDONYMS: usize = 16;
 
 /// The pseudonyms that one site has enrolled. Clones share their memory, and cost nothing.
@@ -50,7 +51,10 @@ pub struct RosterProof {
 impl Roster {
     /// The empty roster of `site`, whose root is [`Hash::EMPTY`].
     pub fn new(site: u16) -> Self {
-        Self { site, top: Node::new(site, &[], 0) }
+        Self {
+            site,
+            top: Node::new(site, &[], 0),
+        }
     }
 
     /// Whether the pseudonym is enrolled.
@@ -109,7 +113,10 @@ impl Roster {
             path.push(subtree(self.site, halves[1 - side], depth + 1));
             rest = halves[side];
         }
-        RosterProof { path, end: rest.first().map(|pseudonym| blind(self.site, pseudonym)) }
+        RosterProof {
+            path,
+            end: rest.first().map(|pseudonym| blind(self.site, pseudonym)),
+        }
     }
 
     /// Finds the bucket where `pseudonym` belongs, and tells `pass` of each subtree passed by.
@@ -129,15 +136,26 @@ impl Roster {
 }
 
 impl RosterProof {
-    /// Whether the roster of `site` with this `root` has the pseudonym; `None` if the proof shows neither.
+    /// Whether the roster of `site` with this `root` has the pseudonym; `None` if the proof shows
+    /// neither.
     pub fn verify(&self, site: u16, pseudonym: &Pseudonym, root: Hash) -> Option<bool> {
         if self.path.len() > 8 * size_of::<Pseudonym>() {
             return None;
         }
-        let end = self.end.map_or(Hash::EMPTY, |blinded| leaf_hash(&blinded.0));
-        let top = self.path.iter().enumerate().rfold(end, |hash, (depth, &passed)| {
-            if bit(pseudonym, depth) == 0 { node_hash(hash, passed) } else { node_hash(passed, hash) }
-        });
+        let end = self
+            .end
+            .map_or(Hash::EMPTY, |blinded| leaf_hash(&blinded.0));
+        let top = self
+            .path
+            .iter()
+            .enumerate()
+            .rfold(end, |hash, (depth, &passed)| {
+                if bit(pseudonym, depth) == 0 {
+                    node_hash(hash, passed)
+                } else {
+                    node_hash(passed, hash)
+                }
+            });
         (top == root).then(|| self.end == Some(blind(site, pseudonym)))
     }
 }
@@ -145,23 +163,35 @@ impl RosterProof {
 impl Node {
     fn new(site: u16, pseudonyms: &[Pseudonym], depth: usize) -> Arc<Self> {
         if pseudonyms.len() > BUCKET_PSEUDONYMS {
-            return Self::fork(split(pseudonyms, depth).map(|half| Self::new(site, half, depth + 1)));
+            return Self::fork(
+                split(pseudonyms, depth).map(|half| Self::new(site, half, depth + 1)),
+            );
         }
         let hash = subtree(site, pseudonyms, depth);
-        Arc::new(Self { hash, len: pseudonyms.len(), below: Below::Bucket(pseudonyms.into()) })
+        Arc::new(Self {
+            hash,
+            len: pseudonyms.len(),
+            below: Below::Bucket(pseudonyms.into()),
+        })
     }
 
     fn fork(halves: [Arc<Self>; 2]) -> Arc<Self> {
         let [zeros, ones] = &halves;
         let (hash, len) = (node_hash(zeros.hash, ones.hash), zeros.len + ones.len);
-        Arc::new(Self { hash, len, below: Below::Fork(halves) })
+        Arc::new(Self {
+            hash,
+            len,
+            below: Below::Fork(halves),
+        })
     }
 
     /// Copies only the paths that the ordered pseudonyms `added` take.
     fn with(self: &Arc<Self>, site: u16, added: &[Pseudonym], depth: usize) -> Arc<Self> {
         match &self.below {
             _ if added.is_empty() => Arc::clone(self),
-            Below::Bucket(pseudonyms) => Self::new(site, &ordered([pseudonyms, added].concat()), depth),
+            Below::Bucket(pseudonyms) => {
+                Self::new(site, &ordered([pseudonyms, added].concat()), depth)
+            }
             Below::Fork(halves) => {
                 let added = split(added, depth);
                 Self::fork([0, 1].map(|side| halves[side].with(site, added[side], depth + 1)))
@@ -170,7 +200,8 @@ impl Node {
     }
 }
 
-/// Hides a pseudonym, differently at each site, so that proofs cannot link a patient across hospitals.
+/// Hides a pseudonym, differently at each site, so that proofs cannot link a patient across
+/// hospitals.
 fn blind(site: u16, pseudonym: &Pseudonym) -> Hash {
     Hash::of(&[b"tamsin roster 1", &site.to_be_bytes(), pseudonym])
 }
@@ -192,7 +223,9 @@ fn bit(pseudonym: &Pseudonym, depth: usize) -> usize {
 
 /// Divides ordered pseudonyms, which agree on all bits before `depth`, by that bit.
 fn split(pseudonyms: &[Pseudonym], depth: usize) -> [&[Pseudonym]; 2] {
-    pseudonyms.split_at(pseudonyms.partition_point(|pseudonym| bit(pseudonym, depth) == 0)).into()
+    pseudonyms
+        .split_at(pseudonyms.partition_point(|pseudonym| bit(pseudonym, depth) == 0))
+        .into()
 }
 
 fn ordered(mut pseudonyms: Vec<Pseudonym>) -> Vec<Pseudonym> {
@@ -209,7 +242,14 @@ mod tests {
     fn pseudonyms(count: u128) -> Vec<Pseudonym> {
         let spread = |number: u128| number.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
         (0..count)
-            .map(|number| if number % 2 == 0 { spread(number) } else { number / 2 + 1 }.to_be_bytes())
+            .map(|number| {
+                if number % 2 == 0 {
+                    spread(number)
+                } else {
+                    number / 2 + 1
+                }
+                .to_be_bytes()
+            })
             .collect()
     }
 
@@ -223,7 +263,10 @@ mod tests {
         }
         assert_eq!((roster.root(), roster.len()), (expected, 300));
         assert_eq!(expected, subtree(7, &ordered(pseudonyms.clone()), 0));
-        assert_eq!(roster.iter().copied().collect::<Vec<_>>(), ordered(pseudonyms));
+        assert_eq!(
+            roster.iter().copied().collect::<Vec<_>>(),
+            ordered(pseudonyms)
+        );
         let stored: Roster = postcard::from_bytes(&postcard::to_stdvec(&roster).unwrap()).unwrap();
         assert_eq!(stored.root(), expected);
     }
@@ -250,10 +293,16 @@ mod tests {
         roster.extend(&pseudonyms[..40]);
         for pseudonym in &pseudonyms[..40] {
             for other in &pseudonyms {
-                assert_ne!(roster.prove(other).verify(7, pseudonym, roster.root()), Some(false));
+                assert_ne!(
+                    roster.prove(other).verify(7, pseudonym, roster.root()),
+                    Some(false)
+                );
             }
             // Stopping early, and passing the subtree off as somebody else's leaf.
-            let forged = RosterProof { path: Vec::new(), end: Some(roster.root()) };
+            let forged = RosterProof {
+                path: Vec::new(),
+                end: Some(roster.root()),
+            };
             assert_eq!(forged.verify(7, pseudonym, roster.root()), None);
         }
     }

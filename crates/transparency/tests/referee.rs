@@ -14,7 +14,13 @@ const ORIGIN: &str = "tamsin/test";
 fn signers() -> [(NoteKey, SigningKey); 2] {
     [(ORIGIN.to_owned(), 1), (format!("{ORIGIN}/site-1"), 2)].map(|(name, seed)| {
         let secret = SigningKey::from_bytes(&[seed; 32]);
-        (NoteKey { name, key: secret.verifying_key() }, secret)
+        (
+            NoteKey {
+                name,
+                key: secret.verifying_key(),
+            },
+            secret,
+        )
     })
 }
 
@@ -23,11 +29,21 @@ fn leaf(index: u64) -> Vec<u8> {
 }
 
 fn signed_head(tree: &Tree, size: u64) -> String {
-    let text = Head { size, root: tree.root_at(size), watermark: 1, epoch: 0 }.text(ORIGIN);
-    signed_note(&text, signers().map(|(key, secret)| (key, secret.sign(text.as_bytes()))))
+    let text = Head {
+        size,
+        root: tree.root_at(size),
+        watermark: 1,
+        epoch: 0,
+    }
+    .text(ORIGIN);
+    signed_note(
+        &text,
+        signers().map(|(key, secret)| (key, secret.sign(text.as_bytes()))),
+    )
 }
 
-/// Claims that leaf `index` is in the log of `size`, and that this extends the log that ended with it.
+/// Claims that leaf `index` is in the log of `size`, and that this extends the log that ended with
+/// it.
 fn case(tree: &Tree, index: u64, size: u64) -> Value {
     json!({
         "keys": signers().map(|(key, _)| key.to_string()),
@@ -40,22 +56,41 @@ fn case(tree: &Tree, index: u64, size: u64) -> Value {
 fn referee(cases: &[Value]) -> Vec<String> {
     let scratch = tempfile::tempdir().unwrap();
     let input = scratch.path().join("cases");
-    fs::write(&input, cases.iter().map(|case| format!("{case}\n")).collect::<String>()).unwrap();
+    fs::write(
+        &input,
+        cases
+            .iter()
+            .map(|case| format!("{case}\n"))
+            .collect::<String>(),
+    )
+    .unwrap();
     let output = Command::new("tests/referee")
         .env("GOCACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/go-cache"))
         .stdin(File::open(input).unwrap())
         .output()
         .unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned).collect()
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout)
+        .unwrap()
+        .lines()
+        .map(str::to_owned)
+        .collect()
 }
 
 #[test]
 #[ignore = "needs Go, which scripts/test installs"]
 fn go_accepts_our_proofs_and_signatures() {
     let tree: Tree = (0..2_500).map(|index| leaf_hash(&leaf(index))).collect();
-    let places = (1..=33).chain([2_500]).flat_map(|size| (0..size).map(move |index| (index, size)));
-    let cases: Vec<_> = places.map(|(index, size)| case(&tree, index, size)).collect();
+    let places = (1..=33)
+        .chain([2_500])
+        .flat_map(|size| (0..size).map(move |index| (index, size)));
+    let cases: Vec<_> = places
+        .map(|(index, size)| case(&tree, index, size))
+        .collect();
     assert_eq!(referee(&cases), vec!["ok"; cases.len()]);
 }
 

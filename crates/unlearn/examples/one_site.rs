@@ -30,13 +30,30 @@ fn measure(case: &str) -> Result<()> {
         bail!("expected a case such as ridge:head:4x64");
     };
     let spec = tamsin_learn::default_spec(learner, 1)?;
-    let layout = Layout { shards: shards.parse()?, slices: slices.parse()? };
-    let plan = TrainingPlan { learner: tamsin_learn::learner(&spec)?, spec, layout };
-    let checkpoints = Some(if keep == "head" { Keep::Head } else { Keep::EverySlice });
+    let layout = Layout {
+        shards: shards.parse()?,
+        slices: slices.parse()?,
+    };
+    let plan = TrainingPlan {
+        learner: tamsin_learn::learner(&spec)?,
+        spec,
+        layout,
+    };
+    let checkpoints = Some(if keep == "head" {
+        Keep::Head
+    } else {
+        Keep::EverySlice
+    });
     let folder = tempfile::tempdir()?;
     let dir = folder.path().to_owned();
-    let settings =
-        Settings { dir, mirror: None, site: SiteId(1), secret: [1; 32], threads: THREADS, checkpoints };
+    let settings = Settings {
+        dir,
+        mirror: None,
+        site: SiteId(1),
+        secret: [1; 32],
+        threads: THREADS,
+        checkpoints,
+    };
     let mut site = Site::open(&settings)?;
 
     let patients = patients();
@@ -49,17 +66,24 @@ fn measure(case: &str) -> Result<()> {
     let megabytes = site.engine.status().checkpoint_bytes as f64 / 1e6;
 
     let (singles, rest) = pseudonyms.split_at(SINGLE_ERASURES);
-    let (mut contributed, mut purged): (Vec<_>, Vec<_>) =
-        singles.chunks(1).map(|one| site.erase(one)).collect::<Result<_>>()?;
+    let (mut contributed, mut purged): (Vec<_>, Vec<_>) = singles
+        .chunks(1)
+        .map(|one| site.erase(one))
+        .collect::<Result<_>>()?;
     contributed.sort_unstable();
     purged.sort_unstable();
 
     let (rows, processor) = (site.engine.status().rows_trained, processor_time());
     let (_, storm) = site.erase(&rest[..STORM_PATIENTS])?;
-    let (rows, processor) = (site.engine.status().rows_trained - rows, processor_time() - processor);
+    let (rows, processor) = (
+        site.engine.status().rows_trained - rows,
+        processor_time() - processor,
+    );
 
-    // The worst moment: a head has been deleted for an erasure, and its replacement is not yet written.
-    site.engine.erase(u64::MAX, rest[STORM_PATIENTS..][..1].to_vec());
+    // The worst moment: a head has been deleted for an erasure, and its replacement is not yet
+    // written.
+    site.engine
+        .erase(u64::MAX, rest[STORM_PATIENTS..][..1].to_vec());
     while !matches!(site.reports.recv()?, Report::Purged(_)) {}
     drop(site);
     let began = Instant::now();
@@ -84,14 +108,25 @@ fn patients() -> Vec<Patient> {
     for stay in Population::new(synth::Settings::new(1, RECORDS)).stays_at(0) {
         let hash = Digest::of("example pseudonym", &[stay.patient.expose().as_bytes()]);
         let pseudonym = Pseudonym(std::array::from_fn(|index| hash.0[index]));
-        let patient = Patient { pseudonym, stays: Vec::new(), confirmed: None };
-        patients.entry(stay.patient.clone()).or_insert(patient).stays.push(stay);
+        let patient = Patient {
+            pseudonym,
+            stays: Vec::new(),
+            confirmed: None,
+        };
+        patients
+            .entry(stay.patient.clone())
+            .or_insert(patient)
+            .stays
+            .push(stay);
     }
     patients.into_values().collect()
 }
 
 fn processor_time() -> Duration {
-    Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime)).unwrap_or_default()
+    Duration::try_from(rustix::time::clock_gettime(
+        rustix::time::ClockId::ProcessCPUTime,
+    ))
+    .unwrap_or_default()
 }
 
 struct Site {
@@ -123,7 +158,8 @@ impl Site {
         began.elapsed()
     }
 
-    /// How long it takes until the first contribution without these patients, and until they are all purged.
+    /// How long it takes until the first contribution without these patients, and until they are
+    /// all purged.
     fn erase(&mut self, pseudonyms: &[Pseudonym]) -> Result<(Duration, Duration)> {
         wait_until(|| self.engine.status().idle);
         self.batch += 1;
@@ -136,13 +172,19 @@ impl Site {
                 }
                 Report::Contribution { .. } | Report::CaughtUp | Report::Damaged(_) => {}
                 Report::Purged(purges) => {
-                    purged += purges.iter().map(|purge| purge.pseudonyms.len()).sum::<usize>()
+                    purged += purges
+                        .iter()
+                        .map(|purge| purge.pseudonyms.len())
+                        .sum::<usize>()
                 }
             }
         }
         let purged = began.elapsed();
         self.engine.attested(pseudonyms);
-        Ok((contributed.context("a purge came before its contribution")?, purged))
+        Ok((
+            contributed.context("a purge came before its contribution")?,
+            purged,
+        ))
     }
 }
 

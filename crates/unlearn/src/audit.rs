@@ -1,7 +1,9 @@
-//! An auditor's view of a site's files, which trusts no index, no checkpoint and no running process.
+//! An auditor's view of a site's files, which trusts no index, no checkpoint and no running
+//! process.
 //!
-//! It changes no record, so it can be taken from another process while the site runs. What the site writes meanwhile
-//! may show in part, as a missing patient or as stray bytes; telling that from a fault is up to the caller.
+//! It changes no record, so it can be taken from another process while the site runs. What the site
+//! writes meanwhile may show in part, as a missing patient or as stray bytes; telling that from a
+//! fault is up to the caller.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -62,21 +64,38 @@ impl Inspection {
             (BTreeSet::new(), 0, BTreeMap::<Pseudonym, Frame>::new());
         let folders = Folders::new(disk, secret.clone(), settings.record_folders());
         for folder in &folders.paths {
-            // Compaction may move frames to a new segment meanwhile, so the folder is listed again each time.
+            // Compaction may move frames to a new segment meanwhile, so the folder is listed again
+            // each time.
             let mut scanned = BTreeSet::new();
-            while let Some(segment) = folders.segments(folder)?.into_iter().find(|&id| scanned.insert(id)) {
+            while let Some(segment) = folders
+                .segments(folder)?
+                .into_iter()
+                .find(|&id| scanned.insert(id))
+            {
                 folders.scan(folder, segment, |place, frame| {
-                    let Some(frame) = frame else { return stray_bytes += u64::from(place.length) };
+                    let Some(frame) = frame else {
+                        return stray_bytes += u64::from(place.length);
+                    };
                     pseudonyms.insert(frame.pseudonym);
                     if shards.contains(&Placement::of(frame.pseudonym, plan.layout).shard)
-                        && frames.get(&frame.pseudonym).is_none_or(|other| other.sequence < frame.sequence)
+                        && frames
+                            .get(&frame.pseudonym)
+                            .is_none_or(|other| other.sequence < frame.sequence)
                     {
                         frames.insert(frame.pseudonym, frame);
                     }
                 })?;
             }
         }
-        Ok(Self { pseudonyms, stray_bytes, checkpoints, frames, site: settings.site, secret, plan })
+        Ok(Self {
+            pseudonyms,
+            stray_bytes,
+            checkpoints,
+            frames,
+            site: settings.site,
+            secret,
+            plan,
+        })
     }
 
     /// [`Self::checkpoints`] alone.
@@ -88,8 +107,12 @@ impl Inspection {
         disk.list(&checkpoint_store)?.iter().map(digest).collect()
     }
 
-    /// What a scan would find at a site that held these stays and had no checkpoints. For experiments.
-    pub fn imagine<'a>(plan: TrainingPlan, stays: impl IntoIterator<Item = (Pseudonym, &'a Stay)>) -> Self {
+    /// What a scan would find at a site that held these stays and had no checkpoints. For
+    /// experiments.
+    pub fn imagine<'a>(
+        plan: TrainingPlan,
+        stays: impl IntoIterator<Item = (Pseudonym, &'a Stay)>,
+    ) -> Self {
         let (secret, mut charts) = (Secret([1; 32]), BTreeMap::<Pseudonym, Chart>::new());
         for (pseudonym, stay) in stays {
             charts
@@ -100,28 +123,54 @@ impl Inspection {
         let frames = charts
             .iter()
             .map(|(&pseudonym, chart)| {
-                (pseudonym, Frame::new(&secret, pseudonym, 0, chart, &Default::default()))
+                (
+                    pseudonym,
+                    Frame::new(&secret, pseudonym, 0, chart, &Default::default()),
+                )
             })
             .collect();
         let (pseudonyms, checkpoints) = (charts.into_keys().collect(), BTreeSet::new());
-        Self { pseudonyms, stray_bytes: 0, checkpoints, frames, site: SiteId(1), secret, plan }
+        Self {
+            pseudonyms,
+            stray_bytes: 0,
+            checkpoints,
+            frames,
+            site: SiteId(1),
+            secret,
+            plan,
+        }
     }
 
     /// Retrains every shard, and gives what the site would then contribute.
     pub fn contribution(&self, progress: impl Fn(u64)) -> Result<Contribution, Error> {
         let all = (0..self.plan.layout.shards).map(|shard| self.retrain(shard, &progress));
         let all = all.collect::<Result<Vec<_>, _>>()?;
-        let shards = all.iter().filter_map(|shard| shard.heads.last().copied()).collect();
+        let shards = all
+            .iter()
+            .filter_map(|shard| shard.heads.last().copied())
+            .collect();
         let rows = all.iter().map(|shard| shard.rows).sum();
-        let manifest = Manifest { spec: self.plan.spec.name(), shards, rows_serving: rows, rows_held: rows };
-        Ok(Contribution { manifest, parts: self.parts(&all)? })
+        let manifest = Manifest {
+            spec: self.plan.spec.name(),
+            shards,
+            rows_serving: rows,
+            rows_held: rows,
+        };
+        Ok(Contribution {
+            manifest,
+            parts: self.parts(&all)?,
+        })
     }
 
     /// The stays in the wanted shards, in order of pseudonym.
     pub fn stays(&self) -> impl Iterator<Item = (Pseudonym, Vec<Row>)> {
-        self.frames
-            .values()
-            .flat_map(|frame| frame.chart().stays.into_values().map(|rows| (frame.pseudonym, rows)))
+        self.frames.values().flat_map(|frame| {
+            frame
+                .chart()
+                .stays
+                .into_values()
+                .map(|rows| (frame.pseudonym, rows))
+        })
     }
 
     /// Trains one of the wanted shards slice by slice, and tells `progress` of each slice's rows.
@@ -129,15 +178,29 @@ impl Inspection {
         let Self { site, plan, .. } = self;
         let (mut state, mut heads, mut rows) = (plan.start(*site, shard)?, Vec::new(), 0);
         for at in (0..plan.layout.slices).map(|slice| Placement { shard, slice }) {
-            let patients: Vec<Frame> =
-                self.frames.range(at.pseudonyms(plan.layout)).map(|(_, frame)| frame.clone()).collect();
+            let patients: Vec<Frame> = self
+                .frames
+                .range(at.pseudonyms(plan.layout))
+                .map(|(_, frame)| frame.clone())
+                .collect();
             state = plan.train(*site, at, state, &patients, &Stop::default())?;
-            heads.push(ShardHead { slices: at.slice + 1, checkpoint: self.secret.checkpoint_digest(&state) });
-            let slice_rows = patients.iter().map(|patient| u64::from(patient.summary.rows)).sum();
+            heads.push(ShardHead {
+                slices: at.slice + 1,
+                checkpoint: self.secret.checkpoint_digest(&state),
+            });
+            let slice_rows = patients
+                .iter()
+                .map(|patient| u64::from(patient.summary.rows))
+                .sum();
             progress(slice_rows);
             rows += slice_rows;
         }
-        Ok(Retrained { shard, heads, rows, state })
+        Ok(Retrained {
+            shard,
+            heads,
+            rows,
+            state,
+        })
     }
 
     /// What the site would contribute with `all` its shards, given in order, trained to the end.
@@ -146,8 +209,10 @@ impl Inspection {
         for Retrained { shard, state, .. } in all.iter().filter(|retrained| retrained.rows > 0) {
             tally.insert(*shard, state)?;
         }
-        let heads: Vec<ShardHead> =
-            all.iter().filter_map(|retrained| retrained.heads.last().copied()).collect();
+        let heads: Vec<ShardHead> = all
+            .iter()
+            .filter_map(|retrained| retrained.heads.last().copied())
+            .collect();
         Ok(tally.parts(self.secret.noise(&heads)))
     }
 }

@@ -1,10 +1,12 @@
 //! Checkpoints, and the folder that holds them.
 //!
-//! A file belongs to a [`FileHandle`] handle. Slots, tallies and running retrains share that handle, and the
-//! file becomes trash when the last of them lets go; so nothing that is needed can be collected.
-//! Files are never synced, since a lost one is recomputed. Their deletion is, before any purge.
+//! A file belongs to a [`FileHandle`] handle. Slots, tallies and running retrains share that
+//! handle, and the file becomes trash when the last of them lets go; so nothing that is needed can
+//! be collected. Files are never synced, since a lost one is recomputed. Their deletion is, before
+//! any purge.
 //!
-//! A file ends with its checkpoint's [`Label`], so a later process knows whom it saw even if it has no use for it:
+//! A file ends with its checkpoint's [`Label`], so a later process knows whom it saw even if it has
+//! no use for it:
 //!
 //! ```text
 //! the learner's state | label | check 32 | the label's length 4
@@ -65,13 +67,21 @@ impl Checkpoint {
         match &self.body {
             Body::Memory(state) => Ok(state.clone()),
             Body::Disk(stored) => {
-                let FileHandle { checkpoint_store, file } = &**stored;
-                let bytes =
-                    checkpoint_store.disk.read(&file.path, 0, file.length_bytes as usize).ok().flatten();
+                let FileHandle {
+                    checkpoint_store,
+                    file,
+                } = &**stored;
+                let bytes = checkpoint_store
+                    .disk
+                    .read(&file.path, 0, file.length_bytes as usize)
+                    .ok()
+                    .flatten();
                 let mut state = bytes.ok_or(Error::CheckpointLost)?;
                 state.truncate(state_in(&state).len());
                 let is_intact = checkpoint_store.secret.checkpoint_digest(&state) == self.digest();
-                is_intact.then(|| Arc::new(state)).ok_or(Error::CheckpointLost)
+                is_intact
+                    .then(|| Arc::new(state))
+                    .ok_or(Error::CheckpointLost)
             }
             Body::Dropped => Err(Error::CheckpointLost),
         }
@@ -83,7 +93,8 @@ impl Checkpoint {
 pub(crate) struct CheckpointFile {
     path: PathBuf,
     length_bytes: u64,
-    /// An erasure names a checkpoint for as long as its label lives, so also while its file waits to be deleted.
+    /// An erasure names a checkpoint for as long as its label lives, so also while its file waits
+    /// to be deleted.
     label: Option<Arc<Label>>,
 }
 
@@ -95,7 +106,11 @@ pub(crate) struct FileHandle {
 
 impl Drop for FileHandle {
     fn drop(&mut self) {
-        self.checkpoint_store.inventory.lock().trash.push(self.file.clone());
+        self.checkpoint_store
+            .inventory
+            .lock()
+            .trash
+            .push(self.file.clone());
     }
 }
 
@@ -107,11 +122,13 @@ pub(crate) struct Leftovers {
     pub layouts: Vec<Layout>,
 }
 
-/// Files of an earlier process that saw patients who are erased, for as long as something else has a use for them.
+/// Files of an earlier process that saw patients who are erased, for as long as something else has
+/// a use for them.
 pub(crate) struct Tainted(Vec<Arc<FileHandle>>);
 
 impl Tainted {
-    /// Whether all of them are in the trash, or deleted. Being the last to let go of each makes sure of that.
+    /// Whether all of them are in the trash, or deleted. Being the last to let go of each makes
+    /// sure of that.
     pub fn are_discarded(&mut self) -> bool {
         self.0.retain(|stored| Arc::strong_count(stored) > 1);
         self.0.is_empty()
@@ -121,7 +138,12 @@ impl Tainted {
 impl Leftovers {
     pub fn tainted_by(&self, erased: &[Pseudonym]) -> Tainted {
         let erased: BTreeSet<&Pseudonym> = erased.iter().collect();
-        let is_tainted = |label: &Arc<Label>| label.seen.iter().any(|pseudonym| erased.contains(pseudonym));
+        let is_tainted = |label: &Arc<Label>| {
+            label
+                .seen
+                .iter()
+                .any(|pseudonym| erased.contains(pseudonym))
+        };
         Tainted(
             self.by_name
                 .values()
@@ -133,7 +155,11 @@ impl Leftovers {
 
     pub fn claim(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
         let stored = self.by_name.remove(&ancestry.name)?;
-        Some(Checkpoint { ancestry, label: stored.file.label.clone()?, body: Body::Disk(stored) })
+        Some(Checkpoint {
+            ancestry,
+            label: stored.file.label.clone()?,
+            body: Body::Disk(stored),
+        })
     }
 }
 
@@ -165,22 +191,39 @@ impl CheckpointStore {
     ) -> Result<(Arc<Self>, Leftovers), Error> {
         disk.create_folder(&folder)?;
         // The last process may have died between a deletion and its sync.
-        let inventory = Mutex::new(Inventory { unsynced: true, ..Inventory::default() });
-        let checkpoint_store = Arc::new(Self { disk, secret, folder, inventory });
+        let inventory = Mutex::new(Inventory {
+            unsynced: true,
+            ..Inventory::default()
+        });
+        let checkpoint_store = Arc::new(Self {
+            disk,
+            secret,
+            folder,
+            inventory,
+        });
         let mut leftovers = Leftovers::default();
         for file_name in checkpoint_store.disk.list(&checkpoint_store.folder)? {
             let path = checkpoint_store.folder.join(&file_name);
             let length_bytes = checkpoint_store.disk.length(&path)?;
-            let label = checkpoint_store.read_label(&path, length_bytes)?.map(Arc::new);
-            let stored = checkpoint_store.track(CheckpointFile { path, length_bytes, label: label.clone() });
+            let label = checkpoint_store
+                .read_label(&path, length_bytes)?
+                .map(Arc::new);
+            let stored = checkpoint_store.track(CheckpointFile {
+                path,
+                length_bytes,
+                label: label.clone(),
+            });
             let mut inventory = checkpoint_store.inventory.lock();
             inventory.new_labels.extend(label.clone());
             let parsed = parse_file_name(&file_name);
             let after = parsed.map_or(0, |(.., serial)| serial.saturating_add(1));
             inventory.next_serial = inventory.next_serial.max(after);
             drop(inventory);
-            // A file that is torn or of another format is as good as lost, and may have seen anyone.
-            let Some(((name, digest, _), label)) = parsed.zip(label) else { continue };
+            // A file that is torn or of another format is as good as lost, and may have seen
+            // anyone.
+            let Some(((name, digest, _), label)) = parsed.zip(label) else {
+                continue;
+            };
             // So is one that a power cut has left with the blocks of another.
             if digest != label.head.checkpoint {
                 continue;
@@ -198,14 +241,21 @@ impl CheckpointStore {
             Some(start) => salvage::read(&*self.disk, path, start..length),
             None => Ok(None),
         };
-        let Some(bytes) = last(FOOTER_BYTES)?.as_deref().and_then(trailer_bytes) else { return Ok(None) };
-        let Some(trailer) = last(bytes)? else { return Ok(None) };
+        let Some(bytes) = last(FOOTER_BYTES)?.as_deref().and_then(trailer_bytes) else {
+            return Ok(None);
+        };
+        let Some(trailer) = last(bytes)? else {
+            return Ok(None);
+        };
         let (label, footer) = trailer.split_at(bytes - FOOTER_BYTES);
         let is_intact = footer.starts_with(&self.secret.hash("label", &[label]).0);
-        Ok(is_intact.then(|| postcard::from_bytes(label).ok()).flatten())
+        Ok(is_intact
+            .then(|| postcard::from_bytes(label).ok())
+            .flatten())
     }
 
-    /// A new checkpoint, in memory. None is made in any other way, so none escapes the scheduler's notice.
+    /// A new checkpoint, in memory. None is made in any other way, so none escapes the scheduler's
+    /// notice.
     pub fn make(
         &self,
         plan: &TrainingPlan,
@@ -214,10 +264,23 @@ impl CheckpointStore {
         seen: Patients,
         state: Vec<u8>,
     ) -> Checkpoint {
-        let head = ShardHead { slices: ancestry.slices, checkpoint: self.secret.checkpoint_digest(&state) };
-        let label = Arc::new(Label { spec: plan.spec.name(), layout: plan.layout, shard, head, seen });
+        let head = ShardHead {
+            slices: ancestry.slices,
+            checkpoint: self.secret.checkpoint_digest(&state),
+        };
+        let label = Arc::new(Label {
+            spec: plan.spec.name(),
+            layout: plan.layout,
+            shard,
+            head,
+            seen,
+        });
         self.inventory.lock().new_labels.push(label.clone());
-        Checkpoint { ancestry, label, body: Body::Memory(Arc::new(state)) }
+        Checkpoint {
+            ancestry,
+            label,
+            body: Body::Memory(Arc::new(state)),
+        }
     }
 
     /// The labels of the checkpoints that were made or found since the last call.
@@ -228,31 +291,49 @@ impl CheckpointStore {
     /// The same checkpoint, in a file.
     pub fn store(self: &Arc<Self>, checkpoint: &Checkpoint) -> Result<Checkpoint, Error> {
         let state = checkpoint.state()?;
-        // Names recur, and the file of an earlier checkpoint of this name may be waiting in the trash.
+        // Names recur, and the file of an earlier checkpoint of this name may be waiting in the
+        // trash.
         let serial = {
             let mut inventory = self.inventory.lock();
             inventory.next_serial += 1;
             inventory.next_serial - 1
         };
-        let Checkpoint { ancestry, label, .. } = checkpoint.clone();
-        let path = self.folder.join(format!("{FORMAT}-{}-{}-{serial}", ancestry.name, checkpoint.digest()));
+        let Checkpoint {
+            ancestry, label, ..
+        } = checkpoint.clone();
+        let path = self.folder.join(format!(
+            "{FORMAT}-{}-{}-{serial}",
+            ancestry.name,
+            checkpoint.digest()
+        ));
         let encoded = postcard::to_stdvec(&*label).expect("a label is plain data");
         let (check, length) = (self.secret.hash("label", &[&encoded]), encoded.len() as u32);
         let bytes = [&state[..], &encoded, &check.0, &length.to_le_bytes()].concat();
-        let stored =
-            self.track(CheckpointFile { path, length_bytes: bytes.len() as u64, label: Some(label.clone()) });
-        // Someone short of room may have deleted the whole folder, and the next try would fail as well.
+        let stored = self.track(CheckpointFile {
+            path,
+            length_bytes: bytes.len() as u64,
+            label: Some(label.clone()),
+        });
+        // Someone short of room may have deleted the whole folder, and the next try would fail as
+        // well.
         self.disk
             .write(&stored.file.path, 0, &bytes)
             .inspect_err(|_| _ = self.disk.create_folder(&self.folder))?;
-        Ok(Checkpoint { ancestry, label, body: Body::Disk(stored) })
+        Ok(Checkpoint {
+            ancestry,
+            label,
+            body: Body::Disk(stored),
+        })
     }
 
     fn track(self: &Arc<Self>, file: CheckpointFile) -> Arc<FileHandle> {
         let mut inventory = self.inventory.lock();
         inventory.files += 1;
         inventory.bytes += file.length_bytes;
-        Arc::new(FileHandle { checkpoint_store: self.clone(), file })
+        Arc::new(FileHandle {
+            checkpoint_store: self.clone(),
+            file,
+        })
     }
 
     /// How many files and bytes there are, trash included.
@@ -312,6 +393,12 @@ fn trailer_bytes(end: &[u8]) -> Option<usize> {
 
 /// The checkpoint's name and digest, and the file's serial number.
 fn parse_file_name(text: &str) -> Option<(Digest, Digest, u64)> {
-    let [FORMAT, name, digest, serial] = text.split('-').collect::<Vec<_>>()[..] else { return None };
-    Some((name.parse().ok()?, digest.parse().ok()?, serial.parse().ok()?))
+    let [FORMAT, name, digest, serial] = text.split('-').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    Some((
+        name.parse().ok()?,
+        digest.parse().ok()?,
+        serial.parse().ok()?,
+    ))
 }

@@ -9,7 +9,8 @@ use rustix::fs::FallocateFlags;
 
 use crate::Error;
 
-/// A file system. Nothing is durable until it is synced: content by its file, names by their folder.
+/// A file system. Nothing is durable until it is synced: content by its file, names by their
+/// folder.
 pub trait Disk: Send + Sync {
     /// Makes a folder and its parents, durably.
     fn create_folder(&self, path: &Path) -> Result<(), Error>;
@@ -25,13 +26,15 @@ pub trait Disk: Send + Sync {
     fn truncate(&self, path: &Path, length: u64) -> Result<(), Error>;
     /// Makes a file's content or a folder's names durable.
     fn sync(&self, path: &Path) -> Result<(), Error>;
-    /// Makes later reads come from the device. After a failed sync the cache may hold what the device lacks.
+    /// Makes later reads come from the device. After a failed sync the cache may hold what the
+    /// device lacks.
     fn drop_cache(&self, path: &Path) -> Result<(), Error>;
     /// Replaces `to` by `from`.
     fn rename(&self, from: &Path, to: &Path) -> Result<(), Error>;
     /// Removes a file, if it is there.
     fn remove(&self, path: &Path) -> Result<(), Error>;
-    /// Sets room aside so that a file, which is made if it is missing, can grow to `length` on a full disk.
+    /// Sets room aside so that a file, which is made if it is missing, can grow to `length` on a
+    /// full disk.
     fn reserve(&self, path: &Path, length: u64) -> Result<(), Error>;
     /// How much more could be written to the disk that has `folder`.
     fn free_bytes(&self, folder: &Path) -> Result<u64, Error>;
@@ -40,7 +43,9 @@ pub trait Disk: Send + Sync {
 
     /// A whole file; empty if it is missing.
     fn read_all(&self, path: &Path) -> Result<Vec<u8>, Error> {
-        Ok(self.read(path, 0, self.length(path)? as usize)?.unwrap_or_default())
+        Ok(self
+            .read(path, 0, self.length(path)? as usize)?
+            .unwrap_or_default())
     }
 }
 
@@ -63,14 +68,25 @@ impl SystemDisk {
 impl Disk for SystemDisk {
     fn create_folder(&self, path: &Path) -> Result<(), Error> {
         let path = std::path::absolute(path).map_err(Error::disk("find", path))?;
-        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        let missing = path
+            .ancestors()
+            .take_while(|folder| !folder.exists())
+            .count();
         let mut builder = fs::DirBuilder::new();
-        builder.recursive(true).mode(0o700).create(&path).map_err(Error::disk("create", &path))?;
-        path.ancestors().skip(1).take(missing).try_for_each(|parent| self.sync(parent))
+        builder
+            .recursive(true)
+            .mode(0o700)
+            .create(&path)
+            .map_err(Error::disk("create", &path))?;
+        path.ancestors()
+            .skip(1)
+            .take(missing)
+            .try_for_each(|parent| self.sync(parent))
     }
 
     fn list(&self, folder: &Path) -> Result<Vec<String>, Error> {
-        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        let name =
+            |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
         fs::read_dir(folder)
             .and_then(|entries| entries.map(name).collect())
             .map_err(Error::disk("list", folder))
@@ -84,7 +100,9 @@ impl Disk for SystemDisk {
     fn read(&self, path: &Path, offset: u64, length: usize) -> Result<Option<Vec<u8>>, Error> {
         let mut bytes = vec![0; length];
         let read = File::open(path).and_then(|file| file.read_exact_at(&mut bytes, offset));
-        Ok(if_present(read).map_err(Error::disk("read", path))?.map(|()| bytes))
+        Ok(if_present(read)
+            .map_err(Error::disk("read", path))?
+            .map(|()| bytes))
     }
 
     fn write(&self, path: &Path, offset: u64, bytes: &[u8]) -> Result<(), Error> {
@@ -95,17 +113,35 @@ impl Disk for SystemDisk {
 
     fn truncate(&self, path: &Path, length: u64) -> Result<(), Error> {
         let file = OpenOptions::new().write(true).open(path);
-        file.and_then(|file| file.set_len(length)).map_err(Error::disk("truncate", path))
+        file.and_then(|file| file.set_len(length))
+            .map_err(Error::disk("truncate", path))
     }
 
     fn sync(&self, path: &Path) -> Result<(), Error> {
-        let sync = |file: File| if file.metadata()?.is_dir() { file.sync_all() } else { file.sync_data() };
-        if_present(File::open(path).and_then(sync)).map(drop).map_err(Error::disk("sync", path))
+        let sync = |file: File| {
+            if file.metadata()?.is_dir() {
+                file.sync_all()
+            } else {
+                file.sync_data()
+            }
+        };
+        if_present(File::open(path).and_then(sync))
+            .map(drop)
+            .map_err(Error::disk("sync", path))
     }
 
     fn drop_cache(&self, path: &Path) -> Result<(), Error> {
-        let advise = |file| Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?);
-        File::open(path).and_then(advise).map_err(Error::disk("open", path))
+        let advise = |file| {
+            Ok(rustix::fs::fadvise(
+                file,
+                0,
+                None,
+                rustix::fs::Advice::DontNeed,
+            )?)
+        };
+        File::open(path)
+            .and_then(advise)
+            .map_err(Error::disk("open", path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> Result<(), Error> {
@@ -113,17 +149,28 @@ impl Disk for SystemDisk {
     }
 
     fn remove(&self, path: &Path) -> Result<(), Error> {
-        if_present(fs::remove_file(path)).map(drop).map_err(Error::disk("remove", path))
+        if_present(fs::remove_file(path))
+            .map(drop)
+            .map_err(Error::disk("remove", path))
     }
 
     fn reserve(&self, path: &Path, length: u64) -> Result<(), Error> {
-        let allocate = |file| Ok(rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, length)?);
-        open_to_write(path).and_then(allocate).map_err(Error::disk("make room for", path))
+        let allocate = |file| {
+            Ok(rustix::fs::fallocate(
+                file,
+                FallocateFlags::KEEP_SIZE,
+                0,
+                length,
+            )?)
+        };
+        open_to_write(path)
+            .and_then(allocate)
+            .map_err(Error::disk("make room for", path))
     }
 
     fn free_bytes(&self, folder: &Path) -> Result<u64, Error> {
-        let space =
-            rustix::fs::statvfs(folder).map_err(|errno| Error::disk("measure", folder)(errno.into()))?;
+        let space = rustix::fs::statvfs(folder)
+            .map_err(|errno| Error::disk("measure", folder)(errno.into()))?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
@@ -133,12 +180,19 @@ impl Disk for SystemDisk {
 }
 
 fn open_to_write(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
+    OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path)
 }
 
 fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(None),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+            Ok(None)
+        }
         other => other.map(Some),
     }
 }

@@ -46,7 +46,11 @@ impl Settings {
     }
 
     pub(crate) fn record_folders(&self) -> Vec<PathBuf> {
-        [&self.dir].into_iter().chain(&self.mirror).map(|dir| dir.join("records")).collect()
+        [&self.dir]
+            .into_iter()
+            .chain(&self.mirror)
+            .map(|dir| dir.join("records"))
+            .collect()
     }
 }
 
@@ -60,17 +64,18 @@ pub enum Report {
         /// The contribution, which may be the same as the last.
         contribution: Arc<Contribution>,
     },
-    /// Comes once. The patients of the first order are durably gone from all files, so a backup that the process
-    /// began with has been purged. Replaying without them may take much longer.
+    /// Comes once. The patients of the first order are durably gone from all files, so a backup
+    /// that the process began with has been purged. Replaying without them may take much longer.
     CaughtUp,
-    /// These patients are durably gone from all files, and the lineage that contributes has been retrained
-    /// without them.
+    /// These patients are durably gone from all files, and the lineage that contributes has been
+    /// retrained without them.
     Purged(Vec<Purge>),
     /// No copy of these patients' records is intact, so they are held no longer.
     Damaged(Vec<Pseudonym>),
 }
 
-/// A site's records, checkpoints and training threads. Dropping it stops the slices under way, and waits for that.
+/// A site's records, checkpoints and training threads. Dropping it stops the slices under way, and
+/// waits for that.
 pub struct Engine {
     context: Arc<Context>,
     inbox: Arc<Inbox>,
@@ -81,11 +86,14 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Reads what is on disk. Nothing is trained or reported before both [`Self::follow`] and a first
-    /// [`Self::erase`], so that a restored backup is purged before it is used.
+    /// Reads what is on disk. Nothing is trained or reported before both [`Self::follow`] and a
+    /// first [`Self::erase`], so that a restored backup is purged before it is used.
     ///
     /// `report` is called on the engine's own thread, and must not wait for the engine.
-    pub fn open(settings: Settings, report: impl Fn(Report) + Send + Sync + 'static) -> Result<Self, Error> {
+    pub fn open(
+        settings: Settings,
+        report: impl Fn(Report) + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
         let locks = settings
             .record_folders()
             .iter()
@@ -101,19 +109,31 @@ impl Engine {
         settings: Settings,
         report: Box<dyn Fn(Report) + Send + Sync>,
     ) -> Result<Self, Error> {
-        let (scheduler, inbox) = (Scheduler::open(disk, &settings)?, Arc::new(Inbox::default()));
-        let (context, loader, its_inbox) =
-            (scheduler.context.clone(), scheduler.loader.clone(), inbox.clone());
+        let (scheduler, inbox) = (
+            Scheduler::open(disk, &settings)?,
+            Arc::new(Inbox::default()),
+        );
+        let (context, loader, its_inbox) = (
+            scheduler.context.clone(),
+            scheduler.loader.clone(),
+            inbox.clone(),
+        );
         let thread = thread::Builder::new().name("tamsin-scheduler".to_owned());
         let scheduler = thread.spawn(move || runner::run(scheduler, &its_inbox, &report));
         let scheduler = Some(scheduler.expect("the system has room for a thread"));
-        Ok(Self { context, inbox, loader, scheduler, locks: Vec::new() })
+        Ok(Self {
+            context,
+            inbox,
+            loader,
+            scheduler,
+            locks: Vec::new(),
+        })
     }
 
     /// Contributes for `serving`, trains `candidate` beside it, and collects all other lineages.
     ///
-    /// A new layout of the same model spec is trained beside the old one, which contributes until the new one
-    /// is whole; so too if the old one is only found on disk.
+    /// A new layout of the same model spec is trained beside the old one, which contributes until
+    /// the new one is whole; so too if the old one is only found on disk.
     pub fn follow(&self, serving: TrainingPlan, candidate: Option<TrainingPlan>) {
         self.inbox.follow(TrainingPlans { serving, candidate });
     }
@@ -121,22 +141,31 @@ impl Engine {
     /// Orders an erasure and returns at once. From now on, loads suppress these patients.
     ///
     /// Orders increase; pseudonyms may be none, repeated or not held. Every order is followed by a
-    /// [`Report::Contribution`] of that order or a later one, and after it every pseudonym by a [`Report::Purged`].
+    /// [`Report::Contribution`] of that order or a later one, and after it every pseudonym by a
+    /// [`Report::Purged`].
     pub fn erase(&self, batch: u64, pseudonyms: Vec<Pseudonym>) {
         self.context.suppress(&pseudonyms);
-        self.inbox.post(|requests| Batches { last: batch, pseudonyms }.add(&mut requests.batches));
+        self.inbox.post(|requests| {
+            Batches {
+                last: batch,
+                pseudonyms,
+            }
+            .add(&mut requests.batches)
+        });
     }
 
-    /// The ledger has these patients' purges. Until then, erasing them again reports the same retired
-    /// checkpoints, even after a crash.
+    /// The ledger has these patients' purges. Until then, erasing them again reports the same
+    /// retired checkpoints, even after a crash.
     pub fn attested(&self, pseudonyms: &[Pseudonym]) {
-        self.inbox.mention(|requests| requests.attested.extend(pseudonyms));
+        self.inbox
+            .mention(|requests| requests.attested.extend(pseudonyms));
     }
 
-    /// Stores records, and returns once they are durable. After an error some may be stored; sending them
-    /// all again is safe.
+    /// Stores records, and returns once they are durable. After an error some may be stored;
+    /// sending them all again is safe.
     pub fn load(&self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
-        self.loader.load(&self.context, &mut &*self.inbox, patients, Losses::Carry)
+        self.loader
+            .load(&self.context, &mut &*self.inbox, patients, Losses::Carry)
     }
 
     /// Refuses now if a load of any new records would be refused for lack of room.
@@ -144,13 +173,15 @@ impl Engine {
         self.context.store.ensure_room()
     }
 
-    /// As [`Self::load`], and whatever is then still missing of these patients is given up for good.
+    /// As [`Self::load`], and whatever is then still missing of these patients is given up for
+    /// good.
     pub fn write_off(&self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
-        self.loader.load(&self.context, &mut &*self.inbox, patients, Losses::WriteOff)
+        self.loader
+            .load(&self.context, &mut &*self.inbox, patients, Losses::WriteOff)
     }
 
-    /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged is restored
-    /// from the mirror, or else dropped from training and reported.
+    /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged
+    /// is restored from the mirror, or else dropped from training and reported.
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
         let read = self.context.store.scrub(scrub);
         if self.context.store.has_damage() {
@@ -172,9 +203,15 @@ impl Engine {
     /// Where the lineage that contributes has each patient; nowhere if they are not held.
     pub fn placements(&self, pseudonyms: &[Pseudonym]) -> Vec<Vec<Placement>> {
         let layout = self.inbox.plan().map(|plan| plan.layout);
-        let place =
-            |&pseudonym| self.holding(pseudonym).and(layout).map(|layout| Placement::of(pseudonym, layout));
-        pseudonyms.iter().map(|pseudonym| Vec::from_iter(place(pseudonym))).collect()
+        let place = |&pseudonym| {
+            self.holding(pseudonym)
+                .and(layout)
+                .map(|layout| Placement::of(pseudonym, layout))
+        };
+        pseudonyms
+            .iter()
+            .map(|pseudonym| Vec::from_iter(place(pseudonym)))
+            .collect()
     }
 
     /// The engine at this moment. It is not idle from the moment that a load or an erasure returns.
@@ -184,22 +221,38 @@ impl Engine {
         let rows_trained = self.context.rows_trained.load(Ordering::Relaxed);
         let index = self.context.store.index.read();
         let (patients, records) = (index.entries.len() as u64, index.rows);
-        Status { patients, records, rows_trained, checkpoints, checkpoint_bytes, ..status }
+        Status {
+            patients,
+            records,
+            rows_trained,
+            checkpoints,
+            checkpoint_bytes,
+            ..status
+        }
     }
 
-    /// The checkpoints that a shard of the contributing lineage has, in order. Waits a moment for the answer.
+    /// The checkpoints that a shard of the contributing lineage has, in order. Waits a moment for
+    /// the answer.
     pub fn chain(&self, shard: u32) -> Vec<Link> {
         let (answer, answered) = mpsc::sync_channel(1);
-        self.inbox.mention(|requests| requests.chains.push((shard, answer)));
+        self.inbox
+            .mention(|requests| requests.chains.push((shard, answer)));
         answered.recv().unwrap_or_default()
     }
 
     /// Reads every record, so that any damage is noticed.
     #[cfg(test)]
     pub(crate) fn read_all(&self) -> u64 {
-        let patients = self.context.store.read_range(Pseudonym([0; 16])..=Pseudonym([255; 16])).unwrap();
+        let patients = self
+            .context
+            .store
+            .read_range(Pseudonym([0; 16])..=Pseudonym([255; 16]))
+            .unwrap();
         self.inbox.post(|_| ());
-        patients.iter().map(|patient| u64::from(patient.summary.rows)).sum()
+        patients
+            .iter()
+            .map(|patient| u64::from(patient.summary.rows))
+            .sum()
     }
 }
 
@@ -207,8 +260,10 @@ impl Drop for Engine {
     fn drop(&mut self) {
         self.inbox.mention(|requests| requests.stop = true);
         // The last handle may be dropped by `report`, on the scheduler's own thread.
-        if let Some(scheduler) =
-            self.scheduler.take().filter(|scheduler| scheduler.thread().id() != thread::current().id())
+        if let Some(scheduler) = self
+            .scheduler
+            .take()
+            .filter(|scheduler| scheduler.thread().id() != thread::current().id())
         {
             drop(scheduler.join());
         }

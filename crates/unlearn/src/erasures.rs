@@ -1,7 +1,7 @@
 //! The erasures that the site has yet to see attested, and how far each has come.
 //!
-//! A pending erasure is retrained in the lineage that contributes and forgotten in all others, then covered by a contribution,
-//! then swept, and only then reported.
+//! A pending erasure is retrained in the lineage that contributes and forgotten in all others, then
+//! covered by a contribution, then swept, and only then reported.
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
@@ -19,8 +19,8 @@ use crate::trainer::{Before, Change};
 #[derive(Clone)]
 pub(crate) struct PendingErasure {
     pseudonyms: Vec<Pseudonym>,
-    /// That lineage, its shard, and the checkpoints that it has trained without them. Nothing if the site knew
-    /// nothing of them.
+    /// That lineage, its shard, and the checkpoints that it has trained without them. Nothing if
+    /// the site knew nothing of them.
     retraining: Option<(LineageId, Retirement)>,
     awaiting: Vec<LineageId>,
 }
@@ -44,11 +44,14 @@ pub(crate) struct PendingErasures {
 impl PendingErasures {
     /// `notes` are the retirement log's, from earlier processes that may not have finished.
     pub fn recover(notes: Vec<Arc<Purge>>) -> Self {
-        Self { register: Register::recover(notes), ..Self::default() }
+        Self {
+            register: Register::recover(notes),
+            ..Self::default()
+        }
     }
 
-    /// Of the distinct `pseudonyms` of an order, those that need a new pending erasure. A purge that was reported and is
-    /// asked for again is reported again.
+    /// Of the distinct `pseudonyms` of an order, those that need a new pending erasure. A purge
+    /// that was reported and is asked for again is reported again.
     pub fn sift(&mut self, mut pseudonyms: Vec<Pseudonym>) -> Vec<Pseudonym> {
         pseudonyms.retain(|pseudonym| match self.standings.get(pseudonym) {
             None => true,
@@ -63,13 +66,14 @@ impl PendingErasures {
         pseudonyms
     }
 
-    /// Opens pending erasures for patients who have just left the store, and takes them out of every lineage.
+    /// Opens pending erasures for patients who have just left the store, and takes them out of
+    /// every lineage.
     pub fn open(&mut self, changes: Vec<Change>, lineages: &mut Lineages) {
         let mut groups = BTreeMap::<_, Vec<Change>>::new();
         for change in changes {
             self.standings.insert(change.pseudonym, Standing::Open);
-            let is_known =
-                !matches!(change.before, Before::Nothing) || self.register.has_retired(change.pseudonym);
+            let is_known = !matches!(change.before, Before::Nothing)
+                || self.register.has_retired(change.pseudonym);
             groups
                 .entry((lineages.contributing().shard_of(change.pseudonym), is_known))
                 .or_default()
@@ -78,7 +82,10 @@ impl PendingErasures {
         for ((_, is_known), changes) in groups {
             self.next_ticket += 1;
             let (ticket, mut awaiting) = (self.next_ticket, Vec::from_iter(lineages.leaving()));
-            let (contributing, others) = lineages.active.split_first_mut().expect("one lineage contributes");
+            let (contributing, others) = lineages
+                .active
+                .split_first_mut()
+                .expect("one lineage contributes");
             let (work, waits) = contributing.erase(&changes, ticket);
             awaiting.extend(waits.then_some(contributing.id));
             for lineage in others {
@@ -101,15 +108,28 @@ impl PendingErasures {
     /// Stops waiting for the lineages that had only to forget, and have.
     pub fn clear_forgotten(&mut self, lineages: &mut Lineages) {
         for lineage in &mut lineages.active {
-            lineage.take_forgotten().into_iter().for_each(|ticket| self.clear(lineage.id, ticket, &[]));
+            lineage
+                .take_forgotten()
+                .into_iter()
+                .for_each(|ticket| self.clear(lineage.id, ticket, &[]));
         }
     }
 
     /// A lineage has done its part for a ticket.
     pub fn clear(&mut self, lineage: LineageId, ticket: Ticket, replacements: &[ShardHead]) {
-        let Some(mut erasure) = self.retraining.remove(&ticket) else { return };
-        let was_awaited = erasure.awaiting.extract_if(.., |awaited| *awaited == lineage).count() > 0;
-        if let Some((_, work)) = erasure.retraining.as_mut().filter(|(id, _)| was_awaited && *id == lineage) {
+        let Some(mut erasure) = self.retraining.remove(&ticket) else {
+            return;
+        };
+        let was_awaited = erasure
+            .awaiting
+            .extract_if(.., |awaited| *awaited == lineage)
+            .count()
+            > 0;
+        if let Some((_, work)) = erasure
+            .retraining
+            .as_mut()
+            .filter(|(id, _)| was_awaited && *id == lineage)
+        {
             work.replacements = replacements.to_vec();
         }
         self.file(ticket, erasure);
@@ -118,7 +138,9 @@ impl PendingErasures {
     /// A lineage has been dropped, checkpoints and all.
     pub fn forgive(&mut self, lineage: LineageId) {
         let tickets: Vec<Ticket> = self.retraining.keys().copied().collect();
-        tickets.into_iter().for_each(|ticket| self.clear(lineage, ticket, &[]));
+        tickets
+            .into_iter()
+            .for_each(|ticket| self.clear(lineage, ticket, &[]));
     }
 
     pub fn awaits_contribution(&self) -> bool {
@@ -133,11 +155,16 @@ impl PendingErasures {
     pub fn settle(&mut self, erasure: PendingErasure) -> Vec<Purge> {
         let erasure = Arc::new(erasure);
         self.set_standing(&erasure, || Standing::Reported(erasure.clone()));
-        self.register.purges(&erasure.pseudonyms, erasure.retraining.as_ref().map(|(_, work)| work))
+        self.register.purges(
+            &erasure.pseudonyms,
+            erasure.retraining.as_ref().map(|(_, work)| work),
+        )
     }
 
     pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
-        pseudonyms.iter().for_each(|pseudonym| drop(self.standings.remove(pseudonym)));
+        pseudonyms
+            .iter()
+            .for_each(|pseudonym| drop(self.standings.remove(pseudonym)));
         self.register.close(pseudonyms);
     }
 
@@ -157,7 +184,9 @@ impl PendingErasures {
     /// Leaves out the patients who have been attested.
     fn set_standing(&mut self, erasure: &PendingErasure, standing: impl Fn() -> Standing) {
         for &pseudonym in &erasure.pseudonyms {
-            self.standings.entry(pseudonym).and_modify(|old| *old = standing());
+            self.standings
+                .entry(pseudonym)
+                .and_modify(|old| *old = standing());
         }
     }
 }

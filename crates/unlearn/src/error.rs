@@ -44,18 +44,33 @@ pub enum Error {
 impl Error {
     /// Wraps the error of a file call.
     pub(crate) fn disk(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
-        move |source| Self::Disk { action, path: path.to_owned(), source }
+        move |source| Self::Disk {
+            action,
+            path: path.to_owned(),
+            source,
+        }
     }
 
     /// Whether a write failed for lack of room.
     pub(crate) fn is_disk_full(&self) -> bool {
-        let Self::Disk { source, .. } = self else { return false };
-        matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        let Self::Disk { source, .. } = self else {
+            return false;
+        };
+        matches!(
+            source.kind(),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+        )
     }
 
-    /// Whether the device failed, or a checksum of the file system's did, and not just this process.
+    /// Whether the device failed, or a checksum of the file system's did, and not just this
+    /// process.
     pub(crate) fn is_from_device(&self) -> bool {
-        let Self::Disk { source, .. } = self else { return false };
-        matches!(Errno::from_io_error(source), Some(Errno::IO | Errno::BADMSG))
+        let Self::Disk { source, .. } = self else {
+            return false;
+        };
+        matches!(
+            Errno::from_io_error(source),
+            Some(Errno::IO | Errno::BADMSG)
+        )
     }
 }

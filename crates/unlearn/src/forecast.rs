@@ -1,8 +1,8 @@
-//! What erasures will cost a model that is too slow to try them on: the production [`ReplayQueue`] on
-//! simulated time.
+//! What erasures will cost a model that is too slow to try them on: the production [`ReplayQueue`]
+//! on simulated time.
 //!
-//! Hospitals are alike, slices are equal, and a slice costs its share of a full retrain and nothing else.
-//! Loads are left out, since they hold an erasure up by one slice at most.
+//! Hospitals are alike, slices are equal, and a slice costs its share of a full retrain and nothing
+//! else. Loads are left out, since they hold an erasure up by one slice at most.
 
 use std::collections::VecDeque;
 
@@ -14,7 +14,8 @@ use tamsin_protocol::Layout;
 use crate::Placement;
 use crate::replay_queue::{ReplayQueue, Ticket};
 
-/// The least share of data serving is found to within one part in this many of the time that requests span.
+/// The least share of data serving is found to within one part in this many of the time that
+/// requests span.
 const SAMPLES: usize = 4096;
 
 /// A federation, its training speed and its requests.
@@ -90,13 +91,23 @@ impl Scenario {
             slices_trained: 0,
             most_replays: 0,
         };
-        arrivals.into_iter().for_each(|arrivals| self.run_hospital(arrivals, &hours, &mut totals));
-        let Totals { mut waits_hours, served, least_served_at_a_hospital, slices_trained, most_replays } =
-            totals;
+        arrivals
+            .into_iter()
+            .for_each(|arrivals| self.run_hospital(arrivals, &hours, &mut totals));
+        let Totals {
+            mut waits_hours,
+            served,
+            least_served_at_a_hospital,
+            slices_trained,
+            most_replays,
+        } = totals;
         waits_hours.sort_by(f64::total_cmp);
         let wait = |share: f64| {
             let rank = (share * waits_hours.len() as f64).ceil() as usize;
-            waits_hours.get(rank.saturating_sub(1)).copied().unwrap_or(0.0)
+            waits_hours
+                .get(rank.saturating_sub(1))
+                .copied()
+                .unwrap_or(0.0)
         };
         let all_slices = self.slices() as f64 * f64::from(self.hospitals);
         Forecast {
@@ -119,18 +130,27 @@ impl Scenario {
     fn requests(&self) -> (Vec<f64>, Vec<VecDeque<Arrival>>) {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let mut unit = move || (random.next_u64() >> 11) as f64 / (1u64 << 53) as f64;
-        let mut hours: Vec<f64> =
-            (0..(self.requests_a_day * self.days) as u64).map(|_| unit() * 24.0 * self.days).collect();
-        hours.extend((0..self.storm_requests).map(|_| 12.0 * self.days + unit() * self.storm_hours));
+        let mut hours: Vec<f64> = (0..(self.requests_a_day * self.days) as u64)
+            .map(|_| unit() * 24.0 * self.days)
+            .collect();
+        hours
+            .extend((0..self.storm_requests).map(|_| 12.0 * self.days + unit() * self.storm_hours));
         hours.sort_by(f64::total_cmp);
         let mut arrivals: Vec<_> = (0..self.hospitals).map(|_| VecDeque::new()).collect();
         for (ticket, &hour) in (0..).zip(&hours) {
             let mut below = |bound: u32| (unit() * f64::from(bound)) as u32;
-            let at = Placement { shard: below(self.layout.shards), slice: below(self.layout.slices) };
+            let at = Placement {
+                shard: below(self.layout.shards),
+                slice: below(self.layout.slices),
+            };
             let first = below(self.hospitals);
             let holders = ((self.hospitals_a_patient + unit()) as u32).clamp(1, self.hospitals);
             for holder in first..first + holders {
-                arrivals[(holder % self.hospitals) as usize].push_back(Arrival { hour, ticket, at });
+                arrivals[(holder % self.hospitals) as usize].push_back(Arrival {
+                    hour,
+                    ticket,
+                    at,
+                });
             }
         }
         (hours, arrivals)
@@ -138,7 +158,8 @@ impl Scenario {
 
     fn run_hospital(&self, mut arrivals: VecDeque<Arrival>, hours: &[f64], totals: &mut Totals) {
         let slice_hours = self.full_retrain_hours * f64::from(self.threads) / self.slices() as f64;
-        let sample_hours = (24.0 * self.days).max(12.0 * self.days + self.storm_hours) / SAMPLES as f64;
+        let sample_hours =
+            (24.0 * self.days).max(12.0 * self.days + self.storm_hours) / SAMPLES as f64;
         let mut replay_queue = ReplayQueue::new(self.layout, |_| self.layout.slices);
         // Slices take equally long, so they end in the order in which they began.
         let mut training = VecDeque::<(f64, u32)>::new();
@@ -147,8 +168,12 @@ impl Scenario {
         loop {
             let next_end = training.front().map_or(f64::INFINITY, |&(hour, _)| hour);
             let arrival = arrivals.pop_front_if(|arrival| arrival.hour <= next_end);
-            let event = arrival.as_ref().map(|arrival| (arrival.hour, arrival.at.shard));
-            let Some((now, shard)) = event.or_else(|| training.pop_front()) else { break };
+            let event = arrival
+                .as_ref()
+                .map(|arrival| (arrival.hour, arrival.at.shard));
+            let Some((now, shard)) = event.or_else(|| training.pop_front()) else {
+                break;
+            };
             let (sampled, kept) = (sample, replay_queue.kept(shard));
             sample = ((now / sample_hours) as usize).min(SAMPLES - 1);
             least_served[sampled + 1..sample + 1].fill(served);
@@ -159,7 +184,8 @@ impl Scenario {
                 let trained = replay_queue.finish(shard);
                 totals.slices_trained += 1;
                 for ticket in trained.cleared.into_iter().map(|ticket| ticket as usize) {
-                    totals.waits_hours[ticket] = totals.waits_hours[ticket].max(now - hours[ticket]);
+                    totals.waits_hours[ticket] =
+                        totals.waits_hours[ticket].max(now - hours[ticket]);
                 }
             }
             served = served + u64::from(replay_queue.kept(shard)) - u64::from(kept);
@@ -171,7 +197,11 @@ impl Scenario {
                 training.push_back((now + slice_hours, at.shard));
             }
         }
-        totals.served.iter_mut().zip(least_served).for_each(|(sum, least)| *sum += least);
+        totals
+            .served
+            .iter_mut()
+            .zip(least_served)
+            .for_each(|(sum, least)| *sum += least);
         totals.most_replays = (0..self.layout.shards)
             .map(|shard| replay_queue.replays(shard))
             .fold(totals.most_replays, u32::max);
@@ -199,23 +229,41 @@ mod tests {
 
     #[test]
     fn a_lone_request_waits_for_the_slices_from_its_own_on() {
-        let lone =
-            Scenario { hospitals: 1, requests_a_day: 0.0, storm_requests: 1, ..slow_model(2, 4) }.forecast();
+        let lone = Scenario {
+            hospitals: 1,
+            requests_a_day: 0.0,
+            storm_requests: 1,
+            ..slow_model(2, 4)
+        }
+        .forecast();
         assert!([1.0, 2.0, 3.0, 4.0].contains(&(8.0 * lone.replayed)));
         assert!((lone.longest_wait_hours - 72.0 * lone.replayed).abs() < 1e-9);
-        assert_eq!((lone.least_serving, lone.most_replays), (1.0 - lone.replayed, 1));
+        assert_eq!(
+            (lone.least_serving, lone.most_replays),
+            (1.0 - lone.replayed, 1)
+        );
     }
 
     #[test]
     fn a_flood_into_one_shard_starves_nobody() {
-        let flood = Scenario { hospitals: 1, ..slow_model(1, 50) }.forecast();
+        let flood = Scenario {
+            hospitals: 1,
+            ..slow_model(1, 50)
+        }
+        .forecast();
         assert!(flood.longest_wait_hours <= 2.0 * 72.0, "{flood:?}");
     }
 
     #[test]
     fn small_shards_bear_a_three_day_model_and_large_ones_do_not() {
         let (small, large) = (slow_model(250, 4).forecast(), slow_model(20, 50).forecast());
-        assert!(small.longest_wait_hours < 30.0 && small.least_serving_at_a_hospital > 0.6, "{small:?}");
-        assert!(large.longest_wait_hours > 60.0 && large.least_serving < 0.2, "{large:?}");
+        assert!(
+            small.longest_wait_hours < 30.0 && small.least_serving_at_a_hospital > 0.6,
+            "{small:?}"
+        );
+        assert!(
+            large.longest_wait_hours > 60.0 && large.least_serving < 0.2,
+            "{large:?}"
+        );
     }
 }

@@ -31,7 +31,10 @@ pub(crate) struct Batches {
 
 impl Batches {
     pub fn add(self, to: &mut Option<Self>) {
-        let merged = to.get_or_insert(Self { last: 0, pseudonyms: Vec::new() });
+        let merged = to.get_or_insert(Self {
+            last: 0,
+            pseudonyms: Vec::new(),
+        });
         merged.last = merged.last.max(self.last);
         merged.pseudonyms.extend(self.pseudonyms);
     }
@@ -79,7 +82,8 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    /// Asks for something that may make work, so the engine is not idle until the scheduler has seen it.
+    /// Asks for something that may make work, so the engine is not idle until the scheduler has
+    /// seen it.
     pub fn post(&self, request: impl FnOnce(&mut Requests)) {
         let mut shared = self.shared.lock();
         request(&mut shared.requests);
@@ -87,9 +91,14 @@ impl Inbox {
         self.posted.notify_one();
     }
 
-    /// Until the scheduler has begun, the training plan that it is to serve stands for the one that contributes.
+    /// Until the scheduler has begun, the training plan that it is to serve stands for the one that
+    /// contributes.
     pub fn follow(&self, plans: TrainingPlans) {
-        self.shared.lock().snapshot.plan.get_or_insert_with(|| plans.serving.clone());
+        self.shared
+            .lock()
+            .snapshot
+            .plan
+            .get_or_insert_with(|| plans.serving.clone());
         self.post(|requests| requests.plans = Some(plans));
     }
 
@@ -105,7 +114,11 @@ impl Inbox {
     pub fn take(&self, alarm: Option<Instant>) -> Requests {
         let mut shared = self.shared.lock();
         match alarm {
-            Some(alarm) => drop(self.posted.wait_while_until(&mut shared, |shared| !shared.woken, alarm)),
+            Some(alarm) => drop(self.posted.wait_while_until(
+                &mut shared,
+                |shared| !shared.woken,
+                alarm,
+            )),
             None => self.posted.wait_while(&mut shared, |shared| !shared.woken),
         }
         (shared.woken, shared.untaken, shared.unreflected) = (false, false, shared.untaken);
@@ -121,7 +134,10 @@ impl Inbox {
     pub fn status(&self) -> Status {
         let shared = self.shared.lock();
         let status = shared.snapshot.status.clone();
-        Status { idle: status.idle && !shared.untaken && !shared.unreflected, ..status }
+        Status {
+            idle: status.idle && !shared.untaken && !shared.unreflected,
+            ..status
+        }
     }
 
     pub fn plan(&self) -> Option<TrainingPlan> {
@@ -132,14 +148,22 @@ impl Inbox {
 impl Intake for &Inbox {
     fn await_room(&mut self) -> Result<(), Error> {
         let is_over = |shared: &mut Shared| shared.snapshot.backlog_bytes > BACKLOG_BYTES;
-        let waited = self.published.wait_while_for(&mut self.shared.lock(), is_over, BACKLOG_PATIENCE);
-        if waited.timed_out() { Err(Error::Busy) } else { Ok(()) }
+        let waited =
+            self.published
+                .wait_while_for(&mut self.shared.lock(), is_over, BACKLOG_PATIENCE);
+        if waited.timed_out() {
+            Err(Error::Busy)
+        } else {
+            Ok(())
+        }
     }
 
     fn commit(&mut self, entries: Vec<(Entry, Change)>) {
         let (done, committed) = mpsc::sync_channel(0);
         self.post(|requests| requests.commit = Some(Commit { entries, done }));
-        committed.recv().expect_err("the scheduler only ever hangs up");
+        committed
+            .recv()
+            .expect_err("the scheduler only ever hangs up");
     }
 
     fn wake(&mut self) {

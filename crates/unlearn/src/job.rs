@@ -16,7 +16,11 @@ pub(crate) enum Next {
 }
 
 pub(crate) enum Outcome {
-    Trained { lineage: LineageId, shard: u32, made: Result<Made, Error> },
+    Trained {
+        lineage: LineageId,
+        shard: u32,
+        made: Result<Made, Error>,
+    },
     Swept(Swept),
 }
 
@@ -26,7 +30,8 @@ impl From<Outcome> for Next {
     }
 }
 
-/// Training or disk work. It comes in stages, so that a simulation can let anything happen between them.
+/// Training or disk work. It comes in stages, so that a simulation can let anything happen between
+/// them.
 pub struct Job {
     /// What to call its thread.
     pub name: &'static str,
@@ -39,8 +44,16 @@ pub struct Job {
 pub struct Finished(pub(crate) Box<Outcome>);
 
 impl Job {
-    pub(crate) fn new(name: &'static str, bulk: bool, stage: impl FnOnce() -> Next + Send + 'static) -> Self {
-        Self { name, bulk, stage: Box::new(stage) }
+    pub(crate) fn new(
+        name: &'static str,
+        bulk: bool,
+        stage: impl FnOnce() -> Next + Send + 'static,
+    ) -> Self {
+        Self {
+            name,
+            bulk,
+            stage: Box::new(stage),
+        }
     }
 
     pub(crate) fn then(stage: impl FnOnce() -> Next + Send + 'static) -> Next {

@@ -14,7 +14,9 @@ impl Secret {
     pub fn hash(&self, purpose: &str, fields: &[&[u8]]) -> Digest {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         for field in [purpose.as_bytes()].iter().chain(fields) {
-            hasher.update(&(field.len() as u64).to_le_bytes()).update(field);
+            hasher
+                .update(&(field.len() as u64).to_le_bytes())
+                .update(field);
         }
         Digest(hasher.finalize().into())
     }
@@ -32,14 +34,33 @@ impl Secret {
 
     /// Stands for one row of the stay that has this [`Self::encounter`].
     pub fn row(&self, stay: u128, row: &Row) -> RowHash {
-        let (values, label) = (row.values.map(f32::to_le_bytes), [u8::from(row.label == Some(true))]);
-        let fields = [&stay.to_le_bytes()[..], &row.hour.to_le_bytes(), values.as_flattened(), &label];
-        RowHash { stay, hour: row.hour, hash: self.short_hash("row", &fields) }
+        let (values, label) = (
+            row.values.map(f32::to_le_bytes),
+            [u8::from(row.label == Some(true))],
+        );
+        let fields = [
+            &stay.to_le_bytes()[..],
+            &row.hour.to_le_bytes(),
+            values.as_flattened(),
+            &label,
+        ];
+        RowHash {
+            stay,
+            hour: row.hour,
+            hash: self.short_hash("row", &fields),
+        }
     }
 
     /// Seeds the noise of the contribution that is made of these checkpoints.
     pub fn noise(&self, heads: &[ShardHead]) -> Seed {
-        self.hash("noise", &heads.iter().map(|head| &head.checkpoint.0[..]).collect::<Vec<_>>()).0
+        self.hash(
+            "noise",
+            &heads
+                .iter()
+                .map(|head| &head.checkpoint.0[..])
+                .collect::<Vec<_>>(),
+        )
+        .0
     }
 
     /// The digest that the ledger commits to and an audit recomputes.

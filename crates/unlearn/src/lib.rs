@@ -1,16 +1,18 @@
 //! A site's records and checkpoints on disk: plan, replay, purge, collect.
 //!
-//! The [`Engine`] is the way in. Behind it, the [`Scheduler`] makes every decision and hands out all slow work
-//! as jobs. It has no thread or clock: `runner` gives it those, and the simulator runs it on a [`MemoryDisk`] without.
-//! An erasure passes through these modules in turn:
+//! The [`Engine`] is the way in. Behind it, the [`Scheduler`] makes every decision and hands out
+//! all slow work as jobs. It has no thread or clock: `runner` gives it those, and the simulator
+//! runs it on a [`MemoryDisk`] without. An erasure passes through these modules in turn:
 //!
 //! 1. `store` forgets the patient, so that no later training can read them.
-//! 2. `erasures` opens a ticket, `retirement` names the checkpoints that saw the patient, and each `lineage` lets
-//!    go of them.
-//! 3. The lineage's trainer makes new ones: `replay` retrains slices in the order that `replay_queue`
-//!    gives, and `subtract` subtracts the patient where the learner can do so exactly.
+//! 2. `erasures` opens a ticket, `retirement` names the checkpoints that saw the patient, and each
+//!    `lineage` lets go of them.
+//! 3. The lineage's trainer makes new ones: `replay` retrains slices in the order that
+//!    `replay_queue` gives, and `subtract` subtracts the patient where the learner can do so
+//!    exactly.
 //! 4. The scheduler reports a contribution, at a moment that `pacing` chooses.
-//! 5. `sweep` overwrites the records and deletes the checkpoints, durably, and the purge is reported.
+//! 5. `sweep` overwrites the records and deletes the checkpoints, durably, and the purge is
+//!    reported.
 
 mod audit;
 mod checkpoint;

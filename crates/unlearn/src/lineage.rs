@@ -19,7 +19,10 @@ use crate::{Error, Keep, Moment, Placement, ShardState, ShardStatus, TrainingPla
 /// Tells lineages apart for as long as the engine is open.
 pub(crate) type LineageId = u64;
 
-const OUT_OF_SERVICE: ShardHead = ShardHead { slices: 0, checkpoint: Digest([0; 32]) };
+const OUT_OF_SERVICE: ShardHead = ShardHead {
+    slices: 0,
+    checkpoint: Digest([0; 32]),
+};
 
 /// The learner's running combination of shards, and the checkpoint that each has in it.
 struct Tallied {
@@ -56,10 +59,13 @@ impl Lineage {
         leftovers: &mut Leftovers,
     ) -> Self {
         let trainer: Box<dyn Trainer> = match (keep, plan.learner.reversible()) {
-            (Keep::Head, Some(_)) => Box::new(Subtract::new(context.clone(), plan.clone(), leftovers)),
+            (Keep::Head, Some(_)) => {
+                Box::new(Subtract::new(context.clone(), plan.clone(), leftovers))
+            }
             _ => Box::new(Replay::new(context.clone(), plan.clone(), leftovers)),
         };
-        let (running, backoffs, unfinished, tallied, contributed, rows_held, forgetting) = Default::default();
+        let (running, backoffs, unfinished, tallied, contributed, rows_held, forgetting) =
+            Default::default();
         let mut lineage = Self {
             id,
             plan,
@@ -73,7 +79,10 @@ impl Lineage {
             rows_held,
             forgetting,
         };
-        lineage.unfinished = lineage.shards().filter(|&shard| !lineage.serves_all_of(shard)).collect();
+        lineage.unfinished = lineage
+            .shards()
+            .filter(|&shard| !lineage.serves_all_of(shard))
+            .collect();
         lineage
     }
 
@@ -81,17 +90,29 @@ impl Lineage {
         Placement::of(pseudonym, self.plan.layout).shard
     }
 
-    /// Takes patients of one shard out of the lineage that contributes, and has it retrained without them.
-    /// Also says whether `ticket` must wait for that; if not, the replacements are filled in.
+    /// Takes patients of one shard out of the lineage that contributes, and has it retrained
+    /// without them. Also says whether `ticket` must wait for that; if not, the replacements are
+    /// filled in.
     pub fn erase(&mut self, changes: &[Change], ticket: Ticket) -> (Retirement, bool) {
         let (layout, shard) = (self.plan.layout, self.shard_of(changes[0].pseudonym));
         let (retired, replacements) = Default::default();
-        let mut work = Retirement { spec: self.plan.spec.name(), layout, shard, retired, replacements };
-        if changes.iter().all(|change| matches!(change.before, Before::Nothing)) && self.serves_all_of(shard)
+        let mut work = Retirement {
+            spec: self.plan.spec.name(),
+            layout,
+            shard,
+            retired,
+            replacements,
+        };
+        if changes
+            .iter()
+            .all(|change| matches!(change.before, Before::Nothing))
+            && self.serves_all_of(shard)
         {
             let chain = self.trainer.chain(shard).into_iter();
-            work.replacements
-                .extend(chain.map(|link| ShardHead { slices: link.slice + 1, checkpoint: link.digest }));
+            work.replacements.extend(chain.map(|link| ShardHead {
+                slices: link.slice + 1,
+                checkpoint: link.digest,
+            }));
             return (work, false);
         }
         self.trainer.erase(shard, changes, Some(ticket));
@@ -99,18 +120,25 @@ impl Lineage {
         (work, true)
     }
 
-    /// Takes patients out of a lineage that does not contribute. Nothing is served from it, so `ticket` waits
-    /// only until nothing here has seen them, however slowly the lineage retrains.
+    /// Takes patients out of a lineage that does not contribute. Nothing is served from it, so
+    /// `ticket` waits only until nothing here has seen them, however slowly the lineage retrains.
     pub fn forget(&mut self, changes: &[Change], ticket: Ticket) {
-        for change in changes.iter().filter(|change| !matches!(change.before, Before::Nothing)) {
+        for change in changes
+            .iter()
+            .filter(|change| !matches!(change.before, Before::Nothing))
+        {
             let shard = self.shard_of(change.pseudonym);
-            self.trainer.erase(shard, std::slice::from_ref(change), None);
+            self.trainer
+                .erase(shard, std::slice::from_ref(change), None);
             self.retry_at_once(shard);
             if self.trainer.is_spoilt(shard) {
                 self.running.get(&shard).into_iter().for_each(Stop::request);
             }
         }
-        self.forgetting.insert(ticket, changes.iter().map(|change| change.pseudonym).collect());
+        self.forgetting.insert(
+            ticket,
+            changes.iter().map(|change| change.pseudonym).collect(),
+        );
     }
 
     /// The tickets of [`Self::forget`] that need wait no longer.
@@ -119,20 +147,32 @@ impl Lineage {
             let shard = Placement::of(pseudonym, self.plan.layout).shard;
             !self.trainer.is_spoilt(shard) && !self.trainer.must_subtract(shard, pseudonym)
         };
-        let forgotten = self.forgetting.extract_if(.., |_, pseudonyms| pseudonyms.iter().all(is_gone));
+        let forgotten = self
+            .forgetting
+            .extract_if(.., |_, pseudonyms| pseudonyms.iter().all(is_gone));
         forgotten.map(|(ticket, _)| ticket).collect()
     }
 
     pub fn next_job(&mut self, urgency: Urgency, now: Moment) -> Option<Job> {
-        let ready = |shard| self.backoffs.get(&shard).is_none_or(|backoff| backoff.retry_at <= now);
-        let Task { shard, bulk, train, store_from_bytes } = self.trainer.next_task(urgency, now, &ready)?;
+        let ready = |shard| {
+            self.backoffs
+                .get(&shard)
+                .is_none_or(|backoff| backoff.retry_at <= now)
+        };
+        let Task {
+            shard,
+            bulk,
+            train,
+            store_from_bytes,
+        } = self.trainer.next_task(urgency, now, &ready)?;
         let (lineage, context, plan) = (self.id, self.context.clone(), self.plan.clone());
         let stop = self.running.entry(shard).or_default().clone();
         Some(Job::new("tamsin-train", bulk, move || {
             let checkpoint = train(&context, &plan, &stop);
             Job::then(move || {
                 let store = |checkpoint: Checkpoint| {
-                    let is_wanted = checkpoint.length_bytes() >= store_from_bytes && stop.check().is_ok();
+                    let is_wanted =
+                        checkpoint.length_bytes() >= store_from_bytes && stop.check().is_ok();
                     // No purge would find a file that was written beneath a mount point.
                     let write = || {
                         context
@@ -140,9 +180,17 @@ impl Lineage {
                             .ensure_present()
                             .and_then(|()| context.checkpoint_store.store(&checkpoint))
                     };
-                    Made { stored: is_wanted.then(write), checkpoint }
+                    Made {
+                        stored: is_wanted.then(write),
+                        checkpoint,
+                    }
                 };
-                Outcome::Trained { lineage, shard, made: checkpoint.map(store) }.into()
+                Outcome::Trained {
+                    lineage,
+                    shard,
+                    made: checkpoint.map(store),
+                }
+                .into()
             })
         }))
     }
@@ -152,14 +200,15 @@ impl Lineage {
         self.running.len()
     }
 
-    /// Has the learner give up whatever it is training. The tally goes too, since it may keep the checkpoints of
-    /// erasures that wait only for the next contribution.
+    /// Has the learner give up whatever it is training. The tally goes too, since it may keep the
+    /// checkpoints of erasures that wait only for the next contribution.
     pub fn stop(&mut self) {
         self.tallied = None;
         self.running.values().for_each(Stop::request);
     }
 
-    /// Takes in a job that has ended. Returns the erasures that it retrained, with their replacements.
+    /// Takes in a job that has ended. Returns the erasures that it retrained, with their
+    /// replacements.
     pub fn finish(
         &mut self,
         shard: u32,
@@ -187,7 +236,10 @@ impl Lineage {
         if self.serves_all_of(shard) {
             self.unfinished.retain(|&other| other != shard);
             // The tally would otherwise keep the old head's file until the next contribution.
-            let member = self.tallied.as_ref().and_then(|tallied| tallied.members[shard as usize].as_ref());
+            let member = self
+                .tallied
+                .as_ref()
+                .and_then(|tallied| tallied.members[shard as usize].as_ref());
             if member.is_some_and(|member| matches!(member.body, Body::Disk(_))) {
                 self.update_tally(shard, now);
             }
@@ -209,13 +261,20 @@ impl Lineage {
         };
         Contribution {
             manifest,
-            parts: self.tallied.as_ref().expect("it was just updated").tally.parts(noise),
+            parts: self
+                .tallied
+                .as_ref()
+                .expect("it was just updated")
+                .tally
+                .parts(noise),
         }
     }
 
     /// Of the checkpoints that the shards can serve now.
     pub fn labels(&self) -> impl Iterator<Item = Arc<Label>> {
-        self.shards().filter_map(|shard| self.trainer.serving(shard)).map(|head| head.label.clone())
+        self.shards()
+            .filter_map(|shard| self.trainer.serving(shard))
+            .map(|head| head.label.clone())
     }
 
     /// Whether a contribution would differ from the last.
@@ -232,17 +291,24 @@ impl Lineage {
     }
 
     pub fn rows_serving(&self) -> u64 {
-        self.shards().filter_map(|shard| self.trainer.serving(shard)).map(|head| head.ancestry.rows).sum()
+        self.shards()
+            .filter_map(|shard| self.trainer.serving(shard))
+            .map(|head| head.ancestry.rows)
+            .sum()
     }
 
     /// A shard that is failing is not waited for: it drops out of service instead.
     pub fn outlook(&self) -> Outlook {
-        self.trainer.outlook(&|shard| !self.backoffs.contains_key(&shard))
+        self.trainer
+            .outlook(&|shard| !self.backoffs.contains_key(&shard))
     }
 
     /// Moments at which work may become possible without anything else happening.
     pub fn alarms(&self) -> impl Iterator<Item = Moment> {
-        self.backoffs.values().map(|backoff| backoff.retry_at).chain(self.trainer.saves())
+        self.backoffs
+            .values()
+            .map(|backoff| backoff.retry_at)
+            .chain(self.trainer.saves())
     }
 
     pub fn is_idle(&self) -> bool {
@@ -250,19 +316,28 @@ impl Lineage {
     }
 
     pub fn trouble(&self) -> Option<String> {
-        self.backoffs.first_key_value().map(|(shard, backoff)| format!("shard {shard}: {}", backoff.reason))
+        self.backoffs
+            .first_key_value()
+            .map(|(shard, backoff)| format!("shard {shard}: {}", backoff.reason))
     }
 
     pub fn shard_statuses(&self) -> Vec<ShardStatus> {
         let status = |shard| {
-            let (slices, rows) =
-                self.trainer.serving(shard).map_or((0, 0), |head| (head.ancestry.slices, head.ancestry.rows));
+            let (slices, rows) = self
+                .trainer
+                .serving(shard)
+                .map_or((0, 0), |head| (head.ancestry.slices, head.ancestry.rows));
             let state = match (self.serves_all_of(shard), self.trainer.is_training(shard)) {
                 (true, _) => ShardState::Serving,
                 (false, true) => ShardState::Retraining,
                 (false, false) => ShardState::RolledBack,
             };
-            ShardStatus { state, slices, rows, replays: self.trainer.replays(shard) }
+            ShardStatus {
+                state,
+                slices,
+                rows,
+                replays: self.trainer.replays(shard),
+            }
         };
         self.shards().map(status).collect()
     }
@@ -272,11 +347,17 @@ impl Lineage {
     }
 
     fn heads(&self) -> impl Iterator<Item = ShardHead> {
-        self.shards().map(|shard| self.trainer.serving(shard).map_or(OUT_OF_SERVICE, Checkpoint::head))
+        self.shards().map(|shard| {
+            self.trainer
+                .serving(shard)
+                .map_or(OUT_OF_SERVICE, Checkpoint::head)
+        })
     }
 
     fn serves_all_of(&self, shard: u32) -> bool {
-        self.trainer.serving(shard).is_some_and(|head| head.ancestry.slices == self.plan.layout.slices)
+        self.trainer
+            .serving(shard)
+            .is_some_and(|head| head.ancestry.slices == self.plan.layout.slices)
     }
 
     fn set_back(&mut self, shard: u32, error: &Error, now: Moment) {
@@ -285,22 +366,29 @@ impl Lineage {
     }
 
     fn retry_at_once(&mut self, shard: u32) {
-        self.backoffs.entry(shard).and_modify(|backoff| backoff.retry_at = Moment::ZERO);
+        self.backoffs
+            .entry(shard)
+            .and_modify(|backoff| backoff.retry_at = Moment::ZERO);
     }
 
-    /// Brings one shard's place in the tally up to date. False if a checkpoint could not be used; the shard
-    /// has then fallen back on an earlier one, or the tally has been dropped to be made again.
+    /// Brings one shard's place in the tally up to date. False if a checkpoint could not be used;
+    /// the shard has then fallen back on an earlier one, or the tally has been dropped to be made
+    /// again.
     fn update_tally(&mut self, shard: u32, now: Moment) -> bool {
         let Tallied { tally, members } = self.tallied.get_or_insert_with(|| Tallied {
             tally: self.plan.learner.tally(),
             members: vec![None; self.plan.layout.shards as usize],
         });
         // A shard that has seen no record has nothing to say.
-        let wanted = self.trainer.serving(shard).filter(|head| head.ancestry.rows > 0);
+        let wanted = self
+            .trainer
+            .serving(shard)
+            .filter(|head| head.ancestry.rows > 0);
         let member = &mut members[shard as usize];
         if member.as_ref().map(Checkpoint::digest) != wanted.map(Checkpoint::digest) {
-            if let Some(Err(error)) =
-                member.take().map(|old| Ok::<_, Error>(tally.remove(shard, &old.state()?)?))
+            if let Some(Err(error)) = member
+                .take()
+                .map(|old| Ok::<_, Error>(tally.remove(shard, &old.state()?)?))
             {
                 tracing::warn!(%error, shard, "tallying the shards afresh");
                 self.tallied = None;

@@ -1,7 +1,7 @@
 //! The lineages that a site keeps at once, and which of them contributes.
 //!
-//! Mostly there is one. A candidate model spec or a new layout is trained beside it, and meanwhile erasures
-//! apply to both, but wait only for the retraining of the one that contributes.
+//! Mostly there is one. A candidate model spec or a new layout is trained beside it, and meanwhile
+//! erasures apply to both, but wait only for the retraining of the one that contributes.
 
 use std::sync::Arc;
 
@@ -31,15 +31,35 @@ pub(crate) struct Lineages {
 }
 
 impl Lineages {
-    /// Resumes from the checkpoints on disk. If these are of another layout, that one contributes at first.
-    pub fn new(context: Arc<Context>, keep: Keep, plans: TrainingPlans, mut leftovers: Leftovers) -> Self {
+    /// Resumes from the checkpoints on disk. If these are of another layout, that one contributes
+    /// at first.
+    pub fn new(
+        context: Arc<Context>,
+        keep: Keep,
+        plans: TrainingPlans,
+        mut leftovers: Leftovers,
+    ) -> Self {
         let serving = plans.serving.clone();
-        let mut lineages = Self { context, keep, plans, active: Vec::new(), leaving: Vec::new(), next_id: 0 };
+        let mut lineages = Self {
+            context,
+            keep,
+            plans,
+            active: Vec::new(),
+            leaving: Vec::new(),
+            next_id: 0,
+        };
         lineages.add_missing(&mut leftovers);
-        for layout in
-            std::mem::take(&mut leftovers.layouts).into_iter().filter(|&layout| layout != serving.layout)
+        for layout in std::mem::take(&mut leftovers.layouts)
+            .into_iter()
+            .filter(|&layout| layout != serving.layout)
         {
-            let earlier = lineages.begin(TrainingPlan { layout, ..serving.clone() }, &mut leftovers);
+            let earlier = lineages.begin(
+                TrainingPlan {
+                    layout,
+                    ..serving.clone()
+                },
+                &mut leftovers,
+            );
             if earlier.rows_serving() > lineages.contributing().rows_serving() {
                 lineages.active.insert(0, earlier);
             }
@@ -57,32 +77,48 @@ impl Lineages {
     /// Puts the lineage that should contribute first, and dismisses those that are not wanted.
     pub fn arrange(&mut self) {
         let TrainingPlans { serving, candidate } = &self.plans;
-        let target = self.position(serving).expect("every training plan has a lineage");
-        if target > 0 && (self.active[target].is_whole() || !self.active[0].plan.is_same_model(serving)) {
-            // Erasures may be waiting for its retraining. If it is a candidate now, it begins again as one.
+        let target = self
+            .position(serving)
+            .expect("every training plan has a lineage");
+        if target > 0
+            && (self.active[target].is_whole() || !self.active[0].plan.is_same_model(serving))
+        {
+            // Erasures may be waiting for its retraining. If it is a candidate now, it begins again
+            // as one.
             self.active.swap(0, target);
             self.leaving.push(self.active.remove(target));
         }
         let is_wanted = |plan: &TrainingPlan| {
             plan.is_same(serving) || candidate.as_ref().is_some_and(|it| plan.is_same(it))
         };
-        self.leaving.extend(self.active.extract_if(1.., |lineage| !is_wanted(&lineage.plan)));
+        self.leaving.extend(
+            self.active
+                .extract_if(1.., |lineage| !is_wanted(&lineage.plan)),
+        );
         self.leaving.iter_mut().for_each(Lineage::stop);
         self.add_missing(&mut Leftovers::default());
     }
 
     /// Drops the dismissed lineages whose jobs have all ended, and names them.
     pub fn drop_dismissed(&mut self) -> Vec<LineageId> {
-        self.leaving.extract_if(.., |lineage| lineage.jobs() == 0).map(|lineage| lineage.id).collect()
+        self.leaving
+            .extract_if(.., |lineage| lineage.jobs() == 0)
+            .map(|lineage| lineage.id)
+            .collect()
     }
 
     /// A lineage that has a job out, dismissed or not.
     pub fn get_mut(&mut self, id: LineageId) -> &mut Lineage {
-        let lineage = self.active.iter_mut().chain(&mut self.leaving).find(|lineage| lineage.id == id);
+        let lineage = self
+            .active
+            .iter_mut()
+            .chain(&mut self.leaving)
+            .find(|lineage| lineage.id == id);
         lineage.expect("a lineage is kept until its jobs have ended")
     }
 
-    /// Dismissed lineages that are not dropped yet. Whom they saw is no longer tracked, so every purge waits.
+    /// Dismissed lineages that are not dropped yet. Whom they saw is no longer tracked, so every
+    /// purge waits.
     pub fn leaving(&self) -> impl Iterator<Item = LineageId> {
         self.leaving.iter().map(|lineage| lineage.id)
     }
@@ -96,30 +132,49 @@ impl Lineages {
     }
 
     pub fn candidate(&self) -> Option<Digest> {
-        self.plans.candidate.as_ref().map(|candidate| candidate.spec.name())
+        self.plans
+            .candidate
+            .as_ref()
+            .map(|candidate| candidate.spec.name())
     }
 
     pub fn is_candidate_ready(&self) -> bool {
-        let candidate = self.plans.candidate.as_ref().and_then(|candidate| self.position(candidate));
+        let candidate = self
+            .plans
+            .candidate
+            .as_ref()
+            .and_then(|candidate| self.position(candidate));
         candidate.is_some_and(|position| self.active[position].is_whole())
     }
 
     pub fn is_idle(&self) -> bool {
-        self.leaving.is_empty() && self.active.iter().all(Lineage::is_idle) && !self.contributing().has_news()
+        self.leaving.is_empty()
+            && self.active.iter().all(Lineage::is_idle)
+            && !self.contributing().has_news()
     }
 
     pub fn jobs(&self) -> usize {
-        self.active.iter().chain(&self.leaving).map(Lineage::jobs).sum()
+        self.active
+            .iter()
+            .chain(&self.leaving)
+            .map(Lineage::jobs)
+            .sum()
     }
 
     fn position(&self, plan: &TrainingPlan) -> Option<usize> {
-        self.active.iter().position(|lineage| lineage.plan.is_same(plan))
+        self.active
+            .iter()
+            .position(|lineage| lineage.plan.is_same(plan))
     }
 
     fn add_missing(&mut self, leftovers: &mut Leftovers) {
         let TrainingPlans { serving, candidate } = &self.plans;
-        let mut missing: Vec<TrainingPlan> =
-            candidate.iter().chain([serving]).filter(|plan| self.position(plan).is_none()).cloned().collect();
+        let mut missing: Vec<TrainingPlan> = candidate
+            .iter()
+            .chain([serving])
+            .filter(|plan| self.position(plan).is_none())
+            .cloned()
+            .collect();
         missing.dedup_by(|one, other| one.is_same(other));
         while let Some(plan) = missing.pop() {
             let lineage = self.begin(plan, leftovers);
@@ -129,6 +184,12 @@ impl Lineages {
 
     fn begin(&mut self, plan: TrainingPlan, leftovers: &mut Leftovers) -> Lineage {
         self.next_id += 1;
-        Lineage::new(self.next_id, self.context.clone(), plan, self.keep, leftovers)
+        Lineage::new(
+            self.next_id,
+            self.context.clone(),
+            plan,
+            self.keep,
+            leftovers,
+        )
     }
 }

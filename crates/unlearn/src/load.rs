@@ -82,7 +82,10 @@ pub(crate) struct Loader {
 
 impl Loader {
     pub fn new(run: u32) -> Self {
-        Self { turn: Mutex::default(), run }
+        Self {
+            turn: Mutex::default(),
+            run,
+        }
     }
 
     pub fn load(
@@ -107,7 +110,9 @@ impl Loader {
             if rows >= PORTION_ROWS || distinct.is_empty() {
                 scheduler.await_room()?;
                 let _turn = self.turn.lock();
-                let merged = portion.iter().map(|patient| self.merge(context, patient, losses));
+                let merged = portion
+                    .iter()
+                    .map(|patient| self.merge(context, patient, losses));
                 let written = merged
                     .collect::<Result<Vec<_>, _>>()
                     .and_then(|merged| write(context, scheduler, &merged, &mut loaded));
@@ -120,25 +125,50 @@ impl Loader {
     }
 
     fn merge(&self, context: &Context, patient: &Patient, losses: Losses) -> Result<Merged, Error> {
-        let (Context { store, secret, .. }, &Patient { pseudonym, confirmed, .. }) = (context, patient);
+        let (
+            Context { store, secret, .. },
+            &Patient {
+                pseudonym,
+                confirmed,
+                ..
+            },
+        ) = (context, patient);
         let old = store.read(pseudonym)?;
         let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
         let before = chart.hashes(secret);
-        let merge = |stay: &Stay| chart.merge(secret.encounter(pseudonym, &stay.encounter), &stay.rows);
+        let merge =
+            |stay: &Stay| chart.merge(secret.encounter(pseudonym, &stay.encounter), &stay.rows);
         let rows_changed = patient.stays.iter().map(merge).sum();
 
-        let frameless =
-            || store.index.read().frameless.get(&pseudonym).map(|&last| (last, Corrections::default()));
+        let frameless = || {
+            store
+                .index
+                .read()
+                .frameless
+                .get(&pseudonym)
+                .map(|&last| (last, Corrections::default()))
+        };
         let last = old.as_ref().map(Frame::notes).or_else(frameless);
         let (after, write_off) = (chart.hashes(secret), losses == Losses::WriteOff);
-        let notes =
-            Load { run: self.run, confirmed, last, before: &before, after: &after, write_off }.holding();
+        let notes = Load {
+            run: self.run,
+            confirmed,
+            last,
+            before: &before,
+            after: &after,
+            write_off,
+        }
+        .holding();
         let frame = store.frame(pseudonym, &chart, &notes);
         if after.is_empty() {
-            store.index.write().frameless.insert(pseudonym, frame.summary.holding);
+            store
+                .index
+                .write()
+                .frameless
+                .insert(pseudonym, frame.summary.holding);
         }
-        let is_held =
-            old.as_ref().is_some_and(|old| old.summary == frame.summary) && store.is_fully_held(pseudonym);
+        let is_held = old.as_ref().is_some_and(|old| old.summary == frame.summary)
+            && store.is_fully_held(pseudonym);
         Ok(Merged {
             frame,
             before: old.map_or(Before::Nothing, Before::Records),
@@ -157,22 +187,41 @@ fn write(
 ) -> Result<(), Error> {
     let changed = || merged.iter().filter(|merged| merged.needs_writing);
     if changed().next().is_some() {
-        let befores: BTreeMap<Pseudonym, &Before> =
-            changed().map(|merged| (merged.frame.pseudonym, &merged.before)).collect();
-        context.store.append(changed().map(|merged| merged.frame.clone()).collect(), |entries| {
-            let with_change =
-                |(pseudonym, entry)| (entry, Change { pseudonym, before: befores[&pseudonym].clone() });
-            scheduler.commit(entries.into_iter().map(with_change).collect());
-        })?;
+        let befores: BTreeMap<Pseudonym, &Before> = changed()
+            .map(|merged| (merged.frame.pseudonym, &merged.before))
+            .collect();
+        context.store.append(
+            changed().map(|merged| merged.frame.clone()).collect(),
+            |entries| {
+                let with_change = |(pseudonym, entry)| {
+                    (
+                        entry,
+                        Change {
+                            pseudonym,
+                            before: befores[&pseudonym].clone(),
+                        },
+                    )
+                };
+                scheduler.commit(entries.into_iter().map(with_change).collect());
+            },
+        )?;
     }
     let index = context.store.index.read();
-    for Merged { frame, rows_sent, rows_changed, .. } in merged {
+    for Merged {
+        frame,
+        rows_sent,
+        rows_changed,
+        ..
+    } in merged
+    {
         if index.suppressed.contains(&frame.pseudonym) {
             loaded.suppressed += rows_sent;
         } else {
             loaded.stored += rows_changed;
             loaded.unchanged += rows_sent - rows_changed;
-            loaded.holdings.push((frame.pseudonym, frame.summary.holding));
+            loaded
+                .holdings
+                .push((frame.pseudonym, frame.summary.holding));
         }
     }
     Ok(())

@@ -1,4 +1,5 @@
-//! A disk in memory that keeps only what was synced, and fails on request. For tests and the simulator.
+//! A disk in memory that keeps only what was synced, and fails on request. For tests and the
+//! simulator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -39,9 +40,11 @@ pub(crate) struct State {
     durable_names: BTreeMap<PathBuf, u64>,
     /// How many calls there have been.
     pub calls: u64,
-    /// Which of them fail. A failed write is torn, and a failed sync forgets what was dirty, as on Linux.
+    /// Which of them fail. A failed write is torn, and a failed sync forgets what was dirty, as on
+    /// Linux.
     pub failing: Range<u64>,
-    /// Blocks, by file and number, that cannot be read or partly written until they are written whole.
+    /// Blocks, by file and number, that cannot be read or partly written until they are written
+    /// whole.
     pub bad_blocks: BTreeSet<(PathBuf, usize)>,
     /// No read or write succeeds, as when a cable is loose.
     pub offline: bool,
@@ -71,35 +74,65 @@ impl State {
     }
 
     fn free_bytes(&self) -> Option<usize> {
-        let taken = || self.names.values().map(|file| self.files[file].room()).sum();
-        if self.crowded { Some(0) } else { self.capacity.map(|capacity| capacity.saturating_sub(taken())) }
+        let taken = || {
+            self.names
+                .values()
+                .map(|file| self.files[file].room())
+                .sum()
+        };
+        if self.crowded {
+            Some(0)
+        } else {
+            self.capacity
+                .map(|capacity| capacity.saturating_sub(taken()))
+        }
     }
 
     /// The file, which is made if it is missing, and whether it could be `length` long.
     fn file_with_room(&mut self, path: &Path, length: usize) -> (&mut File, bool) {
-        let (free, new) = (self.free_bytes(), self.files.last_key_value().map_or(0, |(id, _)| id + 1));
-        let file = self.files.entry(*self.names.entry(path.to_owned()).or_insert(new)).or_default();
+        let (free, new) = (
+            self.free_bytes(),
+            self.files.last_key_value().map_or(0, |(id, _)| id + 1),
+        );
+        let file = self
+            .files
+            .entry(*self.names.entry(path.to_owned()).or_insert(new))
+            .or_default();
         let has_room = free.is_none_or(|free| length <= file.room() + free);
         (file, has_room)
     }
 
     fn call(&mut self, path: &Path) -> Result<(), Error> {
         self.calls += 1;
-        if self.failing.contains(&(self.calls - 1)) { Err(failure(path, ErrorKind::Other)) } else { Ok(()) }
+        if self.failing.contains(&(self.calls - 1)) {
+            Err(failure(path, ErrorKind::Other))
+        } else {
+            Ok(())
+        }
     }
 
     fn reach(&self, path: &Path, bytes: Range<usize>) -> Result<(), Error> {
         let mut blocks = bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES);
-        let fails = self.offline || blocks.any(|block| self.bad_blocks.contains(&(path.to_owned(), block)));
-        if fails { Err(Error::disk("use", path)(Errno::IO.into())) } else { Ok(()) }
+        let fails =
+            self.offline || blocks.any(|block| self.bad_blocks.contains(&(path.to_owned(), block)));
+        if fails {
+            Err(Error::disk("use", path)(Errno::IO.into()))
+        } else {
+            Ok(())
+        }
     }
 
     fn heal(&mut self, path: &Path, written: Range<usize>) {
-        let (length, offline) = (self.file(path).map_or(0, |file| file.cached.len()), self.offline);
+        let (length, offline) = (
+            self.file(path).map_or(0, |file| file.cached.len()),
+            self.offline,
+        );
         let is_whole = |block: usize| {
-            written.start <= block * BLOCK_BYTES && length.min((block + 1) * BLOCK_BYTES) <= written.end
+            written.start <= block * BLOCK_BYTES
+                && length.min((block + 1) * BLOCK_BYTES) <= written.end
         };
-        self.bad_blocks.retain(|(file, block)| offline || file != path || !is_whole(*block));
+        self.bad_blocks
+            .retain(|(file, block)| offline || file != path || !is_whole(*block));
     }
 }
 
@@ -117,10 +150,17 @@ impl MemoryDisk {
             records_stall: false,
             ..self.0.lock().clone()
         };
-        Arc::new(Self(Mutex::new(State { most_checkpoints: 0, ..state }), Condvar::new()))
+        Arc::new(Self(
+            Mutex::new(State {
+                most_checkpoints: 0,
+                ..state
+            }),
+            Condvar::new(),
+        ))
     }
 
-    /// The disk after a power cut, in which each unsynced sector and name survives or not as `seed` has it.
+    /// The disk after a power cut, in which each unsynced sector and name survives or not as `seed`
+    /// has it.
     pub fn after_power_loss(&self, seed: u64) -> Arc<Self> {
         let disk = self.after_kill();
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -146,7 +186,11 @@ impl MemoryDisk {
     /// Makes the disk so small that only this much is free, or else endless.
     pub fn set_free_bytes(&self, free: Option<usize>) {
         let state = &mut *self.0.lock();
-        let taken: usize = state.names.values().map(|file| state.files[file].room()).sum();
+        let taken: usize = state
+            .names
+            .values()
+            .map(|file| state.files[file].room())
+            .sum();
         (state.capacity, state.crowded) = (free.map(|free| taken + free), false);
     }
 
@@ -162,7 +206,8 @@ impl MemoryDisk {
         state.failing = first..first.saturating_add(failures);
     }
 
-    /// Has the disk's unique numbers follow `last`, which keeps them apart from those of its other copies.
+    /// Has the disk's unique numbers follow `last`, which keeps them apart from those of its other
+    /// copies.
     pub fn number_from(&self, last: u64) {
         self.0.lock().last_number = last;
     }
@@ -180,7 +225,10 @@ impl MemoryDisk {
 
     /// Visits every content that any file has, or could have after a power cut.
     pub fn visit_contents(&self, mut visit: impl FnMut(&[u8])) {
-        for File { cached, durable, .. } in self.0.lock().files.values() {
+        for File {
+            cached, durable, ..
+        } in self.0.lock().files.values()
+        {
             visit(cached);
             if durable != cached {
                 visit(durable);
@@ -197,20 +245,32 @@ impl MemoryDisk {
 
     /// The files under `folder`.
     pub fn paths(&self, folder: &str) -> Vec<PathBuf> {
-        self.0.lock().names.keys().filter(|path| path.starts_with(folder)).cloned().collect()
+        self.0
+            .lock()
+            .names
+            .keys()
+            .filter(|path| path.starts_with(folder))
+            .cloned()
+            .collect()
     }
 
     #[cfg(test)]
     pub(crate) fn used_bytes(&self) -> usize {
         let state = self.0.lock();
-        state.names.values().map(|file| state.files[file].cached.len()).sum()
+        state
+            .names
+            .values()
+            .map(|file| state.files[file].cached.len())
+            .sum()
     }
 
     /// Changes a file behind the engine's back.
     pub fn tamper(&self, path: &Path, change: impl Fn(&mut Vec<u8>)) {
         let mut state = self.0.lock();
         state.changes += 1;
-        let file = state.file(path).expect("only a file that is there is changed");
+        let file = state
+            .file(path)
+            .expect("only a file that is there is changed");
         change(&mut file.cached);
         file.durable = file.cached.clone();
     }
@@ -229,8 +289,13 @@ impl Disk for MemoryDisk {
     fn list(&self, folder: &Path) -> Result<Vec<String>, Error> {
         self.0.lock().call(folder)?;
         let state = self.0.lock();
-        let names = state.names.keys().filter_map(|path| path.strip_prefix(folder).ok());
-        Ok(names.map(|name| name.to_string_lossy().into_owned()).collect())
+        let names = state
+            .names
+            .keys()
+            .filter_map(|path| path.strip_prefix(folder).ok());
+        Ok(names
+            .map(|name| name.to_string_lossy().into_owned())
+            .collect())
     }
 
     fn length(&self, path: &Path) -> Result<u64, Error> {
@@ -255,14 +320,22 @@ impl Disk for MemoryDisk {
         let mut result = state.call(path);
         state.changes += 1;
         let (file, has_room) = state.file_with_room(path, offset + bytes.len());
-        let mut written = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
+        let mut written = if result.is_ok() {
+            bytes
+        } else {
+            &bytes[..bytes.len() / 2]
+        };
         if !has_room {
             (result, written) = (Err(failure(path, ErrorKind::StorageFull)), &[]);
         }
         overwrite(&mut file.cached, offset, written);
         file.dirty.push(offset..offset + written.len());
         if cfg!(test) {
-            let checkpoints = state.names.keys().filter(|path| path.starts_with("/data/checkpoints")).count();
+            let checkpoints = state
+                .names
+                .keys()
+                .filter(|path| path.starts_with("/data/checkpoints"))
+                .count();
             state.most_checkpoints = state.most_checkpoints.max(checkpoints);
         }
         result
@@ -272,13 +345,19 @@ impl Disk for MemoryDisk {
         let mut state = self.0.lock();
         state.call(path)?;
         state.changes += 1;
-        state.file(path).ok_or_else(|| failure(path, ErrorKind::NotFound))?.cached.truncate(length as usize);
+        state
+            .file(path)
+            .ok_or_else(|| failure(path, ErrorKind::NotFound))?
+            .cached
+            .truncate(length as usize);
         Ok(())
     }
 
     fn sync(&self, path: &Path) -> Result<(), Error> {
         let mut state = self.0.lock();
-        self.1.wait_while(&mut state, |state| state.records_stall && path.starts_with("/data/records"));
+        self.1.wait_while(&mut state, |state| {
+            state.records_stall && path.starts_with("/data/records")
+        });
         let state = &mut *state;
         state.changes += 1;
         let result = state.call(path).and(if state.sync_fails {
@@ -286,21 +365,38 @@ impl Disk for MemoryDisk {
         } else {
             Ok(())
         });
-        if let Some(File { cached, durable, dirty, .. }) = state.file(path) {
+        if let Some(File {
+            cached,
+            durable,
+            dirty,
+            ..
+        }) = state.file(path)
+        {
             let dirty = std::mem::take(dirty);
             result?;
             durable.resize(cached.len(), 0);
-            for range in
-                dirty.into_iter().map(|range| range.start.min(cached.len())..range.end.min(cached.len()))
+            for range in dirty
+                .into_iter()
+                .map(|range| range.start.min(cached.len())..range.end.min(cached.len()))
             {
                 durable[range.clone()].copy_from_slice(&cached[range]);
             }
             return Ok(());
         }
         result?;
-        let State { files, names, durable_names, .. } = state;
+        let State {
+            files,
+            names,
+            durable_names,
+            ..
+        } = state;
         durable_names.retain(|name, _| name.parent() != Some(path));
-        durable_names.extend(names.clone().into_iter().filter(|(name, _)| name.parent() == Some(path)));
+        durable_names.extend(
+            names
+                .clone()
+                .into_iter()
+                .filter(|(name, _)| name.parent() == Some(path)),
+        );
         let linked: BTreeSet<_> = names.values().chain(durable_names.values()).collect();
         files.retain(|id, _| linked.contains(id));
         Ok(())
@@ -318,7 +414,10 @@ impl Disk for MemoryDisk {
     fn rename(&self, from: &Path, to: &Path) -> Result<(), Error> {
         let mut state = self.0.lock();
         state.call(to)?;
-        let file = state.names.remove(from).ok_or_else(|| failure(from, ErrorKind::NotFound))?;
+        let file = state
+            .names
+            .remove(from)
+            .ok_or_else(|| failure(from, ErrorKind::NotFound))?;
         state.names.insert(to.to_owned(), file);
         Ok(())
     }
@@ -334,7 +433,9 @@ impl Disk for MemoryDisk {
         let mut state = self.0.lock();
         state.call(path)?;
         let (file, has_room) = state.file_with_room(path, length as usize);
-        has_room.then_some(()).ok_or_else(|| failure(path, ErrorKind::StorageFull))?;
+        has_room
+            .then_some(())
+            .ok_or_else(|| failure(path, ErrorKind::StorageFull))?;
         file.reserved = file.reserved.max(length as usize);
         Ok(())
     }

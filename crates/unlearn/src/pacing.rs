@@ -1,5 +1,5 @@
-//! When to contribute. Each contribution costs the federation a merge and a version, so only erasures get
-//! one at once.
+//! When to contribute. Each contribution costs the federation a merge and a version, so only
+//! erasures get one at once.
 
 use std::time::Duration;
 
@@ -50,12 +50,21 @@ impl Pacing {
         let after = |last: Option<Moment>, gap| last.map_or(now, |last| last + gap);
         match (situation.outlook, self.batch_since) {
             (Outlook::Subtracting, _) => None,
-            (Outlook::Replaying(left), Some(since)) if left < SHORT_REPLAY => Some(since + SHORT_REPLAY),
+            (Outlook::Replaying(left), Some(since)) if left < SHORT_REPLAY => {
+                Some(since + SHORT_REPLAY)
+            }
             (_, Some(_)) => Some(now),
             (Outlook::Clear, None) if situation.purges_wait => Some(now),
-            (Outlook::Replaying(_), None) if situation.purges_wait => Some(after(self.last, PURGE_GAP)),
+            (Outlook::Replaying(_), None) if situation.purges_wait => {
+                Some(after(self.last, PURGE_GAP))
+            }
             (_, None) => {
-                let ripe = self.news_since? + if situation.is_current { Duration::ZERO } else { NEWS_DELAY };
+                let ripe = self.news_since?
+                    + if situation.is_current {
+                        Duration::ZERO
+                    } else {
+                        NEWS_DELAY
+                    };
                 Some(ripe.max(after(self.last_for_news, NEWS_GAP)))
             }
         }

@@ -1,7 +1,7 @@
 //! Where a patient belongs: a function of their pseudonym and the layout, and of nothing else.
 //!
-//! The space of pseudonyms is cut into equal ranges, one for each slice of each shard. A slice is thus a
-//! range of the store's index under any layout, and changing the layout moves no record.
+//! The space of pseudonyms is cut into equal ranges, one for each slice of each shard. A slice is
+//! thus a range of the store's index under any layout, and changing the layout moves no record.
 
 use std::ops::RangeInclusive;
 
@@ -22,15 +22,20 @@ impl Placement {
     pub fn of(pseudonym: Pseudonym, layout: Layout) -> Self {
         let cell = ((u128::from_be_bytes(pseudonym.0) >> 64) * cells(layout)) >> 64;
         let slices = u128::from(layout.slices);
-        Self { shard: (cell / slices) as u32, slice: (cell % slices) as u32 }
+        Self {
+            shard: (cell / slices) as u32,
+            slice: (cell % slices) as u32,
+        }
     }
 
     /// All the pseudonyms that `layout` puts here.
     pub(crate) fn pseudonyms(self, layout: Layout) -> RangeInclusive<Pseudonym> {
         let cell = u128::from(self.shard) * u128::from(layout.slices) + u128::from(self.slice);
-        // The bound after the last cell wraps to zero, so that the pseudonym before it is the greatest.
+        // The bound after the last cell wraps to zero, so that the pseudonym before it is the
+        // greatest.
         let bound = |cell: u128| (cell << 64).div_ceil(cells(layout)) << 64;
-        Pseudonym(bound(cell).to_be_bytes())..=Pseudonym(bound(cell + 1).wrapping_sub(1).to_be_bytes())
+        Pseudonym(bound(cell).to_be_bytes())
+            ..=Pseudonym(bound(cell + 1).wrapping_sub(1).to_be_bytes())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Training with a checkpoint after every slice, which works for any learner.
 //!
-//! A checkpoint for which the disk has no room stays in memory until the next one is made, and is then dropped.
-//! So a full disk costs later replays a longer way, and holds up none.
+//! A checkpoint for which the disk has no room stays in memory until the next one is made, and is
+//! then dropped. So a full disk costs later replays a longer way, and holds up none.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -48,26 +48,52 @@ impl Replay {
                 ancestry = ancestry.then(content);
                 leftovers.claim(ancestry)
             };
-            let slots: Vec<_> =
-                plan.contents(&context.store.index.read(), shard).iter().map_while(claim).collect();
-            Shard { slots, ..Shard::default() }
+            let slots: Vec<_> = plan
+                .contents(&context.store.index.read(), shard)
+                .iter()
+                .map_while(claim)
+                .collect();
+            Shard {
+                slots,
+                ..Shard::default()
+            }
         };
         let shards: Vec<Shard> = (0..plan.layout.shards).map(resume).collect();
-        let replay_queue = ReplayQueue::new(plan.layout, |shard| shards[shard as usize].slots.len() as u32);
-        Self { context, plan, replay_queue, shards, first_slices: HashMap::new(), slice_time: None }
+        let replay_queue = ReplayQueue::new(plan.layout, |shard| {
+            shards[shard as usize].slots.len() as u32
+        });
+        Self {
+            context,
+            plan,
+            replay_queue,
+            shards,
+            first_slices: HashMap::new(),
+            slice_time: None,
+        }
     }
 
     /// The last slice, up to this one, that has a checkpoint to start from.
     fn foothold(&self, at: Placement) -> Placement {
-        let before = self.shards[at.shard as usize].slots.iter().take(at.slice as usize);
-        let dropped = before.rev().take_while(|slot| matches!(slot.body, Body::Dropped)).count();
-        Placement { slice: at.slice - dropped as u32, ..at }
+        let before = self.shards[at.shard as usize]
+            .slots
+            .iter()
+            .take(at.slice as usize);
+        let dropped = before
+            .rev()
+            .take_while(|slot| matches!(slot.body, Body::Dropped))
+            .count();
+        Placement {
+            slice: at.slice - dropped as u32,
+            ..at
+        }
     }
 
     fn roll_back(&mut self, to: Placement) {
         let to = self.foothold(to);
         self.replay_queue.roll_back(to);
-        self.shards[to.shard as usize].slots.truncate(to.slice as usize);
+        self.shards[to.shard as usize]
+            .slots
+            .truncate(to.slice as usize);
         self.release_ended_run(to.shard);
     }
 
@@ -77,7 +103,11 @@ impl Replay {
         }
     }
 
-    fn advance(&mut self, at: Placement, Made { checkpoint, stored }: Made) -> Vec<(Ticket, Vec<ShardHead>)> {
+    fn advance(
+        &mut self,
+        at: Placement,
+        Made { checkpoint, stored }: Made,
+    ) -> Vec<(Ticket, Vec<ShardHead>)> {
         let trained = self.replay_queue.finish(at.shard);
         let shard = &mut self.shards[at.shard as usize];
         shard.trail.push(checkpoint.head());
@@ -105,13 +135,18 @@ impl Trainer for Replay {
     }
 
     fn load(&mut self, change: &Change) {
-        self.replay_queue.change(Placement::of(change.pseudonym, self.plan.layout));
+        self.replay_queue
+            .change(Placement::of(change.pseudonym, self.plan.layout));
     }
 
     fn erase(&mut self, shard: u32, changes: &[Change], ticket: Option<Ticket>) {
         let layout = self.plan.layout;
         let place = |change: &Change| Placement::of(change.pseudonym, layout);
-        let held = changes.iter().filter(|change| !matches!(change.before, Before::Nothing)).map(place).min();
+        let held = changes
+            .iter()
+            .filter(|change| !matches!(change.before, Before::Nothing))
+            .map(place)
+            .min();
         if let Some(first) = held {
             self.roll_back(first);
         }
@@ -127,10 +162,18 @@ impl Trainer for Replay {
     }
 
     fn lose(&mut self, shard: u32) {
-        self.roll_back(Placement { shard, slice: self.replay_queue.kept(shard).saturating_sub(1) });
+        self.roll_back(Placement {
+            shard,
+            slice: self.replay_queue.kept(shard).saturating_sub(1),
+        });
     }
 
-    fn next_task(&mut self, urgency: Urgency, now: Moment, ready: &dyn Fn(u32) -> bool) -> Option<Task> {
+    fn next_task(
+        &mut self,
+        urgency: Urgency,
+        now: Moment,
+        ready: &dyn Fn(u32) -> bool,
+    ) -> Option<Task> {
         if urgency == Urgency::Subtraction {
             return None;
         }
@@ -156,20 +199,31 @@ impl Trainer for Replay {
     }
 
     fn finish(&mut self, shard: u32, made: Result<Made, Error>, now: Moment) -> Ended {
-        let (slice, began) =
-            self.shards[shard as usize].training.take().expect("only what was begun finishes");
+        let (slice, began) = self.shards[shard as usize]
+            .training
+            .take()
+            .expect("only what was begun finishes");
         match made {
             Ok(made) => {
                 let took = now - began;
                 self.slice_time = Some(self.slice_time.map_or(took, |mean| (7 * mean + took) / 8));
-                Ended { result: Ok(()), cleared: self.advance(Placement { shard, slice }, made) }
+                Ended {
+                    result: Ok(()),
+                    cleared: self.advance(Placement { shard, slice }, made),
+                }
             }
             Err(error) => {
                 self.replay_queue.fail(shard);
                 if matches!(error, Error::CheckpointLost) {
-                    self.roll_back(Placement { shard, slice: slice - 1 });
+                    self.roll_back(Placement {
+                        shard,
+                        slice: slice - 1,
+                    });
                 }
-                Ended { result: Err(error), cleared: Vec::new() }
+                Ended {
+                    result: Err(error),
+                    cleared: Vec::new(),
+                }
             }
         }
     }
@@ -179,7 +233,11 @@ impl Trainer for Replay {
     }
 
     fn chain(&self, shard: u32) -> Vec<Link> {
-        self.shards[shard as usize].slots.iter().map(Link::from).collect()
+        self.shards[shard as usize]
+            .slots
+            .iter()
+            .map(Link::from)
+            .collect()
     }
 
     fn is_training(&self, shard: u32) -> bool {
@@ -196,7 +254,9 @@ impl Trainer for Replay {
 
     fn outlook(&self, _ready: &dyn Fn(u32) -> bool) -> Outlook {
         let backlog: Vec<u32> = self.replay_queue.erasure_backlog().collect();
-        let Some(&longest) = backlog.iter().max() else { return Outlook::Clear };
+        let Some(&longest) = backlog.iter().max() else {
+            return Outlook::Clear;
+        };
         let slices = longest.max(backlog.iter().sum::<u32>() / self.context.threads as u32);
         Outlook::Replaying(self.slice_time.map_or(Duration::MAX, |time| time * slices))
     }
@@ -234,6 +294,14 @@ fn train_slice(
     let content = Content::of(patients.iter().map(|patient| &patient.summary));
     context.count_trained(content.rows);
     seen.extend(patients.iter().map(|patient| patient.pseudonym));
-    let state = plan.train(context.site, at, Arc::unwrap_or_clone(state), &patients, stop)?;
-    Ok(context.checkpoint_store.make(plan, at.shard, ancestry.then(&content), seen, state))
+    let state = plan.train(
+        context.site,
+        at,
+        Arc::unwrap_or_clone(state),
+        &patients,
+        stop,
+    )?;
+    Ok(context
+        .checkpoint_store
+        .make(plan, at.shard, ancestry.then(&content), seen, state))
 }

@@ -1,13 +1,14 @@
-//! Which slice to replay next. A pure state machine: the engine drives it with real training, and the
-//! planner with simulated time.
+//! Which slice to replay next. A pure state machine: the engine drives it with real training, and
+//! the planner with simulated time.
 //!
-//! A shard has one slot for each slice. Whatever its history, the checkpoint in slot `n` has seen slices
-//! `0..=n` only. So an erasure empties the slots from the patient's slice on, and the last full slot is
-//! always safe to serve. A load empties nothing: a run overwrites the outdated slots one by one.
+//! A shard has one slot for each slice. Whatever its history, the checkpoint in slot `n` has seen
+//! slices `0..=n` only. So an erasure empties the slots from the patient's slice on, and the last
+//! full slot is always safe to serve. A load empties nothing: a run overwrites the outdated slots
+//! one by one.
 //!
-//! Erasures that the run has yet to reach join it. One that it has passed waits for the next run, and
-//! this one goes on for the sake of those it carries, though its output is not kept. An erasure thus
-//! waits for two runs of its shard at most, however many others keep arriving.
+//! Erasures that the run has yet to reach join it. One that it has passed waits for the next run,
+//! and this one goes on for the sake of those it carries, though its output is not kept. An erasure
+//! thus waits for two runs of its shard at most, however many others keep arriving.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +22,8 @@ pub(crate) type Ticket = u64;
 /// What became of a trained slice.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Trained {
-    /// Whether its checkpoint goes in its slot. If not, it has seen a patient who was erased meanwhile.
+    /// Whether its checkpoint goes in its slot. If not, it has seen a patient who was erased
+    /// meanwhile.
     pub keep: bool,
     /// Whether the run goes on from this checkpoint.
     pub continues: bool,
@@ -65,7 +67,11 @@ struct Shard {
 
 impl Shard {
     fn oldest_ticket(&self) -> Option<Ticket> {
-        self.run.as_ref().and_then(|run| run.tickets.first()).or(self.waiting.first()).copied()
+        self.run
+            .as_ref()
+            .and_then(|run| run.tickets.first())
+            .or(self.waiting.first())
+            .copied()
     }
 
     /// The shard's place in the queue, if it has a slice to train and is not training one.
@@ -98,21 +104,33 @@ pub(crate) struct ReplayQueue {
 impl ReplayQueue {
     /// `trained` says how many slices of a shard have checkpoints of the present records.
     pub fn new(Layout { shards, slices }: Layout, trained: impl Fn(u32) -> u32) -> Self {
-        let shard = |kept| Shard { kept, current: kept, ..Shard::default() };
+        let shard = |kept| Shard {
+            kept,
+            current: kept,
+            ..Shard::default()
+        };
         let shards: Vec<Shard> = (0..shards).map(trained).map(shard).collect();
         let queue = shards
             .iter()
             .zip(0..)
             .filter_map(|(shard, number)| Some((shard.rank(slices)?, number)))
             .collect();
-        Self { slices, shards, queue, turns: 0 }
+        Self {
+            slices,
+            shards,
+            queue,
+            turns: 0,
+        }
     }
 
     /// A slice's records were added to or corrected.
     pub fn change(&mut self, at: Placement) {
         self.update(at.shard, |shard| {
             shard.current = shard.current.min(at.slice);
-            shard.run.iter_mut().for_each(|run| run.outdated |= run.has_read(at.slice));
+            shard
+                .run
+                .iter_mut()
+                .for_each(|run| run.outdated |= run.has_read(at.slice));
         });
     }
 
@@ -121,34 +139,55 @@ impl ReplayQueue {
         self.change(to);
         self.update(to.shard, |shard| {
             shard.kept = shard.kept.min(to.slice);
-            shard.run.iter_mut().for_each(|run| run.tainted |= run.has_read(to.slice));
+            shard
+                .run
+                .iter_mut()
+                .for_each(|run| run.tainted |= run.has_read(to.slice));
         });
     }
 
     /// Has `ticket` cleared by the first run to read this slice from now on and reach the end.
     pub fn await_replay(&mut self, at: Placement, ticket: Ticket) {
         self.update(at.shard, |shard| match &mut shard.run {
-            Some(run) if !run.tickets.is_empty() && !run.has_read(at.slice) => run.tickets.push(ticket),
+            Some(run) if !run.tickets.is_empty() && !run.has_read(at.slice) => {
+                run.tickets.push(ticket)
+            }
             _ => shard.waiting.push(ticket),
         });
     }
 
-    /// Begins the most pressing slice among the shards that are `ready`: for the oldest erasure, or else,
-    /// if `loads` may be trained, for the shard that has been out of date the longest.
+    /// Begins the most pressing slice among the shards that are `ready`: for the oldest erasure, or
+    /// else, if `loads` may be trained, for the shard that has been out of date the longest.
     pub fn begin(&mut self, loads: bool, ready: impl Fn(u32) -> bool) -> Option<Placement> {
-        let mut allowed = self.queue.iter().take_while(|(rank, _)| loads || matches!(rank, Rank::Erasure(_)));
+        let mut allowed = self
+            .queue
+            .iter()
+            .take_while(|(rank, _)| loads || matches!(rank, Rank::Erasure(_)));
         let &(_, number) = allowed.find(|&&(_, number)| ready(number))?;
         let last = self.slices - 1;
         Some(self.update(number, |shard| {
             let run = shard.run.get_or_insert_with(|| {
                 // Erasures start from the last clean checkpoint, even if loads have outdated it.
-                let first = if shard.waiting.is_empty() { shard.current } else { shard.kept.min(last) };
+                let first = if shard.waiting.is_empty() {
+                    shard.current
+                } else {
+                    shard.kept.min(last)
+                };
                 let tickets = std::mem::take(&mut shard.waiting);
                 shard.replays += u32::from(!tickets.is_empty());
-                Run { slice: first, busy: false, tickets, tainted: false, outdated: first > shard.current }
+                Run {
+                    slice: first,
+                    busy: false,
+                    tickets,
+                    tainted: false,
+                    outdated: first > shard.current,
+                }
             });
             run.busy = true;
-            Placement { shard: number, slice: run.slice }
+            Placement {
+                shard: number,
+                slice: run.slice,
+            }
         }))
     }
 
@@ -156,7 +195,10 @@ impl ReplayQueue {
     pub fn finish(&mut self, number: u32) -> Trained {
         let slices = self.slices;
         let (keep, ended) = self.update(number, |shard| {
-            let run = shard.run.as_mut().expect("a slice is finished only after it was begun");
+            let run = shard
+                .run
+                .as_mut()
+                .expect("a slice is finished only after it was begun");
             (run.busy, run.slice) = (false, run.slice + 1);
             if !run.tainted {
                 shard.kept = shard.kept.max(run.slice);
@@ -176,7 +218,9 @@ impl ReplayQueue {
     /// The slice that was begun has failed. Its run ends, and its erasures wait for the next.
     pub fn fail(&mut self, shard: u32) {
         self.update(shard, |shard| {
-            shard.waiting.extend(shard.run.take().into_iter().flat_map(|run| run.tickets));
+            shard
+                .waiting
+                .extend(shard.run.take().into_iter().flat_map(|run| run.tickets));
             shard.waiting.sort_unstable();
         });
     }
@@ -190,14 +234,15 @@ impl ReplayQueue {
         }
         let result = change(shard);
         // A run that is only for loads gives way to erasures between two slices.
-        shard
-            .run
-            .take_if(|run| !run.busy && run.tickets.is_empty() && (run.tainted || !shard.waiting.is_empty()));
+        shard.run.take_if(|run| {
+            !run.busy && run.tickets.is_empty() && (run.tainted || !shard.waiting.is_empty())
+        });
         if shard.run.is_none() && !was_queued {
             self.turns += 1;
             shard.turn = self.turns;
         }
-        self.queue.extend(shard.rank(self.slices).map(|rank| (rank, number)));
+        self.queue
+            .extend(shard.rank(self.slices).map(|rank| (rank, number)));
         result
     }
 
@@ -218,20 +263,36 @@ impl ReplayQueue {
 
     /// Whether a shard is in the middle of a run that has read a patient who is now erased.
     pub fn is_tainted(&self, shard: u32) -> bool {
-        self.shards[shard as usize].run.as_ref().is_some_and(|run| run.tainted)
+        self.shards[shard as usize]
+            .run
+            .as_ref()
+            .is_some_and(|run| run.tainted)
     }
 
     /// Whether every checkpoint is there and matches the present records.
     pub fn is_idle(&self) -> bool {
-        self.shards.iter().all(|shard| shard.current == self.slices && shard.oldest_ticket().is_none())
+        self.shards
+            .iter()
+            .all(|shard| shard.current == self.slices && shard.oldest_ticket().is_none())
     }
 
     /// For each shard with open erasures, how many slices it must train to clear them.
     pub fn erasure_backlog(&self) -> impl Iterator<Item = u32> {
-        self.shards.iter().filter(|shard| shard.oldest_ticket().is_some()).map(|shard| {
-            let running = shard.run.as_ref().filter(|run| !run.tickets.is_empty()).map(|run| run.slice);
-            let next = (!shard.waiting.is_empty()).then_some(shard.kept);
-            running.into_iter().chain(next).map(|from| self.slices - from).sum()
-        })
+        self.shards
+            .iter()
+            .filter(|shard| shard.oldest_ticket().is_some())
+            .map(|shard| {
+                let running = shard
+                    .run
+                    .as_ref()
+                    .filter(|run| !run.tickets.is_empty())
+                    .map(|run| run.slice);
+                let next = (!shard.waiting.is_empty()).then_some(shard.kept);
+                running
+                    .into_iter()
+                    .chain(next)
+                    .map(|from| self.slices - from)
+                    .sum()
+            })
     }
 }

@@ -1,8 +1,8 @@
 //! Which checkpoints an erasure retires. The whole rule is here, with no I/O, thread or clock.
 //!
-//! Every checkpoint has a [`Label`] that lists the patients whose records went into it, so nothing is inferred
-//! from when records came or how far training had got. An erasure retires exactly the checkpoints whose label
-//! lists the patient, among:
+//! Every checkpoint has a [`Label`] that lists the patients whose records went into it, so nothing
+//! is inferred from when records came or how far training had got. An erasure retires exactly the
+//! checkpoints whose label lists the patient, among:
 //!
 //! - those that the site has when the erasure is ordered, in any lineage, in memory or in a file;
 //! - those that it has contributed, until it has contributed one as long in their place; and
@@ -31,8 +31,20 @@ pub(crate) struct Label {
 
 impl Label {
     fn retirement(&self) -> Retirement {
-        let Self { spec, layout, shard, head, .. } = *self;
-        Retirement { spec, layout, shard, retired: vec![head], replacements: Vec::new() }
+        let Self {
+            spec,
+            layout,
+            shard,
+            head,
+            ..
+        } = *self;
+        Retirement {
+            spec,
+            layout,
+            shard,
+            retired: vec![head],
+            replacements: Vec::new(),
+        }
     }
 }
 
@@ -57,7 +69,9 @@ impl Register {
     /// Takes up where earlier processes left off, given what they had of [`Self::take_notes`].
     pub fn recover(notes: Vec<Arc<Purge>>) -> Self {
         let mut register = Self::default();
-        notes.iter().for_each(|note| file(&mut register.recovered, note));
+        notes
+            .iter()
+            .for_each(|note| file(&mut register.recovered, note));
         register
     }
 
@@ -77,7 +91,8 @@ impl Register {
         let mut labels = labels.into_iter().peekable();
         if let Some(new) = labels.peek() {
             let is_of_lineage = |old: &Arc<Label>| (old.spec, old.layout) == (new.spec, new.layout);
-            self.contributed.retain(|_, old| old.iter().all(is_of_lineage));
+            self.contributed
+                .retain(|_, old| old.iter().all(is_of_lineage));
         }
         for new in labels {
             let old = self.contributed.entry(new.shard).or_default();
@@ -89,11 +104,19 @@ impl Register {
     /// Opens these patients' erasures, unless they are open already.
     pub fn erase(&mut self, pseudonyms: &[Pseudonym]) {
         let mut erased = Notes::new();
-        for &pseudonym in pseudonyms.iter().filter(|pseudonym| !self.open.contains_key(pseudonym)) {
-            erased.entry(pseudonym).or_insert_with(|| self.recovered.remove(&pseudonym).unwrap_or_default());
+        for &pseudonym in pseudonyms
+            .iter()
+            .filter(|pseudonym| !self.open.contains_key(pseudonym))
+        {
+            erased
+                .entry(pseudonym)
+                .or_insert_with(|| self.recovered.remove(&pseudonym).unwrap_or_default());
         }
         if !erased.is_empty() {
-            let notes = notes_on(&erased, &Vec::from_iter(self.labels.iter().filter_map(Weak::upgrade)));
+            let notes = notes_on(
+                &erased,
+                &Vec::from_iter(self.labels.iter().filter_map(Weak::upgrade)),
+            );
             self.open.extend(erased);
             self.keep(notes);
         }
@@ -101,20 +124,28 @@ impl Register {
 
     /// Whether an open erasure has retired anything.
     pub fn has_retired(&self, pseudonym: Pseudonym) -> bool {
-        self.open.get(&pseudonym).is_some_and(|notes| !notes.is_empty())
+        self.open
+            .get(&pseudonym)
+            .is_some_and(|notes| !notes.is_empty())
     }
 
-    /// What must be durable before any checkpoint is deleted. A note is needed for as long as its `Arc` lives.
+    /// What must be durable before any checkpoint is deleted. A note is needed for as long as its
+    /// `Arc` lives.
     pub fn take_notes(&mut self) -> Vec<Arc<Purge>> {
         std::mem::take(&mut self.unwritten)
     }
 
-    /// What to attest for patients, given in order, who shared the retraining of one shard. They share a purge
-    /// only where every word of it is true of each.
+    /// What to attest for patients, given in order, who shared the retraining of one shard. They
+    /// share a purge only where every word of it is true of each.
     pub fn purges(&self, pseudonyms: &[Pseudonym], retraining: Option<&Retirement>) -> Vec<Purge> {
         let retirements = |pseudonym| {
             let mut all = Vec::from_iter(retraining.cloned());
-            for Retirement { layout, replacements, .. } in &mut all {
+            for Retirement {
+                layout,
+                replacements,
+                ..
+            } in &mut all
+            {
                 let slice = Placement::of(pseudonym, *layout).slice;
                 replacements.retain(|head| head.slices > slice);
             }
@@ -122,15 +153,29 @@ impl Register {
             notes
                 .flat_map(|note| note.retirements.clone())
                 .for_each(|retirement| merge(&mut all, retirement));
-            for Retirement { retired, replacements, .. } in &mut all {
+            for Retirement {
+                retired,
+                replacements,
+                ..
+            } in &mut all
+            {
                 retired.sort_unstable_by_key(order);
                 retired.dedup();
-                // Records that taught the learner nothing leave the same bytes, which go on serving.
-                retired.retain(|head| replacements.binary_search_by_key(&order(head), order).is_err());
+                // Records that taught the learner nothing leave the same bytes, which go on
+                // serving.
+                retired.retain(|head| {
+                    replacements
+                        .binary_search_by_key(&order(head), order)
+                        .is_err()
+                });
             }
             all
         };
-        share(pseudonyms.iter().map(|&pseudonym| (pseudonym, retirements(pseudonym))))
+        share(
+            pseudonyms
+                .iter()
+                .map(|&pseudonym| (pseudonym, retirements(pseudonym))),
+        )
     }
 
     /// The ledger has these patients' purges.
@@ -153,9 +198,12 @@ impl Register {
 fn notes_on(erased: &Notes, labels: &[Arc<Label>]) -> Vec<Purge> {
     let mut retired = BTreeMap::<Pseudonym, Vec<Retirement>>::new();
     for label in labels {
-        let Some((first, last)) = label.seen.get_min().zip(label.seen.get_max()) else { continue };
-        for (&pseudonym, _) in
-            erased.range(first..=last).filter(|(pseudonym, _)| label.seen.contains(*pseudonym))
+        let Some((first, last)) = label.seen.get_min().zip(label.seen.get_max()) else {
+            continue;
+        };
+        for (&pseudonym, _) in erased
+            .range(first..=last)
+            .filter(|(pseudonym, _)| label.seen.contains(*pseudonym))
         {
             merge(retired.entry(pseudonym).or_default(), label.retirement());
         }
@@ -163,26 +211,38 @@ fn notes_on(erased: &Notes, labels: &[Arc<Label>]) -> Vec<Purge> {
     share(retired)
 }
 
-/// Puts neighbours with the same retirements in one purge. Pseudonyms are in order, and so are their slices.
+/// Puts neighbours with the same retirements in one purge. Pseudonyms are in order, and so are
+/// their slices.
 fn share(patients: impl IntoIterator<Item = (Pseudonym, Vec<Retirement>)>) -> Vec<Purge> {
     let mut purges: Vec<Purge> = Vec::new();
     for (pseudonym, retirements) in patients {
-        match purges.last_mut().filter(|last| last.retirements == retirements) {
+        match purges
+            .last_mut()
+            .filter(|last| last.retirements == retirements)
+        {
             Some(last) => last.pseudonyms.push(pseudonym),
-            None => purges.push(Purge { pseudonyms: vec![pseudonym], retirements }),
+            None => purges.push(Purge {
+                pseudonyms: vec![pseudonym],
+                retirements,
+            }),
         }
     }
     purges
 }
 
 fn file(notes: &mut Notes, note: &Arc<Purge>) {
-    note.pseudonyms.iter().for_each(|&pseudonym| notes.entry(pseudonym).or_default().push(note.clone()));
+    note.pseudonyms
+        .iter()
+        .for_each(|&pseudonym| notes.entry(pseudonym).or_default().push(note.clone()));
 }
 
 /// Adds to the retirement of the same shard of the same lineage, if there is one.
 fn merge(retirements: &mut Vec<Retirement>, new: Retirement) {
     let subject = |retirement: &Retirement| (retirement.spec, retirement.layout, retirement.shard);
-    match retirements.iter_mut().find(|old| subject(old) == subject(&new)) {
+    match retirements
+        .iter_mut()
+        .find(|old| subject(old) == subject(&new))
+    {
         Some(old) => old.retired.extend(new.retired),
         None => retirements.push(new),
     }

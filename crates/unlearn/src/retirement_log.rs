@@ -1,5 +1,6 @@
-//! Which checkpoints open erasures have retired. Once the files are deleted nothing else remembers, and a
-//! certificate must name them even if the site crashed before it attested. It holds pseudonyms and digests only.
+//! Which checkpoints open erasures have retired. Once the files are deleted nothing else remembers,
+//! and a certificate must name them even if the site crashed before it attested. It holds
+//! pseudonyms and digests only.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -11,12 +12,14 @@ use crate::{Error, salvage};
 
 const FILE_NAME: &str = "v1";
 const DRAFT_NAME: &str = "v1-draft";
-/// The file is rewritten when it has grown by this much more than twice its length after the last rewrite.
+/// The file is rewritten when it has grown by this much more than twice its length after the last
+/// rewrite.
 const SLACK_BYTES: u64 = 32 << 10;
 /// Room that is set aside beyond the end of the file, so that erasures can be noted on a full disk.
 const RESERVE_BYTES: u64 = 4 << 20;
 
-/// A file of notes, each a [`Purge`] that lacks its replacements. A note is needed while its `Arc` lives.
+/// A file of notes, each a [`Purge`] that lacks its replacements. A note is needed while its `Arc`
+/// lives.
 pub(crate) struct RetirementLog {
     disk: Arc<dyn Disk>,
     folder: PathBuf,
@@ -58,7 +61,10 @@ impl RetirementLog {
     /// Makes `notes` durable, and any that an earlier call could not.
     pub fn write(&mut self, notes: Vec<Arc<Purge>>) -> Result<(), Error> {
         self.notes.extend(notes.iter().map(Arc::downgrade));
-        if self.notes[self.written..].iter().all(|note| note.strong_count() == 0) {
+        if self.notes[self.written..]
+            .iter()
+            .all(|note| note.strong_count() == 0)
+        {
             return Ok(());
         }
         // A rewrite needs room, and an append has its reserve.
@@ -74,7 +80,10 @@ impl RetirementLog {
     }
 
     fn append(&mut self) -> Result<(), Error> {
-        let (file, bytes) = (self.folder.join(FILE_NAME), encode(&self.notes[self.written..]));
+        let (file, bytes) = (
+            self.folder.join(FILE_NAME),
+            encode(&self.notes[self.written..]),
+        );
         self.disk.write(&file, self.length_bytes, &bytes)?;
         self.disk.sync(&file)?;
         self.length_bytes += bytes.len() as u64;
@@ -102,7 +111,10 @@ impl RetirementLog {
 
     fn top_up_reserve(&self) {
         // This fails on a disk that is full already, and on file systems that set no room aside.
-        _ = self.disk.reserve(&self.folder.join(FILE_NAME), self.length_bytes + RESERVE_BYTES);
+        _ = self.disk.reserve(
+            &self.folder.join(FILE_NAME),
+            self.length_bytes + RESERVE_BYTES,
+        );
     }
 }
 
@@ -124,5 +136,8 @@ fn encode(notes: &[Weak<Purge>]) -> Vec<u8> {
 
 fn decode(bytes: &[u8]) -> Option<(Purge, &[u8])> {
     let ((digest, note), rest) = postcard::take_from_bytes::<(Digest, &[u8])>(bytes).ok()?;
-    (digest == check(note)).then(|| postcard::from_bytes(note).ok()).flatten().map(|note| (note, rest))
+    (digest == check(note))
+        .then(|| postcard::from_bytes(note).ok())
+        .flatten()
+        .map(|note| (note, rest))
 }

@@ -17,8 +17,14 @@ pub(crate) struct Backoff {
 impl Backoff {
     /// Waits twice as long as after the `previous` failure.
     pub fn after(previous: Option<Self>, error: &Error, now: Moment) -> Self {
-        let delay = previous.map_or(FIRST_DELAY, |previous| LONGEST_DELAY.min(2 * previous.delay));
+        let delay = previous.map_or(FIRST_DELAY, |previous| {
+            LONGEST_DELAY.min(2 * previous.delay)
+        });
         tracing::warn!(%error, ?delay, "work failed and will be tried again");
-        Self { retry_at: now + delay, reason: error.to_string(), delay }
+        Self {
+            retry_at: now + delay,
+            reason: error.to_string(),
+            delay,
+        }
     }
 }

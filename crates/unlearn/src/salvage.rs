@@ -1,8 +1,8 @@
 //! Living with blocks that a disk can no longer read.
 //!
-//! Records that count as damaged are wiped, so a disk that is only away for a moment must not pass for one
-//! with bad blocks. A block is given up only if it fails again and again while the disk shows, between
-//! the tries, that it works.
+//! Records that count as damaged are wiped, so a disk that is only away for a moment must not pass
+//! for one with bad blocks. A block is given up only if it fails again and again while the disk
+//! shows, between the tries, that it works.
 
 use std::ops::Range;
 use std::path::Path;
@@ -19,7 +19,11 @@ const TRIES: usize = 3;
 const FILLER: u8 = 0xff;
 
 /// As [`Disk::read`], but also `None` if some of the bytes are lost for good.
-pub(crate) fn read(disk: &dyn Disk, file: &Path, bytes: Range<u64>) -> Result<Option<Vec<u8>>, Error> {
+pub(crate) fn read(
+    disk: &dyn Disk,
+    file: &Path,
+    bytes: Range<u64>,
+) -> Result<Option<Vec<u8>>, Error> {
     for _ in 0..TRIES {
         match disk.read(file, bytes.start, (bytes.end - bytes.start) as usize) {
             Err(error) if error.is_from_device() && probe(disk, file).is_ok() => {}
@@ -44,11 +48,21 @@ pub(crate) fn read_all(disk: &dyn Disk, file: &Path) -> Result<Vec<u8>, Error> {
     Ok(bytes)
 }
 
-/// Overwrites bytes of a file that is `length` long. A lost block among them can only be written whole,
-/// and the disk then puts a spare in its place.
-pub(crate) fn zero(disk: &dyn Disk, file: &Path, bytes: Range<u64>, length: u64) -> Result<(), Error> {
-    let write =
-        |bytes: Range<u64>| disk.write(file, bytes.start, &vec![0; (bytes.end - bytes.start) as usize]);
+/// Overwrites bytes of a file that is `length` long. A lost block among them can only be written
+/// whole, and the disk then puts a spare in its place.
+pub(crate) fn zero(
+    disk: &dyn Disk,
+    file: &Path,
+    bytes: Range<u64>,
+    length: u64,
+) -> Result<(), Error> {
+    let write = |bytes: Range<u64>| {
+        disk.write(
+            file,
+            bytes.start,
+            &vec![0; (bytes.end - bytes.start) as usize],
+        )
+    };
     match write(bytes.clone()) {
         Err(error) if error.is_from_device() => {}
         outcome => return outcome,

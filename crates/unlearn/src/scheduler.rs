@@ -1,8 +1,9 @@
-//! Every decision of an engine, with no thread and no clock: it is told what has happened and what time it is,
-//! and answers with reports and jobs. [`Engine`](crate::Engine) steps it on a thread, and the simulator by a seed.
+//! Every decision of an engine, with no thread and no clock: it is told what has happened and what
+//! time it is, and answers with reports and jobs. [`Engine`](crate::Engine) steps it on a thread,
+//! and the simulator by a seed.
 //!
-//! It alone adds patients to the index and takes them out, so every lineage hears of each change before it is
-//! given another job. It never waits for a sync or for a learner's training.
+//! It alone adds patients to the index and takes them out, so every lineage hears of each change
+//! before it is given another job. It never waits for a sync or for a learner's training.
 
 use std::collections::HashSet;
 use std::mem::take;
@@ -25,7 +26,9 @@ use crate::retirement_log::RetirementLog;
 use crate::store::{Entry, Store};
 use crate::sweep::Sweeper;
 use crate::trainer::{Before, Change, Context, Outlook, Urgency};
-use crate::{Error, Keep, Link, Moment, Patient, Report, Scrub, Settings, Status, StoredLoad, TrainingPlan};
+use crate::{
+    Error, Keep, Link, Moment, Patient, Report, Scrub, Settings, Status, StoredLoad, TrainingPlan,
+};
 
 /// What a step leaves to whoever runs the scheduler.
 #[derive(Default)]
@@ -38,8 +41,8 @@ pub struct Step {
     pub alarm: Option<Moment>,
 }
 
-/// An engine's state. Each method that changes it must be followed by a [`Self::step`]. Dropping it stops
-/// the training of all its jobs.
+/// An engine's state. Each method that changes it must be followed by a [`Self::step`]. Dropping it
+/// stops the training of all its jobs.
 pub struct Scheduler {
     pub(crate) context: Arc<Context>,
     pub(crate) loader: Arc<Loader>,
@@ -72,8 +75,16 @@ impl Scheduler {
             CheckpointStore::open(disk.clone(), secret.clone(), settings.checkpoint_folder())?;
         let loader = Arc::new(Loader::new(disk.unique_number() as u32));
         let (retirement_log, notes) = RetirementLog::open(disk, &settings.dir.join("retired"))?;
-        let (site, threads, rows_trained) = (settings.site, settings.threads.max(1), AtomicU64::new(0));
-        let context = Arc::new(Context { site, secret, store, checkpoint_store, threads, rows_trained });
+        let (site, threads, rows_trained) =
+            (settings.site, settings.threads.max(1), AtomicU64::new(0));
+        let context = Arc::new(Context {
+            site,
+            secret,
+            store,
+            checkpoint_store,
+            threads,
+            rows_trained,
+        });
         Ok(Self {
             loader,
             keep: settings.checkpoints.unwrap_or(Keep::Head),
@@ -101,9 +112,15 @@ impl Scheduler {
     /// See [`Engine::erase`](crate::Engine::erase).
     pub fn erase(&mut self, batch: u64, pseudonyms: Vec<Pseudonym>) {
         self.context.suppress(&pseudonyms);
-        self.erasures.register.made(self.context.checkpoint_store.take_new_labels());
+        self.erasures
+            .register
+            .made(self.context.checkpoint_store.take_new_labels());
         self.erasures.register.erase(&pseudonyms);
-        Batches { last: batch, pseudonyms }.add(&mut self.batches);
+        Batches {
+            last: batch,
+            pseudonyms,
+        }
+        .add(&mut self.batches);
     }
 
     /// See [`Engine::attested`](crate::Engine::attested).
@@ -111,9 +128,12 @@ impl Scheduler {
         self.erasures.attested(pseudonyms);
     }
 
-    /// As [`Engine::load`](crate::Engine::load), for a caller that has no other thread to wait for the disk.
+    /// As [`Engine::load`](crate::Engine::load), for a caller that has no other thread to wait for
+    /// the disk.
     pub fn load(&mut self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
-        self.loader.clone().load(&self.context.clone(), self, patients, Losses::Carry)
+        self.loader
+            .clone()
+            .load(&self.context.clone(), self, patients, Losses::Carry)
     }
 
     /// See [`Engine::scrub`](crate::Engine::scrub).
@@ -132,7 +152,8 @@ impl Scheduler {
             return take(&mut self.next);
         };
         self.take_in(&mut lineages, now);
-        // Orders wait for the subtraction under way, or a steady stream would never leave a clean moment.
+        // Orders wait for the subtraction under way, or a steady stream would never leave a clean
+        // moment.
         if self.pacing.owes_batch() {
             self.contribute_if_due(lineages.contributing_mut(), now);
         }
@@ -143,8 +164,15 @@ impl Scheduler {
         }
         let contribution_due = self.contribute_if_due(lineages.contributing_mut(), now);
         self.hand_out_jobs(&mut lineages, now);
-        let alarms = lineages.active.iter().flat_map(Lineage::alarms).chain(self.sweeper.alarms());
-        self.next.alarm = alarms.chain(contribution_due).filter(|&alarm| alarm > now).min();
+        let alarms = lineages
+            .active
+            .iter()
+            .flat_map(Lineage::alarms)
+            .chain(self.sweeper.alarms());
+        self.next.alarm = alarms
+            .chain(contribution_due)
+            .filter(|&alarm| alarm > now)
+            .min();
         self.lineages = Some(lineages);
         take(&mut self.next)
     }
@@ -161,8 +189,11 @@ impl Scheduler {
 
     /// Whether nothing is left to train, purge, report or write.
     pub fn is_idle(&self) -> bool {
-        let owes_nothing = self.batches.is_none() && !self.pacing.owes_batch() && self.erasures.is_empty();
-        owes_nothing && self.sweeper.is_idle() && self.lineages.as_ref().is_some_and(Lineages::is_idle)
+        let owes_nothing =
+            self.batches.is_none() && !self.pacing.owes_batch() && self.erasures.is_empty();
+        owes_nothing
+            && self.sweeper.is_idle()
+            && self.lineages.as_ref().is_some_and(Lineages::is_idle)
     }
 
     /// The checkpoints that a shard of the contributing lineage has, in order.
@@ -181,33 +212,58 @@ impl Scheduler {
             layout: Some(contributing.plan.layout),
             candidate: lineages.candidate(),
             candidate_ready: lineages.is_candidate_ready(),
-            trouble: self.sweeper.trouble().or_else(|| lineages.active.iter().find_map(Lineage::trouble)),
+            trouble: self
+                .sweeper
+                .trouble()
+                .or_else(|| lineages.active.iter().find_map(Lineage::trouble)),
             shards: contributing.shard_statuses(),
             ..Status::default()
         };
-        let backlog_bytes = lineages.active.iter().map(|lineage| lineage.trainer.backlog_bytes()).sum();
-        Some(Snapshot { status, plan: Some(contributing.plan.clone()), backlog_bytes })
+        let backlog_bytes = lineages
+            .active
+            .iter()
+            .map(|lineage| lineage.trainer.backlog_bytes())
+            .sum();
+        Some(Snapshot {
+            status,
+            plan: Some(contributing.plan.clone()),
+            backlog_bytes,
+        })
     }
 
     /// Takes up the checkpoints on disk, once there are training plans and a first order.
     fn resume(&mut self) -> Option<Lineages> {
         let (batches, plans) = (self.batches.as_ref()?, self.plans.take()?);
         self.sweeper.catching_up = Some(self.leftovers.tainted_by(&batches.pseudonyms));
-        Some(Lineages::new(self.context.clone(), self.keep, plans, take(&mut self.leftovers)))
+        Some(Lineages::new(
+            self.context.clone(),
+            self.keep,
+            plans,
+            take(&mut self.leftovers),
+        ))
     }
 
     /// Takes in the results of jobs that have ended, and new training plans.
     fn take_in(&mut self, lineages: &mut Lineages, now: Moment) {
-        self.erasures.register.made(self.context.checkpoint_store.take_new_labels());
+        self.erasures
+            .register
+            .made(self.context.checkpoint_store.take_new_labels());
         for Finished(outcome) in take(&mut self.finished) {
             match *outcome {
-                Outcome::Trained { lineage, shard, made } => {
-                    for (ticket, replacements) in lineages.get_mut(lineage).finish(shard, made, now) {
+                Outcome::Trained {
+                    lineage,
+                    shard,
+                    made,
+                } => {
+                    for (ticket, replacements) in lineages.get_mut(lineage).finish(shard, made, now)
+                    {
                         self.erasures.clear(lineage, ticket, &replacements);
                     }
                 }
                 Outcome::Swept(swept) => {
-                    self.next.reports.extend(self.sweeper.finish(swept, &mut self.erasures, now));
+                    self.next
+                        .reports
+                        .extend(self.sweeper.finish(swept, &mut self.erasures, now));
                 }
             }
         }
@@ -215,7 +271,10 @@ impl Scheduler {
             Some(plans) => lineages.follow(plans),
             None => lineages.arrange(),
         }
-        lineages.drop_dismissed().into_iter().for_each(|lineage| self.erasures.forgive(lineage));
+        lineages
+            .drop_dismissed()
+            .into_iter()
+            .for_each(|lineage| self.erasures.forgive(lineage));
         self.drop_damaged(lineages);
         self.erasures.clear_forgotten(lineages);
     }
@@ -223,44 +282,76 @@ impl Scheduler {
     fn take_batches(
         &mut self,
         lineages: &mut Lineages,
-        Batches { last, mut pseudonyms }: Batches,
+        Batches {
+            last,
+            mut pseudonyms,
+        }: Batches,
         now: Moment,
     ) {
         let store = &self.context.store;
-        let wants_records = lineages.active.iter().any(|lineage| lineage.trainer.wants_old_records());
+        let wants_records = lineages
+            .active
+            .iter()
+            .any(|lineage| lineage.trainer.wants_old_records());
         pseudonyms.sort_unstable();
         pseudonyms.dedup();
         let forget = |pseudonym| {
-            let records = wants_records.then(|| store.read(pseudonym).ok().flatten()).flatten();
+            let records = wants_records
+                .then(|| store.read(pseudonym).ok().flatten())
+                .flatten();
             let entry = store.index.write().remove(pseudonym);
             self.sweeper.erased.extend(entry.map(|entry| entry.place));
             let seen = self.lost.remove(&pseudonym) || entry.is_some();
             Change {
                 pseudonym,
-                before: records.map_or(if seen { Before::Unknown } else { Before::Nothing }, Before::Records),
+                before: records.map_or(
+                    if seen {
+                        Before::Unknown
+                    } else {
+                        Before::Nothing
+                    },
+                    Before::Records,
+                ),
             }
         };
-        let changes = self.erasures.sift(pseudonyms).into_iter().map(forget).collect();
+        let changes = self
+            .erasures
+            .sift(pseudonyms)
+            .into_iter()
+            .map(forget)
+            .collect();
         self.erasures.open(changes, lineages);
         self.batch = self.batch.max(last);
         self.pacing.take_batch(now);
     }
 
-    /// Treats damaged records as gone, so that the model is again a function of those that are present.
+    /// Treats damaged records as gone, so that the model is again a function of those that are
+    /// present.
     fn drop_damaged(&mut self, lineages: &mut Lineages) {
         let index = &self.context.store.index;
         let damaged = index.read().damaged.clone();
         for &pseudonym in &damaged {
             let entry = index.write().remove(pseudonym);
-            entry.into_iter().for_each(|entry| index.write().discard(entry.place));
+            entry
+                .into_iter()
+                .for_each(|entry| index.write().discard(entry.place));
             self.lost.insert(pseudonym);
             for lineage in &mut lineages.active {
                 let shard = lineage.shard_of(pseudonym);
-                lineage.trainer.erase(shard, &[Change { pseudonym, before: Before::Unknown }], None);
+                lineage.trainer.erase(
+                    shard,
+                    &[Change {
+                        pseudonym,
+                        before: Before::Unknown,
+                    }],
+                    None,
+                );
             }
         }
         if !damaged.is_empty() {
-            self.next.reports.push(Report::Damaged(damaged.into_iter().collect()));
+            self.next
+                .reports
+                .push(Report::Damaged(damaged.into_iter().collect()));
         }
     }
 
@@ -277,7 +368,10 @@ impl Scheduler {
             return Some(due);
         }
         let contribution = Arc::new(lineage.contribute(now));
-        self.next.reports.push(Report::Contribution { batch: self.batch, contribution });
+        self.next.reports.push(Report::Contribution {
+            batch: self.batch,
+            contribution,
+        });
         self.erasures.register.contributed(lineage.labels());
         self.erasures.contribute();
         self.pacing.contributed(now, &situation);
@@ -285,13 +379,19 @@ impl Scheduler {
     }
 
     fn hand_out_jobs(&mut self, lineages: &mut Lineages, now: Moment) {
-        self.next.jobs.extend(self.sweeper.next_job(&mut self.erasures, now));
+        self.next
+            .jobs
+            .extend(self.sweeper.next_job(&mut self.erasures, now));
         let count = lineages.active.len();
         for urgency in [Urgency::Subtraction, Urgency::Erasure, Urgency::Load] {
-            while let Some((turn, job)) =
-                (1..=count).map(|step| (self.turn + step) % count).find_map(|turn| {
+            while let Some((turn, job)) = (1..=count)
+                .map(|step| (self.turn + step) % count)
+                .find_map(|turn| {
                     let has_room = self.has_room(lineages, &lineages.active[turn], urgency);
-                    Some((turn, has_room.then(|| lineages.active[turn].next_job(urgency, now))??))
+                    Some((
+                        turn,
+                        has_room.then(|| lineages.active[turn].next_job(urgency, now))??,
+                    ))
                 })
             {
                 self.turn = turn;
@@ -300,13 +400,21 @@ impl Scheduler {
         }
     }
 
-    /// Lineages share the threads, but none waits for another's slice, which may never end: an erasure may use
-    /// them all, and each lineage may use one.
+    /// Lineages share the threads, but none waits for another's slice, which may never end: an
+    /// erasure may use them all, and each lineage may use one.
     fn has_room(&self, lineages: &Lineages, lineage: &Lineage, urgency: Urgency) -> bool {
-        let Context { threads, checkpoint_store, .. } = &*self.context;
+        let Context {
+            threads,
+            checkpoint_store,
+            ..
+        } = &*self.context;
         let jobs = lineages.jobs();
         // Training waits for the sweeper rather than keep more than 1.2 lineages on disk.
-        let capacity: u64 = lineages.active.iter().map(|lineage| lineage.trainer.capacity()).sum();
+        let capacity: u64 = lineages
+            .active
+            .iter()
+            .map(|lineage| lineage.trainer.capacity())
+            .sum();
         let crowded = 5 * (checkpoint_store.usage().0 + jobs as u64 + 1) > 6 * capacity;
         match urgency {
             // Brief, so they do not wait for other shards' jobs to end.
@@ -327,10 +435,14 @@ impl Intake for Scheduler {
                 continue;
             }
             let was_damaged = index.damaged.contains(&change.pseudonym);
-            let old = index.insert(change.pseudonym, entry).map(|old| old.summary.fingerprint);
+            let old = index
+                .insert(change.pseudonym, entry)
+                .map(|old| old.summary.fingerprint);
             drop(index);
             if was_damaged {
-                self.next.reports.push(Report::Damaged(vec![change.pseudonym]));
+                self.next
+                    .reports
+                    .push(Report::Damaged(vec![change.pseudonym]));
             }
             change.before = match (old, change.before) {
                 (None, _) => Before::Nothing,
@@ -340,7 +452,10 @@ impl Intake for Scheduler {
                 (Some(_), records @ Before::Records(_)) => records,
                 (Some(_), _) => Before::Unknown,
             };
-            let lineages = self.lineages.iter_mut().flat_map(|lineages| &mut lineages.active);
+            let lineages = self
+                .lineages
+                .iter_mut()
+                .flat_map(|lineages| &mut lineages.active);
             lineages.for_each(|lineage| lineage.trainer.load(&change));
         }
     }

@@ -71,7 +71,11 @@ pub struct Link {
 }
 
 impl From<&Checkpoint> for Link {
-    fn from(Checkpoint { ancestry, label, .. }: &Checkpoint) -> Self {
+    fn from(
+        Checkpoint {
+            ancestry, label, ..
+        }: &Checkpoint,
+    ) -> Self {
         Self {
             slice: ancestry.slices - 1,
             name: ancestry.name,

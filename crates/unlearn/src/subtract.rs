@@ -1,7 +1,9 @@
-//! Training that keeps only each shard's last checkpoint, its head, for learners whose checkpoint is a sum.
+//! Training that keeps only each shard's last checkpoint, its head, for learners whose checkpoint
+//! is a sum.
 //!
-//! An erasure subtracts the patient's own stays and a load adds them, so neither costs more than the rows
-//! it concerns. The head has the name and bytes that replaying every slice would have given it.
+//! An erasure subtracts the patient's own stays and a load adds them, so neither costs more than
+//! the rows it concerns. The head has the name and bytes that replaying every slice would have
+//! given it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -22,7 +24,8 @@ use crate::{Error, Link, Moment, Placement, TrainingPlan};
 
 /// Loads are added in portions of about this many rows, since an erasure may have to wait for one.
 const PORTION_ROWS: u32 = 2048;
-/// A job with more patients than this takes long enough to delay a prediction, so it gives way to them.
+/// A job with more patients than this takes long enough to delay a prediction, so it gives way to
+/// them.
 const BRIEF_EDITS: usize = 4;
 /// An erasure of very many patients is decoded this many at a time.
 const DECODED_AT_ONCE: usize = 512;
@@ -68,7 +71,8 @@ struct Shard {
     /// The head's file, or else when to write one.
     saved: Option<Checkpoint>,
     save_at: Option<Moment>,
-    /// Patients of whom the head, once the pending job is in it, has other records than the store: these.
+    /// Patients of whom the head, once the pending job is in it, has other records than the store:
+    /// these.
     behind: BTreeMap<Pseudonym, Option<Frame>>,
     behind_bytes: usize,
     /// Those of them who are erased.
@@ -82,13 +86,22 @@ struct Shard {
 impl Shard {
     fn is_tainted(&self) -> bool {
         !self.erased.is_empty()
-            || self.pending.as_ref().is_some_and(|job| !job.void && !job.erased.is_empty())
+            || self
+                .pending
+                .as_ref()
+                .is_some_and(|job| !job.void && !job.erased.is_empty())
     }
 
     /// Whether the head has anything of a patient, or may have once the pending job is in it.
     fn has_seen(&self, pseudonym: Pseudonym) -> bool {
-        let mut edits = self.pending.iter().filter(|job| !job.void).flat_map(|job| &job.edits);
-        self.head.as_ref().is_some_and(|head| head.checkpoint.label.seen.contains(&pseudonym))
+        let mut edits = self
+            .pending
+            .iter()
+            .filter(|job| !job.void)
+            .flat_map(|job| &job.edits);
+        self.head
+            .as_ref()
+            .is_some_and(|head| head.checkpoint.label.seen.contains(&pseudonym))
             || edits.any(|edit| edit.pseudonym == pseudonym)
     }
 
@@ -110,7 +123,10 @@ impl Shard {
     }
 
     fn take_behind(&mut self, pseudonym: Pseudonym) -> Option<Frame> {
-        self.behind.remove(&pseudonym).flatten().inspect(|old| self.behind_bytes -= old.length_bytes())
+        self.behind
+            .remove(&pseudonym)
+            .flatten()
+            .inspect(|old| self.behind_bytes -= old.length_bytes())
     }
 }
 
@@ -124,15 +140,35 @@ pub(crate) struct Subtract {
 impl Subtract {
     pub fn new(context: Arc<Context>, plan: TrainingPlan, leftovers: &mut Leftovers) -> Self {
         let shards = (0..plan.layout.shards).map(|_| Shard::default()).collect();
-        let mut update = Self { context, plan, shards, turns: 0 };
+        let mut update = Self {
+            context,
+            plan,
+            shards,
+            turns: 0,
+        };
         for number in 0..update.plan.layout.shards {
-            let contents = update.plan.contents(&update.context.store.index.read(), number);
-            let ancestry =
-                contents.iter().fold(update.plan.origin(update.context.site, number), Ancestry::then);
+            let contents = update
+                .plan
+                .contents(&update.context.store.index.read(), number);
+            let ancestry = contents.iter().fold(
+                update.plan.origin(update.context.site, number),
+                Ancestry::then,
+            );
             match leftovers.claim(ancestry) {
                 Some(checkpoint) => {
-                    let (saved, head) = (Some(checkpoint.clone()), Some(Head { checkpoint, contents }));
-                    update.shards[number as usize] = Shard { head, whole: true, saved, ..Shard::default() };
+                    let (saved, head) = (
+                        Some(checkpoint.clone()),
+                        Some(Head {
+                            checkpoint,
+                            contents,
+                        }),
+                    );
+                    update.shards[number as usize] = Shard {
+                        head,
+                        whole: true,
+                        saved,
+                        ..Shard::default()
+                    };
                 }
                 None => update.start_over(number),
             }
@@ -143,19 +179,31 @@ impl Subtract {
     /// Drops a head that is lost, or from which something cannot be subtracted.
     fn start_over(&mut self, number: u32) {
         let layout = self.plan.layout;
-        let pseudonyms = |slice| Placement { shard: number, slice }.pseudonyms(layout);
+        let pseudonyms = |slice| {
+            Placement {
+                shard: number,
+                slice,
+            }
+            .pseudonyms(layout)
+        };
         let index = self.context.store.index.read();
-        let held = index.entries.range(*pseudonyms(0).start()..=*pseudonyms(layout.slices - 1).end());
+        let held = index
+            .entries
+            .range(*pseudonyms(0).start()..=*pseudonyms(layout.slices - 1).end());
         let shard = &mut self.shards[number as usize];
         *shard = Shard {
             behind: held.map(|(&pseudonym, _)| (pseudonym, None)).collect(),
             tickets: take(&mut shard.tickets),
-            pending: shard.pending.take().map(|job| Pending { void: true, ..job }),
+            pending: shard
+                .pending
+                .take()
+                .map(|job| Pending { void: true, ..job }),
             ..Shard::default()
         };
     }
 
-    /// Notes what the head has of a patient, unless that is noted already. False if it had to start over.
+    /// Notes what the head has of a patient, unless that is noted already. False if it had to start
+    /// over.
     fn fall_behind(&mut self, change: &Change) -> bool {
         let number = Placement::of(change.pseudonym, self.plan.layout).shard;
         let shard = &mut self.shards[number as usize];
@@ -183,7 +231,10 @@ impl Subtract {
             let mut rows = 0;
             pseudonyms.extend(shard.behind.keys().take_while(|pseudonym| {
                 let has_room = rows < PORTION_ROWS;
-                rows += index.entries.get(pseudonym).map_or(0, |entry| entry.summary.rows);
+                rows += index
+                    .entries
+                    .get(pseudonym)
+                    .map_or(0, |entry| entry.summary.rows);
                 has_room
             }));
         }
@@ -194,8 +245,18 @@ impl Subtract {
         };
         let edits = pseudonyms.into_iter().map(edit).collect();
         let catches_up = shard.behind.is_empty();
-        let tickets = if shard.whole || catches_up { take(&mut shard.tickets) } else { Vec::new() };
-        Pending { edits, erased, tickets, catches_up, ..Pending::default() }
+        let tickets = if shard.whole || catches_up {
+            take(&mut shard.tickets)
+        } else {
+            Vec::new()
+        };
+        Pending {
+            edits,
+            erased,
+            tickets,
+            catches_up,
+            ..Pending::default()
+        }
     }
 }
 
@@ -209,20 +270,27 @@ impl Trainer for Subtract {
     }
 
     fn erase(&mut self, number: u32, changes: &[Change], ticket: Option<Ticket>) {
-        let held: Vec<_> =
-            changes.iter().filter(|change| !matches!(change.before, Before::Nothing)).collect();
+        let held: Vec<_> = changes
+            .iter()
+            .filter(|change| !matches!(change.before, Before::Nothing))
+            .collect();
         let subtractable = held.iter().all(|change| self.fall_behind(change));
         let shard = &mut self.shards[number as usize];
         shard.tickets.extend(ticket);
         if subtractable && !held.is_empty() {
-            shard.erased.extend(held.iter().map(|change| change.pseudonym));
+            shard
+                .erased
+                .extend(held.iter().map(|change| change.pseudonym));
             // Its deletion can then be made durable while the learner works.
             shard.saved = None;
         }
     }
 
     fn is_spoilt(&self, shard: u32) -> bool {
-        self.shards[shard as usize].pending.as_ref().is_some_and(|job| job.void)
+        self.shards[shard as usize]
+            .pending
+            .as_ref()
+            .is_some_and(|job| job.void)
     }
 
     fn must_subtract(&self, shard: u32, pseudonym: Pseudonym) -> bool {
@@ -233,21 +301,41 @@ impl Trainer for Subtract {
         self.start_over(shard);
     }
 
-    fn next_task(&mut self, allowed: Urgency, now: Moment, ready: &dyn Fn(u32) -> bool) -> Option<Task> {
-        let free = (0..).zip(&self.shards).filter(|(_, shard)| shard.pending.is_none());
-        let ranked = free.filter_map(|(number, shard)| Some((shard.urgency(now)?, shard.turn, number)));
-        let (urgency, _, number) =
-            ranked.filter(|&(urgency, _, number)| urgency <= allowed && ready(number)).min()?;
+    fn next_task(
+        &mut self,
+        allowed: Urgency,
+        now: Moment,
+        ready: &dyn Fn(u32) -> bool,
+    ) -> Option<Task> {
+        let free = (0..)
+            .zip(&self.shards)
+            .filter(|(_, shard)| shard.pending.is_none());
+        let ranked =
+            free.filter_map(|(number, shard)| Some((shard.urgency(now)?, shard.turn, number)));
+        let (urgency, _, number) = ranked
+            .filter(|&(urgency, _, number)| urgency <= allowed && ready(number))
+            .min()?;
         let shard = &mut self.shards[number as usize];
         let head = shard.head.clone();
         if shard.whole {
             // Shards that are out of service keep their turn, so that they come back one by one.
             self.turns += 1;
             shard.turn = self.turns;
-            if let Some(head) = head.clone().filter(|_| urgency == Urgency::Load && shard.behind.is_empty()) {
-                shard.pending = Some(Pending { saves: true, ..Pending::default() });
+            if let Some(head) = head
+                .clone()
+                .filter(|_| urgency == Urgency::Load && shard.behind.is_empty())
+            {
+                shard.pending = Some(Pending {
+                    saves: true,
+                    ..Pending::default()
+                });
                 let train = Box::new(|_: &_, _: &_, _: &_| Ok(head.checkpoint));
-                return Some(Task { shard: number, bulk: false, train, store_from_bytes: 0 });
+                return Some(Task {
+                    shard: number,
+                    bulk: false,
+                    train,
+                    store_from_bytes: 0,
+                });
             }
         }
         let pending = self.next_edits(number, urgency);
@@ -256,15 +344,23 @@ impl Trainer for Subtract {
         Some(Task {
             shard: number,
             bulk,
-            train: Box::new(move |context, plan, stop| update(context, plan, number, head, &edits, stop)),
+            train: Box::new(move |context, plan, stop| {
+                update(context, plan, number, head, &edits, stop)
+            }),
             store_from_bytes: MEMORY_BUDGET_BYTES / u64::from(self.plan.layout.shards),
         })
     }
 
     fn finish(&mut self, number: u32, made: Result<Made, Error>, now: Moment) -> Ended {
         let shard = &mut self.shards[number as usize];
-        let pending = shard.pending.take().expect("a job is pending until it is collected");
-        let mut ended = Ended { result: Ok(()), cleared: Vec::new() };
+        let pending = shard
+            .pending
+            .take()
+            .expect("a job is pending until it is collected");
+        let mut ended = Ended {
+            result: Ok(()),
+            cleared: Vec::new(),
+        };
         match made {
             _ if pending.void => shard.tickets.extend(pending.tickets),
             Ok(Made { stored, .. }) if pending.saves => match stored.transpose() {
@@ -272,16 +368,28 @@ impl Trainer for Subtract {
                 Err(error) => ended.result = Err(error),
             },
             Ok(Made { checkpoint, stored }) => {
-                ended.cleared =
-                    pending.tickets.iter().map(|&ticket| (ticket, vec![checkpoint.head()])).collect();
+                ended.cleared = pending
+                    .tickets
+                    .iter()
+                    .map(|&ticket| (ticket, vec![checkpoint.head()]))
+                    .collect();
                 shard.saved = stored.and_then(Result::ok);
-                shard.save_at = shard.saved.is_none().then_some(shard.save_at.unwrap_or(now + SAVE_DELAY));
+                shard.save_at = shard
+                    .saved
+                    .is_none()
+                    .then_some(shard.save_at.unwrap_or(now + SAVE_DELAY));
                 shard.whole |= pending.catches_up;
                 let contents = contents_after(shard.head.as_ref(), &pending.edits, &self.plan);
-                shard.head = Some(Head { checkpoint: shard.saved.clone().unwrap_or(checkpoint), contents });
+                shard.head = Some(Head {
+                    checkpoint: shard.saved.clone().unwrap_or(checkpoint),
+                    contents,
+                });
             }
             Err(error) => {
-                pending.edits.into_iter().for_each(|edit| shard.put_behind(edit.pseudonym, edit.old));
+                pending
+                    .edits
+                    .into_iter()
+                    .for_each(|edit| shard.put_behind(edit.pseudonym, edit.old));
                 shard.erased.extend(pending.erased);
                 shard.tickets.extend(pending.tickets);
                 match error {
@@ -300,7 +408,11 @@ impl Trainer for Subtract {
 
     fn serving(&self, shard: u32) -> Option<&Checkpoint> {
         let shard = &self.shards[shard as usize];
-        shard.head.as_ref().filter(|_| shard.whole && !shard.is_tainted()).map(|head| &head.checkpoint)
+        shard
+            .head
+            .as_ref()
+            .filter(|_| shard.whole && !shard.is_tainted())
+            .map(|head| &head.checkpoint)
     }
 
     fn chain(&self, shard: u32) -> Vec<Link> {
@@ -308,16 +420,25 @@ impl Trainer for Subtract {
     }
 
     fn is_training(&self, shard: u32) -> bool {
-        self.shards[shard as usize].pending.as_ref().is_some_and(|job| !job.edits.is_empty())
+        self.shards[shard as usize]
+            .pending
+            .as_ref()
+            .is_some_and(|job| !job.edits.is_empty())
     }
 
     fn is_current(&self) -> bool {
-        let is_current = |shard: &Shard| shard.whole && shard.behind.is_empty() && shard.tickets.is_empty();
-        (0..).zip(&self.shards).all(|(number, shard)| is_current(shard) && !self.is_training(number))
+        let is_current =
+            |shard: &Shard| shard.whole && shard.behind.is_empty() && shard.tickets.is_empty();
+        (0..)
+            .zip(&self.shards)
+            .all(|(number, shard)| is_current(shard) && !self.is_training(number))
     }
 
     fn outlook(&self, ready: &dyn Fn(u32) -> bool) -> Outlook {
-        if (0..).zip(&self.shards).any(|(number, shard)| shard.whole && shard.is_tainted() && ready(number)) {
+        if (0..)
+            .zip(&self.shards)
+            .any(|(number, shard)| shard.whole && shard.is_tainted() && ready(number))
+        {
             Outlook::Subtracting
         } else {
             Outlook::Clear
@@ -329,7 +450,10 @@ impl Trainer for Subtract {
     }
 
     fn saves(&self) -> Vec<Moment> {
-        self.shards.iter().filter_map(|shard| shard.save_at).collect()
+        self.shards
+            .iter()
+            .filter_map(|shard| shard.save_at)
+            .collect()
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -341,7 +465,12 @@ impl Trainer for Subtract {
 fn contents_after(head: Option<&Head>, edits: &[Edit], plan: &TrainingPlan) -> Vec<Content> {
     let nothing = || vec![Content::default(); plan.layout.slices as usize];
     let mut contents = head.map_or_else(nothing, |head| head.contents.clone());
-    for Edit { pseudonym, old, new } in edits {
+    for Edit {
+        pseudonym,
+        old,
+        new,
+    } in edits
+    {
         let content = &mut contents[Placement::of(*pseudonym, plan.layout).slice as usize];
         old.iter().for_each(|old| content.subtract(&old.summary));
         new.iter().for_each(|new| content.add(new));
@@ -358,18 +487,27 @@ fn update(
     edits: &[Edit],
     stop: &Stop,
 ) -> Result<Checkpoint, Error> {
-    let learner = plan.learner.reversible().expect("only reversible learners are updated");
+    let learner = plan
+        .learner
+        .reversible()
+        .expect("only reversible learners are updated");
     let contents = contents_after(head.as_ref(), edits, plan);
     let (mut state, mut seen) = match head {
-        Some(Head { checkpoint, .. }) => {
-            (Arc::unwrap_or_clone(checkpoint.state()?), checkpoint.label.seen.clone())
-        }
+        Some(Head { checkpoint, .. }) => (
+            Arc::unwrap_or_clone(checkpoint.state()?),
+            checkpoint.label.seen.clone(),
+        ),
         None => (plan.start(context.site, shard)?, Patients::new()),
     };
     for edits in edits.chunks(DECODED_AT_ONCE) {
         stop.check()?;
         let mut charts = Vec::new();
-        for Edit { pseudonym, old, new } in edits {
+        for Edit {
+            pseudonym,
+            old,
+            new,
+        } in edits
+        {
             let read = |wanted: Summary| {
                 let frame = context.store.read(*pseudonym)?;
                 frame
@@ -377,14 +515,36 @@ fn update(
                     .ok_or(Error::RecordsGone)
             };
             let new = new.map(read).transpose()?;
-            _ = if new.is_some() { seen.insert(*pseudonym) } else { seen.remove(pseudonym) };
-            charts.push([old, &new].map(|frame| frame.as_ref().map_or_else(Chart::default, Frame::chart)));
+            _ = if new.is_some() {
+                seen.insert(*pseudonym)
+            } else {
+                seen.remove(pseudonym)
+            };
+            charts.push(
+                [old, &new].map(|frame| frame.as_ref().map_or_else(Chart::default, Frame::chart)),
+            );
         }
-        let removed: Vec<&[Row]> = charts.iter().flat_map(|[old, new]| old.stays_not_in(new)).collect();
-        let added: Vec<&[Row]> = charts.iter().flat_map(|[old, new]| new.stays_not_in(old)).collect();
-        context.count_trained(removed.iter().chain(&added).map(|stay| stay.len() as u64).sum());
+        let removed: Vec<&[Row]> = charts
+            .iter()
+            .flat_map(|[old, new]| old.stays_not_in(new))
+            .collect();
+        let added: Vec<&[Row]> = charts
+            .iter()
+            .flat_map(|[old, new]| new.stays_not_in(old))
+            .collect();
+        context.count_trained(
+            removed
+                .iter()
+                .chain(&added)
+                .map(|stay| stay.len() as u64)
+                .sum(),
+        );
         state = learner.update(state, &removed, &added)?;
     }
-    let ancestry = contents.iter().fold(plan.origin(context.site, shard), Ancestry::then);
-    Ok(context.checkpoint_store.make(plan, shard, ancestry, seen, state))
+    let ancestry = contents
+        .iter()
+        .fold(plan.origin(context.site, shard), Ancestry::then);
+    Ok(context
+        .checkpoint_store
+        .make(plan, shard, ancestry, seen, state))
 }

@@ -1,7 +1,8 @@
 //! Getting things off the disk: erased records, unneeded checkpoints, and wasted space.
 //!
-//! One sweep runs at a time. It takes along the pending erasures that are ready when it begins, together with all
-//! that has been given up until then, so its success is what makes those pending erasures reportable.
+//! One sweep runs at a time. It takes along the pending erasures that are ready when it begins,
+//! together with all that has been given up until then, so its success is what makes those pending
+//! erasures reportable.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -34,7 +35,8 @@ pub(crate) struct Sweeper {
     took_trash: bool,
     /// The frames of erased patients.
     pub erased: Vec<Place>,
-    /// From the first order until the disk that the process began with is rid of that order's patients.
+    /// From the first order until the disk that the process began with is rid of that order's
+    /// patients.
     pub catching_up: Option<Tainted>,
     backoff: Option<Backoff>,
     /// Upkeep needs free space and purges do not, so its failures do not hold them up.
@@ -44,7 +46,8 @@ pub(crate) struct Sweeper {
 
 impl Sweeper {
     pub fn new(context: Arc<Context>, retirement_log: RetirementLog) -> Self {
-        let (took_trash, erased, catching_up, backoff, upkeep_backoff, last_upkeep) = Default::default();
+        let (took_trash, erased, catching_up, backoff, upkeep_backoff, last_upkeep) =
+            Default::default();
         Self {
             context,
             retirement_log: Some(retirement_log),
@@ -59,9 +62,15 @@ impl Sweeper {
 
     /// The next sweep, if one is needed and may begin.
     pub fn next_job(&mut self, erasures: &mut PendingErasures, now: Moment) -> Option<Job> {
-        let may_retry =
-            |backoff: &Option<Backoff>| backoff.as_ref().is_none_or(|backoff| backoff.retry_at <= now);
-        let catches_up = self.catching_up.as_mut().is_some_and(Tainted::are_discarded);
+        let may_retry = |backoff: &Option<Backoff>| {
+            backoff
+                .as_ref()
+                .is_none_or(|backoff| backoff.retry_at <= now)
+        };
+        let catches_up = self
+            .catching_up
+            .as_mut()
+            .is_some_and(Tainted::are_discarded);
         let purges = catches_up
             || !self.erased.is_empty()
             || !erasures.contributed.is_empty()
@@ -69,23 +78,38 @@ impl Sweeper {
         let upkeep = (self.context.store.is_untidy() || self.upkeep_backoff.is_some())
             && may_retry(&self.upkeep_backoff)
             && (erasures.is_empty() || self.last_upkeep + UPKEEP_GAP <= now);
-        if !(purges || upkeep || self.context.checkpoint_store.has_trash()) || !may_retry(&self.backoff) {
+        if !(purges || upkeep || self.context.checkpoint_store.has_trash())
+            || !may_retry(&self.backoff)
+        {
             return None;
         }
         let mut retirement_log = self.retirement_log.take()?;
         // Tainted checkpoints go for good at once, though their replay may take days.
         let durable = purges || !erasures.is_empty();
-        let (context, trash) = (self.context.clone(), self.context.checkpoint_store.take_trash());
+        let (context, trash) = (
+            self.context.clone(),
+            self.context.checkpoint_store.take_trash(),
+        );
         // After the trash was taken, so that none of it goes unnoted.
-        erasures.register.made(context.checkpoint_store.take_new_labels());
-        let (notes, erasures, erased) =
-            (erasures.register.take_notes(), take(&mut erasures.contributed), take(&mut self.erased));
+        erasures
+            .register
+            .made(context.checkpoint_store.take_new_labels());
+        let (notes, erasures, erased) = (
+            erasures.register.take_notes(),
+            take(&mut erasures.contributed),
+            take(&mut self.erased),
+        );
         self.took_trash = !trash.is_empty();
         Some(Job::new("tamsin-sweep", false, move || {
             let noted = retirement_log.write(notes).or_else(|error| {
-                // Beyond the retirement log's reserve, erasing matters more than naming what was retired after a crash.
+                // Beyond the retirement log's reserve, erasing matters more than naming what was
+                // retired after a crash.
                 tracing::warn!(%error, "cannot note which checkpoints were retired");
-                if error.is_disk_full() { Ok(()) } else { Err(error) }
+                if error.is_disk_full() {
+                    Ok(())
+                } else {
+                    Err(error)
+                }
             });
             // On a disk that is not mounted, every deletion would seem to succeed.
             let deleted = match context.store.ensure_present().and(noted) {
@@ -104,28 +128,53 @@ impl Sweeper {
                     result = result.and_then(|()| context.checkpoint_store.sync());
                 }
                 let upkeep = upkeep.then(|| context.store.tidy());
-                Outcome::Swept(Swept { retirement_log, erasures, catches_up, result, upkeep }).into()
+                Outcome::Swept(Swept {
+                    retirement_log,
+                    erasures,
+                    catches_up,
+                    result,
+                    upkeep,
+                })
+                .into()
             })
         }))
     }
 
     /// Takes in a sweep that has ended, and returns what it has achieved.
     pub fn finish(&mut self, swept: Swept, open: &mut PendingErasures, now: Moment) -> Vec<Report> {
-        let Swept { retirement_log, mut erasures, catches_up, result, upkeep } = swept;
+        let Swept {
+            retirement_log,
+            mut erasures,
+            catches_up,
+            result,
+            upkeep,
+        } = swept;
         self.retirement_log = Some(retirement_log);
         if let Some(result) = upkeep {
             self.last_upkeep = now;
-            self.upkeep_backoff =
-                result.err().map(|error| Backoff::after(self.upkeep_backoff.take(), &error, now));
+            self.upkeep_backoff = result
+                .err()
+                .map(|error| Backoff::after(self.upkeep_backoff.take(), &error, now));
         }
-        self.backoff = result.err().map(|error| Backoff::after(self.backoff.take(), &error, now));
+        self.backoff = result
+            .err()
+            .map(|error| Backoff::after(self.backoff.take(), &error, now));
         if self.backoff.is_some() {
             open.contributed.append(&mut erasures);
             return Vec::new();
         }
-        let caught_up = self.catching_up.take_if(|_| catches_up).map(|_| Report::CaughtUp);
-        let purges: Vec<_> = erasures.into_iter().flat_map(|erasure| open.settle(erasure)).collect();
-        caught_up.into_iter().chain((!purges.is_empty()).then_some(Report::Purged(purges))).collect()
+        let caught_up = self
+            .catching_up
+            .take_if(|_| catches_up)
+            .map(|_| Report::CaughtUp);
+        let purges: Vec<_> = erasures
+            .into_iter()
+            .flat_map(|erasure| open.settle(erasure))
+            .collect();
+        caught_up
+            .into_iter()
+            .chain((!purges.is_empty()).then_some(Report::Purged(purges)))
+            .collect()
     }
 
     /// Whether a sweep is under way that has checkpoints to delete.
@@ -139,7 +188,9 @@ impl Sweeper {
 
     /// Moments at which a sweep may become possible without anything else happening.
     pub fn alarms(&self) -> impl Iterator<Item = Moment> {
-        self.backoffs().map(|backoff| backoff.retry_at).chain([self.last_upkeep + UPKEEP_GAP])
+        self.backoffs()
+            .map(|backoff| backoff.retry_at)
+            .chain([self.last_upkeep + UPKEEP_GAP])
     }
 
     pub fn trouble(&self) -> Option<String> {

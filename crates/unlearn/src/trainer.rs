@@ -39,7 +39,11 @@ impl Context {
     }
 
     pub fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
-        self.store.index.read().intact(pseudonym).map(|entry| entry.summary.holding)
+        self.store
+            .index
+            .read()
+            .intact(pseudonym)
+            .map(|entry| entry.summary.holding)
     }
 
     pub fn count_trained(&self, rows: u64) {
@@ -49,7 +53,10 @@ impl Context {
 
 /// What the store held of a patient until now.
 #[derive(Clone)]
-#[allow(clippy::large_enum_variant, reason = "the records that it points to are far larger")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "the records that it points to are far larger"
+)]
 pub(crate) enum Before {
     Nothing,
     Records(Frame),
@@ -122,8 +129,8 @@ pub(crate) trait Trainer: Send {
     /// A patient was loaded or corrected.
     fn load(&mut self, change: &Change);
 
-    /// Patients of one shard have left the store, or were never in it. The ticket, if any, is cleared once no
-    /// checkpoint that saw them is left and the shard has been retrained.
+    /// Patients of one shard have left the store, or were never in it. The ticket, if any, is
+    /// cleared once no checkpoint that saw them is left and the shard has been retrained.
     fn erase(&mut self, shard: u32, changes: &[Change], ticket: Option<Ticket>);
 
     /// Whether the task under way has read someone who is now erased, and will be of no use.
@@ -138,7 +145,12 @@ pub(crate) trait Trainer: Send {
     fn lose(&mut self, shard: u32);
 
     /// The next task among the shards that are `ready`.
-    fn next_task(&mut self, urgency: Urgency, now: Moment, ready: &dyn Fn(u32) -> bool) -> Option<Task>;
+    fn next_task(
+        &mut self,
+        urgency: Urgency,
+        now: Moment,
+        ready: &dyn Fn(u32) -> bool,
+    ) -> Option<Task>;
 
     /// Takes in the result of a shard's task.
     fn finish(&mut self, shard: u32, made: Result<Made, Error>, now: Moment) -> Ended;

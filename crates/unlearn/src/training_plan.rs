@@ -20,8 +20,8 @@ pub struct TrainingPlan {
     pub layout: Layout,
 }
 
-/// Which records a slice has. Patients' fingerprints are keyed, so their sum is as good as a hash of
-/// them all, and it can be kept up to date one patient at a time.
+/// Which records a slice has. Patients' fingerprints are keyed, so their sum is as good as a hash
+/// of them all, and it can be kept up to date one patient at a time.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Content {
     fingerprints: u128,
@@ -57,7 +57,11 @@ pub(crate) struct Ancestry {
 impl Ancestry {
     /// The point after one more slice.
     pub fn then(self, slice: &Content) -> Self {
-        let fields = [&self.name.0[..], &slice.fingerprints.to_le_bytes(), &slice.rows.to_le_bytes()];
+        let fields = [
+            &self.name.0[..],
+            &slice.fingerprints.to_le_bytes(),
+            &slice.rows.to_le_bytes(),
+        ];
         Self {
             name: Digest::of("tamsin checkpoint 1", &fields),
             slices: self.slices + 1,
@@ -80,15 +84,28 @@ impl TrainingPlan {
     /// The root of a shard's chain.
     pub(crate) fn origin(&self, site: SiteId, shard: u32) -> Ancestry {
         let shape = [self.layout.shards, self.layout.slices].map(u32::to_le_bytes);
-        let fields = [&self.learner.identity().0[..], shape.as_flattened(), &self.seed(site, shard, 0)];
-        Ancestry { name: Digest::of("tamsin lineage 1", &fields), slices: 0, rows: 0 }
+        let fields = [
+            &self.learner.identity().0[..],
+            shape.as_flattened(),
+            &self.seed(site, shard, 0),
+        ];
+        Ancestry {
+            name: Digest::of("tamsin lineage 1", &fields),
+            slices: 0,
+            rows: 0,
+        }
     }
 
     /// The content of each slice of a shard, as the store has it now.
     pub(crate) fn contents(&self, index: &Index, shard: u32) -> Vec<Content> {
         let content = |slice| {
             let pseudonyms = Placement { shard, slice }.pseudonyms(self.layout);
-            Content::of(index.entries.range(pseudonyms).map(|(_, entry)| &entry.summary))
+            Content::of(
+                index
+                    .entries
+                    .range(pseudonyms)
+                    .map(|(_, entry)| &entry.summary),
+            )
         };
         (0..self.layout.slices).map(content).collect()
     }
@@ -108,14 +125,23 @@ impl TrainingPlan {
         stop: &Stop,
     ) -> Result<Vec<u8>, Error> {
         let charts: Vec<_> = patients.iter().map(Frame::chart).collect();
-        let stays: Vec<&[Row]> =
-            charts.iter().flat_map(|chart| chart.stays.values()).map(Vec::as_slice).collect();
-        Ok(self.learner.train_until(state, &stays, self.seed(site, at.shard, at.slice + 1), stop)?)
+        let stays: Vec<&[Row]> = charts
+            .iter()
+            .flat_map(|chart| chart.stays.values())
+            .map(Vec::as_slice)
+            .collect();
+        Ok(self.learner.train_until(
+            state,
+            &stays,
+            self.seed(site, at.shard, at.slice + 1),
+            stop,
+        )?)
     }
 
     /// The seed with which a shard reaches `slices` slices. It owes nothing to any record.
     fn seed(&self, site: SiteId, shard: u32, slices: u32) -> Seed {
-        let numbers = [self.spec.seed, site.0.into(), shard.into(), slices.into()].map(u64::to_le_bytes);
+        let numbers =
+            [self.spec.seed, site.0.into(), shard.into(), slices.into()].map(u64::to_le_bytes);
         Digest::of("tamsin seed 1", &[numbers.as_flattened()]).0
     }
 }

@@ -24,39 +24,61 @@ pub struct Finding {
 
 /// Runs the trials on `stays`, which must be synthetic, and stops at the first that fails.
 ///
-/// Each trial adds one way to go wrong to those before it, so that the first failure points at its cause.
+/// Each trial adds one way to go wrong to those before it, so that the first failure points at its
+/// cause.
 pub fn check(
     launch: &Launch,
     features: &Features,
     stays: &[&[Row]],
 ) -> Result<(Identity, Vec<Finding>), Error> {
     let shard = |stays: &[&[Row]]| -> Vec<Slice> {
-        stays.chunks(stays.len().div_ceil(SLICES)).map(|stays| Slice::new(features, stays)).collect()
+        stays
+            .chunks(stays.len().div_ceil(SLICES))
+            .map(|stays| Slice::new(features, stays))
+            .collect()
     };
     let (ours, others) = stays.split_at(stays.len() / 2);
     let (identity, [mut first, mut second, mut third, mut fourth]) = start_together(launch)?;
     let slices = shard(ours);
     let reference = straight_through(&mut first, &slices, 1)?;
-    let trials =
-        Trials { features, probe: features.all(others[0]), slices, other_slices: shard(others), reference };
+    let trials = Trials {
+        features,
+        probe: features.all(others[0]),
+        slices,
+        other_slices: shard(others),
+        reference,
+    };
 
     type Trial<'a> = &'a mut dyn FnMut() -> Result<Option<String>, Error>;
     let steps: [(_, Trial); 4] = [
-        ("exports a model that sites can serve", &mut || Ok(trials.serve())),
-        ("trains the same in two processes", &mut || trials.train_again(&mut second)),
-        ("is not swayed by the shard that the worker trained before", &mut || {
-            trials.follow_another_shard([&mut first, &mut third])
+        ("exports a model that sites can serve", &mut || {
+            Ok(trials.serve())
         }),
-        ("resumes from a checkpoint in a fresh process", &mut || trials.resume(&mut fourth)),
+        ("trains the same in two processes", &mut || {
+            trials.train_again(&mut second)
+        }),
+        (
+            "is not swayed by the shard that the worker trained before",
+            &mut || trials.follow_another_shard([&mut first, &mut third]),
+        ),
+        ("resumes from a checkpoint in a fresh process", &mut || {
+            trials.resume(&mut fourth)
+        }),
     ];
     let mut findings: Vec<Finding> = Vec::new();
     for (trial, run) in steps {
         if findings.iter().all(|finding| finding.fault.is_none()) {
-            findings.push(Finding { trial, fault: run()? });
+            findings.push(Finding {
+                trial,
+                fault: run()?,
+            });
         }
     }
     // Last of all, so that the trials found their workers fresh.
-    Ok((identity.with_sample(Sample::new(features).digest(&mut second)?), findings))
+    Ok((
+        identity.with_sample(Sample::new(features).digest(&mut second)?),
+        findings,
+    ))
 }
 
 /// Starting a worker takes far longer than its trial.
@@ -66,14 +88,26 @@ fn start_together<const N: usize>(launch: &Launch) -> Result<(Identity, [Worker;
             std::array::from_fn(|_| scope.spawn(|| Worker::start(launch, Audience::Author)));
         starting.map(|thread| thread.join().expect("starting a worker never panics"))
     });
-    let (workers, mut identities): (Vec<_>, Vec<_>) = started.into_iter().collect::<Result<_, _>>()?;
-    Ok((identities.remove(0), workers.try_into().ok().expect("all of them started")))
+    let (workers, mut identities): (Vec<_>, Vec<_>) =
+        started.into_iter().collect::<Result<_, _>>()?;
+    Ok((
+        identities.remove(0),
+        workers.try_into().ok().expect("all of them started"),
+    ))
 }
 
 /// Trains a shard without ever restoring.
-fn straight_through(worker: &mut Worker, slices: &[Slice], shard_seed: u8) -> Result<Vec<Trained>, Error> {
+fn straight_through(
+    worker: &mut Worker,
+    slices: &[Slice],
+    shard_seed: u8,
+) -> Result<Vec<Trained>, Error> {
     let train = |(index, slice): (usize, &Slice)| {
-        let origin = if index == 0 { Origin::Seed([shard_seed; 32]) } else { Origin::Memory };
+        let origin = if index == 0 {
+            Origin::Seed([shard_seed; 32])
+        } else {
+            Origin::Memory
+        };
         worker.train(origin, &slice.arrow, [index as u8; 32])
     };
     slices.iter().enumerate().map(train).collect()
@@ -91,7 +125,9 @@ struct Trials<'a> {
 
 impl Trials<'_> {
     fn serve(&self) -> Option<String> {
-        self.reference.iter().find_map(|trained| read_network(&trained.onnx, self.features).err())
+        self.reference
+            .iter()
+            .find_map(|trained| read_network(&trained.onnx, self.features).err())
     }
 
     fn train_again(&self, fresh: &mut Worker) -> Result<Option<String>, Error> {
@@ -106,9 +142,15 @@ impl Trials<'_> {
     fn resume(&self, fresh: &mut Worker) -> Result<Option<String>, Error> {
         let resume = |index: usize| {
             let state = &self.reference[index - 1].state;
-            fresh.train(Origin::State(state), &self.slices[index].arrow, [index as u8; 32])
+            fresh.train(
+                Origin::State(state),
+                &self.slices[index].arrow,
+                [index as u8; 32],
+            )
         };
-        let resumed = (1..self.slices.len()).map(resume).collect::<Result<Vec<_>, _>>()?;
+        let resumed = (1..self.slices.len())
+            .map(resume)
+            .collect::<Result<Vec<_>, _>>()?;
         Ok(self.compare(
             1,
             &resumed,
@@ -116,10 +158,10 @@ impl Trials<'_> {
         ))
     }
 
-    /// One worker has already trained our shard, and one has not. Some leaks show only in the one, some in the other.
+    /// One worker has already trained our shard, and one has not. Some leaks show only in the one,
+    /// some in the other.
     fn follow_another_shard(&self, workers: [&mut Worker; 2]) -> Result<Option<String>, Error> {
-        let cause =
-            "Something outlives the learner, such as a global or a cache, and carries one shard into another";
+        let cause = "Something outlives the learner, such as a global or a cache, and carries one shard into another";
         let mut fault = None;
         for worker in workers {
             straight_through(worker, &self.other_slices, 2)?;
@@ -131,8 +173,15 @@ impl Trials<'_> {
     /// Describes the first difference between `found` and the reference from slice `first` on.
     fn compare(&self, first: usize, found: &[Trained], cause: &str) -> Option<String> {
         let pairs = self.reference[first..].iter().zip(found);
-        let (index, (wanted, found)) = (first..).zip(pairs).find(|(_, (wanted, found))| wanted != found)?;
-        let same = wanted.state.iter().zip(&found.state).filter(|(a, b)| a == b).count();
+        let (index, (wanted, found)) = (first..)
+            .zip(pairs)
+            .find(|(_, (wanted, found))| wanted != found)?;
+        let same = wanted
+            .state
+            .iter()
+            .zip(&found.state)
+            .filter(|(a, b)| a == b)
+            .count();
         let total = wanted.state.len().max(found.state.len());
         let model = match self.largest_change(wanted, found) {
             _ if wanted.onnx == found.onnx => "the exported model is the same".into(),
@@ -146,9 +195,14 @@ impl Trials<'_> {
     }
 
     fn largest_change(&self, one: &Trained, other: &Trained) -> Option<f32> {
-        let [one, other] = [one, other].map(|trained| read_network(&trained.onnx, self.features).ok());
+        let [one, other] =
+            [one, other].map(|trained| read_network(&trained.onnx, self.features).ok());
         let (one, other, mut scratch) = (one?, other?, Vec::new());
-        let change = |record| (one.run(record, &mut scratch) - other.run(record, &mut scratch)).abs();
-        self.probe.chunks_exact(self.features.width()).map(change).reduce(f32::max)
+        let change =
+            |record| (one.run(record, &mut scratch) - other.run(record, &mut scratch)).abs();
+        self.probe
+            .chunks_exact(self.features.width())
+            .map(change)
+            .reduce(f32::max)
     }
 }

@@ -13,8 +13,7 @@ use crate::Identity;
 
 const FILE: &str = "workers.toml";
 const FORMAT: u32 = 1;
-const PREAMBLE: &str =
-    "# How this site starts each learner's workers. A change applies to the next worker that starts.\n";
+const PREAMBLE: &str = "# How this site starts each learner's workers. A change applies to the next worker that starts.\n";
 
 /// How to start a worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +23,8 @@ pub struct Launch {
     pub command: Vec<String>,
     /// Where to run it.
     pub directory: PathBuf,
-    /// How long a worker may take to start, or to train one slice, before it is killed and replaced.
+    /// How long a worker may take to start, or to train one slice, before it is killed and
+    /// replaced.
     #[serde(with = "humantime_serde")]
     pub timeout: Duration,
 }
@@ -39,7 +39,9 @@ struct Launches {
 impl Launch {
     /// The site's way to start this learner, if it has one.
     pub fn find(site_folder: &Path, identity: &Identity) -> io::Result<Option<Self>> {
-        Ok(read(&site_folder.join(FILE))?.by_label.remove(&identity.label()))
+        Ok(read(&site_folder.join(FILE))?
+            .by_label
+            .remove(&identity.label()))
     }
 
     /// Makes this the site's way to start the learner.
@@ -48,7 +50,10 @@ impl Launch {
         let mut launches = read(&path)?;
         launches.by_label.insert(identity.label(), self.clone());
         let draft = path.with_extension("new");
-        fs::write(&draft, PREAMBLE.to_owned() + &toml::to_string(&launches).map_err(io::Error::other)?)?;
+        fs::write(
+            &draft,
+            PREAMBLE.to_owned() + &toml::to_string(&launches).map_err(io::Error::other)?,
+        )?;
         fs::File::open(&draft)?.sync_all()?;
         fs::rename(draft, path)
     }
@@ -63,8 +68,8 @@ fn read(path: &Path) -> io::Result<Launches> {
     };
     match toml::from_str::<Launches>(&text).map_err(|error| invalid(error.message()))? {
         launches if launches.format == FORMAT => Ok(launches),
-        Launches { format, .. } => {
-            Err(invalid(&format!("format {format} is unknown; this release reads {FORMAT}")))
-        }
+        Launches { format, .. } => Err(invalid(&format!(
+            "format {format} is unknown; this release reads {FORMAT}"
+        ))),
     }
 }

@@ -17,7 +17,8 @@ use crate::{Identity, Launch};
 const CODE_VERSION: &str = "tamsin worker 1";
 const FORMAT: &[u8; 4] = b"wrk1";
 
-/// Until a shard has rows, its `state` is its seed and it has no model, so that empty shards need no worker.
+/// Until a shard has rows, its `state` is its seed and it has no model, so that empty shards need
+/// no worker.
 struct Checkpoint<'a> {
     rows: u64,
     state: &'a [u8],
@@ -27,7 +28,14 @@ struct Checkpoint<'a> {
 impl<'a> Checkpoint<'a> {
     fn encode(&self) -> Vec<u8> {
         let state_bytes = (self.state.len() as u64).to_le_bytes();
-        [FORMAT.as_slice(), &self.rows.to_le_bytes(), &state_bytes, self.state, self.onnx].concat()
+        [
+            FORMAT.as_slice(),
+            &self.rows.to_le_bytes(),
+            &state_bytes,
+            self.state,
+            self.onnx,
+        ]
+        .concat()
     }
 
     fn decode(bytes: &'a [u8]) -> Result<Self, Error> {
@@ -35,7 +43,11 @@ impl<'a> Checkpoint<'a> {
             let (rows, rest) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
             let (state_bytes, rest) = rest.split_first_chunk()?;
             let (state, onnx) = rest.split_at_checked(u64::from_le_bytes(*state_bytes) as usize)?;
-            Some(Self { rows: u64::from_le_bytes(*rows), state, onnx })
+            Some(Self {
+                rows: u64::from_le_bytes(*rows),
+                state,
+                onnx,
+            })
         };
         decode().ok_or_else(|| Error::Malformed("checkpoint: not format wrk1".into()))
     }
@@ -74,7 +86,9 @@ impl WorkerLearner {
     }
 
     fn idle(&self) -> std::sync::MutexGuard<'_, Vec<Worker>> {
-        self.idle.lock().expect("nothing panics while it holds the list")
+        self.idle
+            .lock()
+            .expect("nothing panics while it holds the list")
     }
 
     fn worker(&self, stop: &Stop) -> Result<Worker, Error> {
@@ -83,8 +97,11 @@ impl WorkerLearner {
         if let Some(worker) = running {
             return Ok(worker);
         }
-        let installed =
-            self.site_folder.as_ref().map(|folder| Launch::find(folder, &self.wanted)).transpose();
+        let installed = self
+            .site_folder
+            .as_ref()
+            .map(|folder| Launch::find(folder, &self.wanted))
+            .transpose();
         let launch =
             installed.map_err(|error| Error::Training(error.to_string()))?.flatten().ok_or_else(|| {
                 let label = self.wanted.label();
@@ -93,7 +110,11 @@ impl WorkerLearner {
                 ))
             })?;
         let (worker, found) = Worker::start_until(&launch, Audience::Site, stop)?;
-        self.wanted.clone().without_sample().require(&found).map(|()| worker)
+        self.wanted
+            .clone()
+            .without_sample()
+            .require(&found)
+            .map(|()| worker)
     }
 }
 
@@ -103,7 +124,12 @@ impl Learner for WorkerLearner {
     }
 
     fn start(&self, seed: Seed) -> Result<Vec<u8>, Error> {
-        Ok(Checkpoint { rows: 0, state: &seed, onnx: &[] }.encode())
+        Ok(Checkpoint {
+            rows: 0,
+            state: &seed,
+            onnx: &[],
+        }
+        .encode())
     }
 
     fn train_until(
@@ -120,19 +146,29 @@ impl Learner for WorkerLearner {
         }
         // On any failure the worker is dropped, so the retry gets a fresh one.
         let mut worker = self.worker(stop)?;
-        let Trained { state, onnx } =
-            worker.until(stop, |worker| worker.train(before.origin(), &slice.arrow, seed))?;
-        read_network(&onnx, &self.features)
-            .map_err(|why| Error::Training(format!("the learner's model cannot be served: {why}")))?;
+        let Trained { state, onnx } = worker.until(stop, |worker| {
+            worker.train(before.origin(), &slice.arrow, seed)
+        })?;
+        read_network(&onnx, &self.features).map_err(|why| {
+            Error::Training(format!("the learner's model cannot be served: {why}"))
+        })?;
         // Not just at the start: each slice gets a new learner, which may read its weights afresh.
         let sample = worker.until(stop, |worker| self.sample.digest(worker))?;
-        self.wanted.require(&self.wanted.clone().with_sample(sample))?;
+        self.wanted
+            .require(&self.wanted.clone().with_sample(sample))?;
         self.idle().push(worker);
-        Ok(Checkpoint { rows: before.rows + slice.rows, state: &state, onnx: &onnx }.encode())
+        Ok(Checkpoint {
+            rows: before.rows + slice.rows,
+            state: &state,
+            onnx: &onnx,
+        }
+        .encode())
     }
 
     fn tally(&self) -> Box<dyn Tally> {
-        ensemble::tally(|bytes| Checkpoint::decode(bytes).map(|head| ensemble::member(head.rows, head.onnx)))
+        ensemble::tally(|bytes| {
+            Checkpoint::decode(bytes).map(|head| ensemble::member(head.rows, head.onnx))
+        })
     }
 
     fn check(&self, contribution: &Contribution) -> Result<(), Error> {

@@ -1,10 +1,10 @@
 //! Learners that run in worker processes, such as PyTorch models.
 //!
-//! A worker only trains. Each checkpoint holds both its state and its ONNX export, so rolling back, merging and
-//! serving never wait for one, and hubs never start one.
+//! A worker only trains. Each checkpoint holds both its state and its ONNX export, so rolling back,
+//! merging and serving never wait for one, and hubs never start one.
 //!
-//! The model spec says *which* code must train, by its fingerprint. *How* to start that code is each site's own
-//! setting: nothing that comes from a hub or the ledger is ever run.
+//! The model spec says *which* code must train, by its fingerprint. *How* to start that code is
+//! each site's own setting: nothing that comes from a hub or the ledger is ever run.
 
 mod check;
 mod launch;
@@ -38,7 +38,8 @@ pub const LEARNER: &str = "python";
 pub struct Identity {
     /// The learner's name, for people.
     pub name: String,
-    /// A hash for each of the learner's source files, a version for each library, and a digest of its sample model.
+    /// A hash for each of the learner's source files, a version for each library, and a digest of
+    /// its sample model.
     pub fingerprint: BTreeMap<String, String>,
 }
 
@@ -77,7 +78,11 @@ impl Identity {
 
     /// The name and a short hash, which tells two versions of one learner apart.
     pub fn label(&self) -> String {
-        format!("{}-{:?}", self.name, Digest::of("tamsin worker identity 1", &[self.settings().as_bytes()]))
+        format!(
+            "{}-{:?}",
+            self.name,
+            Digest::of("tamsin worker identity 1", &[self.settings().as_bytes()])
+        )
     }
 
     fn settings(&self) -> String {
@@ -86,7 +91,8 @@ impl Identity {
 
     /// Refuses a worker that runs other code than this, and names each difference.
     fn require(&self, found: &Self) -> Result<(), Error> {
-        let mut both: BTreeMap<&str, [&str; 2]> = BTreeMap::from([("name", [&*self.name, &*found.name])]);
+        let mut both: BTreeMap<&str, [&str; 2]> =
+            BTreeMap::from([("name", [&*self.name, &*found.name])]);
         for (side, identity) in [self, found].into_iter().enumerate() {
             for (item, value) in &identity.fingerprint {
                 both.entry(item).or_insert(["absent"; 2])[side] = value;
@@ -108,7 +114,8 @@ impl Identity {
     }
 }
 
-/// The learner that a model spec describes, built in or not. No worker starts until there is a slice to train.
+/// The learner that a model spec describes, built in or not. No worker starts until there is a
+/// slice to train.
 ///
 /// `site_folder` holds the commands that start workers. A hub has none, and cannot train.
 pub fn learner(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Arc<dyn Learner>, Error> {

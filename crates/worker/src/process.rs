@@ -1,9 +1,9 @@
 //! One worker process, and what is said over its standard input and output.
 //!
-//! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the learner's state,
-//! and a payload. The worker speaks first, to say who it is. Then each request, whose payload is a slice as an
-//! Arrow stream, gets one reply, whose payload is an ONNX model. The worker exits when its input ends,
-//! even in the middle of a slice.
+//! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the
+//! learner's state, and a payload. The worker speaks first, to say who it is. Then each request,
+//! whose payload is a slice as an Arrow stream, gets one reply, whose payload is an ONNX model. The
+//! worker exits when its input ends, even in the middle of a slice.
 
 use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::net::Shutdown;
@@ -26,7 +26,8 @@ const FIELD_BYTES_MAX: u64 = 1 << 30;
 pub enum Audience {
     /// The learner's author. The records are synthetic, so everything is shown.
     Author,
-    /// A site's log. A learner may print records, so only the kind and place of a failure come back.
+    /// A site's log. A learner may print records, so only the kind and place of a failure come
+    /// back.
     Site,
 }
 
@@ -37,7 +38,8 @@ pub enum Origin<'a> {
     Seed(Seed),
     /// A new learner, restored.
     State(&'a [u8]),
-    /// The learner that trained last, as it is. Only `check` uses this, to find what a state leaves out.
+    /// The learner that trained last, as it is. Only `check` uses this, to find what a state leaves
+    /// out.
     Memory,
 }
 
@@ -81,7 +83,11 @@ impl Worker {
         Self::start_until(launch, audience, &Stop::default())
     }
 
-    pub fn start_until(launch: &Launch, audience: Audience, stop: &Stop) -> Result<(Self, Identity), Error> {
+    pub fn start_until(
+        launch: &Launch,
+        audience: Audience,
+        stop: &Stop,
+    ) -> Result<(Self, Identity), Error> {
         let [program, arguments @ ..] = &launch.command[..] else {
             return Err(Error::Training("the worker's command is empty".into()));
         };
@@ -95,14 +101,26 @@ impl Worker {
                 .current_dir(&launch.directory)
                 .stdin(OwnedFd::from(theirs.try_clone()?))
                 .stdout(OwnedFd::from(theirs))
-                .stderr(if audience == Audience::Author { Stdio::inherit() } else { Stdio::null() })
+                .stderr(if audience == Audience::Author {
+                    Stdio::inherit()
+                } else {
+                    Stdio::null()
+                })
                 .spawn()?;
-            io::Result::Ok(Self { child, link: BufReader::new(ours), timeout: launch.timeout, audience })
+            io::Result::Ok(Self {
+                child,
+                link: BufReader::new(ours),
+                timeout: launch.timeout,
+                audience,
+            })
         };
         let mut worker =
             spawn().map_err(|error| Error::Training(format!("cannot run {program:?}: {error}")))?;
-        let (greeting, _): (Greeting, _) = worker
-            .until(stop, |worker| worker.receive().map_err(|error| worker.explain(&error, "starting")))?;
+        let (greeting, _): (Greeting, _) = worker.until(stop, |worker| {
+            worker
+                .receive()
+                .map_err(|error| worker.explain(&error, "starting"))
+        })?;
         match serde_json::from_value(greeting.identity) {
             Ok(identity) if greeting.protocol == PROTOCOL => Ok((worker, identity)),
             _ => Err(Error::Training(format!(
@@ -119,24 +137,41 @@ impl Worker {
             Origin::State(state) => ("state", 0, state),
             Origin::Memory => ("memory", 0, &[]),
         };
-        let request =
-            Request { origin, start_seed, seed: shorten(seed), rehearsal: self.audience == Audience::Author };
-        match self.send(&request, state, slice).and_then(|()| self.receive()) {
+        let request = Request {
+            origin,
+            start_seed,
+            seed: shorten(seed),
+            rehearsal: self.audience == Audience::Author,
+        };
+        match self
+            .send(&request, state, slice)
+            .and_then(|()| self.receive())
+        {
             Ok((Reply { failure: None }, trained)) => Ok(trained),
-            Ok((Reply { failure: Some(failure) }, _)) => {
-                Err(Error::Training(format!("the learner raised {failure:.200}")))
-            }
+            Ok((
+                Reply {
+                    failure: Some(failure),
+                },
+                _,
+            )) => Err(Error::Training(format!(
+                "the learner raised {failure:.200}"
+            ))),
             Err(error) => Err(self.explain(&error, "training")),
         }
     }
 
-    /// Runs `talk`, and hangs up if `stop` is requested meanwhile. After an error the worker must be dropped.
+    /// Runs `talk`, and hangs up if `stop` is requested meanwhile. After an error the worker must
+    /// be dropped.
     pub fn until<T>(
         &mut self,
         stop: &Stop,
         talk: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let link = self.link.get_ref().try_clone().map_err(|error| Error::Training(error.to_string()))?;
+        let link = self
+            .link
+            .get_ref()
+            .try_clone()
+            .map_err(|error| Error::Training(error.to_string()))?;
         stop.interrupting(move || _ = link.shutdown(Shutdown::Both), || talk(self))?
     }
 
@@ -156,7 +191,13 @@ impl Worker {
 
     fn receive<Header: DeserializeOwned>(&mut self) -> io::Result<(Header, Trained)> {
         let header = serde_json::from_slice(&self.field()?).map_err(|_| ErrorKind::InvalidData)?;
-        Ok((header, Trained { state: self.field()?, onnx: self.field()? }))
+        Ok((
+            header,
+            Trained {
+                state: self.field()?,
+                onnx: self.field()?,
+            },
+        ))
     }
 
     fn field(&mut self) -> io::Result<Vec<u8>> {
@@ -180,7 +221,9 @@ impl Worker {
                 format!("the worker wrote something else to its standard output while {doing}")
             }
             _ if self.audience == Audience::Author => format!("the worker crashed while {doing}"),
-            _ => format!("the worker crashed while {doing}; `tamsin learner check` shows what it prints"),
+            _ => format!(
+                "the worker crashed while {doing}; `tamsin learner check` shows what it prints"
+            ),
         })
     }
 }

@@ -1,7 +1,8 @@
 //! A small, made-up slice, whose model shows what a worker really computes.
 //!
-//! Training also depends on pretrained weights, data files, the environment and libraries' own libraries, and
-//! no list of those can be complete. So a model spec pins their effect: what the learner makes of this slice.
+//! Training also depends on pretrained weights, data files, the environment and libraries' own
+//! libraries, and no list of those can be complete. So a model spec pins their effect: what the
+//! learner makes of this slice.
 
 use tamsin_learn::Error;
 use tamsin_learn::features::Features;
@@ -22,21 +23,30 @@ pub struct Sample(Slice);
 
 impl Sample {
     pub fn new(features: &Features) -> Self {
-        let stays: Vec<Vec<Row>> =
-            (0..STAYS).map(|stay| (1..=HOURS).map(|hour| row(stay, hour)).collect()).collect();
-        Self(Slice::new(features, &stays.iter().map(Vec::as_slice).collect::<Vec<_>>()))
+        let stays: Vec<Vec<Row>> = (0..STAYS)
+            .map(|stay| (1..=HOURS).map(|hour| row(stay, hour)).collect())
+            .collect();
+        Self(Slice::new(
+            features,
+            &stays.iter().map(Vec::as_slice).collect::<Vec<_>>(),
+        ))
     }
 
-    /// Has a new learner train on it. The export counts too, since frozen weights need not be in the state.
+    /// Has a new learner train on it. The export counts too, since frozen weights need not be in
+    /// the state.
     pub fn digest(&self, worker: &mut Worker) -> Result<String, Error> {
-        let Trained { state, onnx } = worker.train(Origin::Seed([1; 32]), &self.0.arrow, [2; 32])?;
+        let Trained { state, onnx } =
+            worker.train(Origin::Seed([1; 32]), &self.0.arrow, [2; 32])?;
         Ok(Digest::of("tamsin sample model 1", &[&state, &onnx]).to_string())
     }
 }
 
 /// Values from 1/4 to 256, so that every measurement is now and then plausible, whatever its unit.
 fn row(stay: u32, hour: u32) -> Row {
-    let mut row = Row { label: Some(stay.is_multiple_of(2) && hour > HOURS / 2), ..Row::empty(hour) };
+    let mut row = Row {
+        label: Some(stay.is_multiple_of(2) && hour > HOURS / 2),
+        ..Row::empty(hour)
+    };
     for (column, value) in (0u32..).zip(&mut row.values) {
         let [scale, fraction, ..] =
             Digest::of("tamsin sample 1", &[&[stay, hour, column].map(|n| n as u8)]).0;

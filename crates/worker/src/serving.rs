@@ -13,7 +13,8 @@ use tamsin_records::Row;
 /// Reads a model, and tries it on a normal patient and two abnormal ones.
 pub fn read_network(onnx: &[u8], features: &Features) -> Result<Network, String> {
     let network = Network::read(onnx, features.width()).map_err(|refusal| refusal.to_string())?;
-    let sound = |input| probability(network.run(&vec![input; features.width()], &mut Vec::new())).is_some();
+    let sound =
+        |input| probability(network.run(&vec![input; features.width()], &mut Vec::new())).is_some();
     if [0.0, 1.0, -1.0].into_iter().all(sound) {
         Ok(network)
     } else {
@@ -30,7 +31,8 @@ struct Member {
     network: Network,
 }
 
-/// Reads each part once for as long as some ensemble has it, so a new version costs only what changed.
+/// Reads each part once for as long as some ensemble has it, so a new version costs only what
+/// changed.
 pub struct Networks {
     features: Arc<Features>,
     /// Weak, so that a withdrawn model leaves memory with the last version that had it.
@@ -39,7 +41,10 @@ pub struct Networks {
 
 impl Networks {
     pub fn new(features: Arc<Features>) -> Self {
-        Self { features, known: Mutex::default() }
+        Self {
+            features,
+            known: Mutex::default(),
+        }
     }
 
     pub fn ensemble(&self, parts: &[Part]) -> Result<Ensemble, Error> {
@@ -58,7 +63,10 @@ impl Networks {
             Ok(member)
         };
         let members = parts.iter().map(member).collect::<Result<_, Error>>()?;
-        Ok(Ensemble { features: Arc::clone(&self.features), members })
+        Ok(Ensemble {
+            features: Arc::clone(&self.features),
+            members,
+        })
     }
 }
 
@@ -68,7 +76,8 @@ pub struct Ensemble {
 }
 
 impl Ensemble {
-    /// Scores records whose inputs lie one after another. A member that gives no probability for one abstains.
+    /// Scores records whose inputs lie one after another. A member that gives no probability for
+    /// one abstains.
     fn score(&self, inputs: &[f32]) -> Vec<f64> {
         let records = inputs.chunks_exact(self.features.width());
         let mut votes = vec![Vote::default(); records.len()];

@@ -29,7 +29,10 @@ impl Slice {
             });
         }
         let rows = labels.len() as u64;
-        Self { rows, arrow: encode(features, numbers, inputs, labels).expect("the columns have one length") }
+        Self {
+            rows,
+            arrow: encode(features, numbers, inputs, labels).expect("the columns have one length"),
+        }
     }
 }
 
@@ -52,9 +55,14 @@ fn encode(
         ("label", Arc::new(Float32Array::from(labels))),
     ];
     let batch = RecordBatch::try_from_iter(columns)?;
-    let names = HashMap::from([("names".to_owned(), features.names().collect::<Vec<_>>().join("\n"))]);
-    let mut writer =
-        StreamWriter::try_new(Vec::new(), &batch.schema().as_ref().clone().with_metadata(names))?;
+    let names = HashMap::from([(
+        "names".to_owned(),
+        features.names().collect::<Vec<_>>().join("\n"),
+    )]);
+    let mut writer = StreamWriter::try_new(
+        Vec::new(),
+        &batch.schema().as_ref().clone().with_metadata(names),
+    )?;
     writer.write(&batch)?;
     writer.into_inner()
 }

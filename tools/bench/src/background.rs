@@ -1,4 +1,5 @@
-//! What goes on beside the erasures and predictions: records arrive, and we sample accuracy and disk.
+//! What goes on beside the erasures and predictions: records arrive, and we sample accuracy and
+//! disk.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant, SystemTime};
@@ -26,9 +27,18 @@ pub(super) struct Exam {
 
 impl Exam {
     pub(super) fn new(population: &Population, patients: u32) -> Self {
-        let stays: Vec<_> = (0..patients).map(|number| population.held_out(number)).collect();
-        let labels = stays.iter().flat_map(|stay| &stay.rows).map(|row| row.label == Some(true)).collect();
-        Self { body: to_csv(&stays).into(), labels }
+        let stays: Vec<_> = (0..patients)
+            .map(|number| population.held_out(number))
+            .collect();
+        let labels = stays
+            .iter()
+            .flat_map(|stay| &stay.rows)
+            .map(|row| row.label == Some(true))
+            .collect();
+        Self {
+            body: to_csv(&stays).into(),
+            labels,
+        }
     }
 
     /// The AUROC of what `site` serves now, in points; none if the patients' labels are all alike.
@@ -36,7 +46,11 @@ impl Exam {
         if self.labels.is_empty() {
             return Ok(None);
         }
-        let risks = retry(PATIENCE, || site.predict_batch(Format::Csv, self.body.clone())).await?.risks;
+        let risks = retry(PATIENCE, || {
+            site.predict_batch(Format::Csv, self.body.clone())
+        })
+        .await?
+        .risks;
         let scored: Vec<_> = risks.into_iter().zip(self.labels.iter().copied()).collect();
         let areas = tokio::task::spawn_blocking(|| tamsin_learn::metrics::areas(scored)).await?;
         Ok(areas.map(|areas| 100.0 * areas.auroc))
@@ -46,15 +60,27 @@ impl Exam {
 /// Each of these runs until `over` is set, and uses only the sites at the indices in `up`.
 impl Bench<'_> {
     /// Admits new patients on schedule. Returns the rows and the wait of each.
-    pub(super) async fn admit(&self, up: &[usize], over: &Cell<bool>) -> Result<Vec<(u64, Duration)>> {
-        // Numbered from the clock, so that they are also new to a federation that has been measured before.
+    pub(super) async fn admit(
+        &self,
+        up: &[usize],
+        over: &Cell<bool>,
+    ) -> Result<Vec<(u64, Duration)>> {
+        // Numbered from the clock, so that they are also new to a federation that has been measured
+        // before.
         let mut number = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u32;
         let (mut loads, mut due) = (JoinSet::new(), Instant::now());
         while self.settings.arrivals_a_second > 0 && !over.get() {
             let (hospital, stay) = self.population.arrival(number);
-            let site = self.sites[if up.contains(&hospital) { hospital } else { up[0] }].clone();
+            let site = self.sites[if up.contains(&hospital) {
+                hospital
+            } else {
+                up[0]
+            }]
+            .clone();
             loads.spawn(async move {
-                tamsin_testbed::load(&site, &[stay]).await.map(|loaded| (loaded.stored, due.elapsed()))
+                tamsin_testbed::load(&site, &[stay])
+                    .await
+                    .map(|loaded| (loaded.stored, due.elapsed()))
             });
             number = number.wrapping_add(1);
             due += Duration::from_secs(1) / self.settings.arrivals_a_second;
@@ -78,8 +104,13 @@ impl Bench<'_> {
         let mut peak_bytes = 0;
         while !over.get() {
             let statuses = join_all(up.iter().map(|&site| self.sites[site].status())).await;
-            peak_bytes =
-                peak_bytes.max(statuses.iter().flatten().map(|status| status.checkpoint_bytes).sum());
+            peak_bytes = peak_bytes.max(
+                statuses
+                    .iter()
+                    .flatten()
+                    .map(|status| status.checkpoint_bytes)
+                    .sum(),
+            );
             sleep(GAUGE_PAUSE).await;
         }
         Ok(peak_bytes)

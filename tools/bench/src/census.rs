@@ -42,21 +42,32 @@ pub(super) async fn placements(site: &Client, ids: &[PatientId]) -> Result<Vec<V
 impl Census {
     pub(super) async fn take(sites: &[Client], population: &Population) -> Result<Self> {
         let ask = async |(index, site)| {
-            let ids: Vec<_> = population.patients_at(index).map(|patient| population.id(patient)).collect();
+            let ids: Vec<_> = population
+                .patients_at(index)
+                .map(|patient| population.id(patient))
+                .collect();
             placements(site, &ids).await
         };
         let answers = try_join_all(sites.iter().enumerate().map(ask)).await?;
-        let unplaced = |patient| Held { id: population.id(patient), places: Vec::new() };
+        let unplaced = |patient| Held {
+            id: population.id(patient),
+            places: Vec::new(),
+        };
         let mut patients: Vec<_> = (0..population.patients()).map(unplaced).collect();
         for (site, answer) in answers.into_iter().enumerate() {
             for (patient, places) in population.patients_at(site).zip(answer) {
-                patients[patient as usize].places.extend(places.into_iter().map(|place| (site, place)));
+                patients[patient as usize]
+                    .places
+                    .extend(places.into_iter().map(|place| (site, place)));
             }
         }
         // An earlier run against the same federation has erased some.
         patients.retain(|patient| !patient.places.is_empty());
         Dice::new(&[population.settings().seed]).shuffle(&mut patients);
-        Ok(Self { shards: by_shard(&patients).len(), patients })
+        Ok(Self {
+            shards: by_shard(&patients).len(),
+            patients,
+        })
     }
 
     /// How many shards held anyone when the census was taken.
@@ -67,7 +78,10 @@ impl Census {
     /// Picks patients at random.
     pub(super) fn evenly(&mut self, count: usize) -> Result<Vec<Held>> {
         let left = self.patients.len();
-        ensure!(count < left, "cannot erase {count} of the {left} patients left; ask for fewer or load more");
+        ensure!(
+            count < left,
+            "cannot erase {count} of the {left} patients left; ask for fewer or load more"
+        );
         Ok(self.patients.split_off(left - count))
     }
 
@@ -75,7 +89,10 @@ impl Census {
     pub(super) fn concentrated(&mut self, count: usize) -> Result<Vec<Held>> {
         let half = |members: Vec<usize>| {
             // Someone who is also held elsewhere would bring in another shard.
-            let only_here = members.iter().copied().filter(|&index| self.patients[index].places.len() == 1);
+            let only_here = members
+                .iter()
+                .copied()
+                .filter(|&index| self.patients[index].places.len() == 1);
             only_here.take(members.len() / 2).collect::<Vec<_>>()
         };
         let mut halves: Vec<_> = by_shard(&self.patients).into_values().map(half).collect();
@@ -86,7 +103,11 @@ impl Census {
             "cannot erase {count} patients and leave every shard half; ask for fewer"
         );
         picked.sort_unstable();
-        Ok(picked.into_iter().rev().map(|index| self.patients.swap_remove(index)).collect())
+        Ok(picked
+            .into_iter()
+            .rev()
+            .map(|index| self.patients.swap_remove(index))
+            .collect())
     }
 }
 
@@ -111,11 +132,19 @@ mod tests {
             id: PatientId::new("p").unwrap(),
             places: vec![(0, Placement { shard, slice: 0 })],
         };
-        let patients =
-            [(0, 4), (1, 10), (2, 8)].into_iter().flat_map(|(shard, size)| vec![held(shard); size]);
-        let mut census = Census { patients: patients.collect(), shards: 3 };
+        let patients = [(0, 4), (1, 10), (2, 8)]
+            .into_iter()
+            .flat_map(|(shard, size)| vec![held(shard); size]);
+        let mut census = Census {
+            patients: patients.collect(),
+            shards: 3,
+        };
         let sizes = |patients: &[Held]| {
-            Vec::from_iter(by_shard(patients).into_iter().map(|(at, all)| (at.1, all.len())))
+            Vec::from_iter(
+                by_shard(patients)
+                    .into_iter()
+                    .map(|(at, all)| (at.1, all.len())),
+            )
         };
         assert_eq!(sizes(&census.concentrated(7).unwrap()), [(1, 5), (2, 2)]);
         assert_eq!(sizes(&census.patients), [(0, 4), (1, 5), (2, 6)]);

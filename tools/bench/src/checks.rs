@@ -51,17 +51,33 @@ impl Violations {
 
 pub(super) fn same_bits(samples: &[Sample], violations: &Violations) {
     let mut first = HashMap::new();
-    for (sample, prediction) in samples.iter().filter_map(|sample| Some((sample, sample.prediction()?))) {
+    for (sample, prediction) in samples
+        .iter()
+        .filter_map(|sample| Some((sample, sample.prediction()?)))
+    {
         let bits = prediction.risk.to_bits();
-        let same = *first.entry((prediction.model_version, sample.question)).or_insert(bits) == bits;
-        violations.unless(same && (0.0..=1.0).contains(&prediction.risk), Promise::OneVersionOneFunction);
+        let same = *first
+            .entry((prediction.model_version, sample.question))
+            .or_insert(bits)
+            == bits;
+        violations.unless(
+            same && (0.0..=1.0).contains(&prediction.risk),
+            Promise::OneVersionOneFunction,
+        );
     }
 }
 
-pub(super) async fn gone(sites: &[Client], patients: &[Held], violations: &Violations) -> Result<()> {
+pub(super) async fn gone(
+    sites: &[Client],
+    patients: &[Held],
+    violations: &Violations,
+) -> Result<()> {
     for (index, site) in sites.iter().enumerate() {
-        let ids: Vec<_> =
-            patients.iter().filter(|held| held.is_at(index)).map(|held| held.id.clone()).collect();
+        let ids: Vec<_> = patients
+            .iter()
+            .filter(|held| held.is_at(index))
+            .map(|held| held.id.clone())
+            .collect();
         for places in placements(site, &ids).await? {
             violations.unless(places.is_empty(), Promise::CompleteMeansGone);
         }
@@ -82,7 +98,8 @@ fn widen<K: Eq + std::hash::Hash>(uses: &mut HashMap<K, Use>, key: K, more: Use)
     known.last_sent = known.last_sent.max(more.last_sent);
 }
 
-/// The checkpoints behind all the predictions of a scenario: for each site and shard, by slices and digest.
+/// The checkpoints behind all the predictions of a scenario: for each site and shard, by slices and
+/// digest.
 #[derive(Default)]
 pub(super) struct Provenance {
     shards: HashMap<(usize, u32), HashMap<(u32, Digest), Use>>,
@@ -94,20 +111,33 @@ impl Provenance {
     /// Follows each version that answered to its contributions, and those to their checkpoints.
     pub(super) async fn trace(sites: &[Client], samples: &[Sample]) -> Result<Self> {
         let mut versions = HashMap::new();
-        for (sample, prediction) in samples.iter().filter_map(|sample| Some((sample, sample.prediction()?))) {
+        for (sample, prediction) in samples
+            .iter()
+            .filter_map(|sample| Some((sample, sample.prediction()?)))
+        {
             widen(
                 &mut versions,
                 prediction.model_version,
-                Use { first_answered: sample.ended, last_sent: sample.sent },
+                Use {
+                    first_answered: sample.ended,
+                    last_sent: sample.sent,
+                },
             );
         }
-        let mut provenance = Self { versions: versions.len(), ..Self::default() };
+        let mut provenance = Self {
+            versions: versions.len(),
+            ..Self::default()
+        };
 
         let mut contributions = HashMap::new();
         let ask = async |(name, used)| {
-            retry(PATIENCE, || sites[0].version(name)).await.map(|version| (version, used))
+            retry(PATIENCE, || sites[0].version(name))
+                .await
+                .map(|version| (version, used))
         };
-        let mut answers = stream::iter(versions).map(ask).buffer_unordered(LOOKUPS_AT_ONCE);
+        let mut answers = stream::iter(versions)
+            .map(ask)
+            .buffer_unordered(LOOKUPS_AT_ONCE);
         while let Some((version, used)) = answers.try_next().await? {
             for slot in version.sites {
                 let site = sites
@@ -123,7 +153,9 @@ impl Provenance {
                 .await
                 .map(|contribution| (site, contribution, used))
         };
-        let mut answers = stream::iter(contributions).map(ask).buffer_unordered(LOOKUPS_AT_ONCE);
+        let mut answers = stream::iter(contributions)
+            .map(ask)
+            .buffer_unordered(LOOKUPS_AT_ONCE);
         while let Some((site, contribution, used)) = answers.try_next().await? {
             for shard in contribution.shards {
                 widen(
@@ -136,10 +168,12 @@ impl Provenance {
         Ok(provenance)
     }
 
-    /// A checkpoint saw the patient if it had trained their slice and was serving before they asked to be erased.
+    /// A checkpoint saw the patient if it had trained their slice and was serving before they asked
+    /// to be erased.
     pub(super) fn check(&self, patient: &Held, life: &Life, violations: &Violations) {
         for &(site, place) in &patient.places {
-            for (&(slices, _), used) in self.shards.get(&(site, place.shard)).into_iter().flatten() {
+            for (&(slices, _), used) in self.shards.get(&(site, place.shard)).into_iter().flatten()
+            {
                 let tainted = slices > place.slice && used.first_answered < life.due;
                 let used_late = life.fenced.is_some_and(|fenced| used.last_sent > fenced);
                 violations.unless(!(tainted && used_late), Promise::FencedMeansUnused);
@@ -162,8 +196,10 @@ mod tests {
     fn only_a_checkpoint_that_saw_the_patient_and_served_after_the_fence_is_a_violation() {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
-        let patient =
-            Held { id: PatientId::new("p").unwrap(), places: vec![(0, Placement { shard: 0, slice: 4 })] };
+        let patient = Held {
+            id: PatientId::new("p").unwrap(),
+            places: vec![(0, Placement { shard: 0, slice: 4 })],
+        };
         let life = Life {
             id: Default::default(),
             due: at(10),
@@ -171,13 +207,24 @@ mod tests {
             fenced: Some(at(20)),
             complete: None,
         };
-        for (slices, first, last, broken) in
-            [(5, 1, 21, true), (5, 1, 19, false), (4, 1, 21, false), (5, 15, 21, false)]
-        {
-            let used = Use { first_answered: at(first), last_sent: at(last) };
-            let shards = HashMap::from([((0, 0), HashMap::from([((slices, Digest::default()), used)]))]);
+        for (slices, first, last, broken) in [
+            (5, 1, 21, true),
+            (5, 1, 19, false),
+            (4, 1, 21, false),
+            (5, 15, 21, false),
+        ] {
+            let used = Use {
+                first_answered: at(first),
+                last_sent: at(last),
+            };
+            let shards =
+                HashMap::from([((0, 0), HashMap::from([((slices, Digest::default()), used)]))]);
             let violations = Violations::default();
-            Provenance { shards, versions: 1 }.check(&patient, &life, &violations);
+            Provenance {
+                shards,
+                versions: 1,
+            }
+            .check(&patient, &life, &violations);
             assert_eq!(
                 !violations.counts().is_empty(),
                 broken,
@@ -191,8 +238,13 @@ mod tests {
         let now = Instant::now();
         let sample = |(version, risk)| {
             let model_version = Digest([version; 32]);
-            let prediction =
-                Prediction { risk, model_version, shards_serving: 1, shards_total: 1, drivers: None };
+            let prediction = Prediction {
+                risk,
+                model_version,
+                shards_serving: 1,
+                shards_total: 1,
+                drivers: None,
+            };
             Sample {
                 question: 0,
                 due: now,
@@ -203,7 +255,13 @@ mod tests {
             }
         };
         let violations = Violations::default();
-        same_bits(&[(1, 0.5), (2, 0.25), (1, 0.5), (1, 0.5_f64.next_up())].map(sample), &violations);
-        assert_eq!(violations.counts(), BTreeMap::from([(Promise::OneVersionOneFunction, 1)]));
+        same_bits(
+            &[(1, 0.5), (2, 0.25), (1, 0.5), (1, 0.5_f64.next_up())].map(sample),
+            &violations,
+        );
+        assert_eq!(
+            violations.counts(),
+            BTreeMap::from([(Promise::OneVersionOneFunction, 1)])
+        );
     }
 }

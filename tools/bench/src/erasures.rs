@@ -12,7 +12,8 @@ use tamsin_protocol::Pseudonym;
 use super::census::Held;
 use super::checks::{Promise, Violations};
 
-/// Between looks we rest as long as the last look took, within these bounds. It is the error in every wait.
+/// Between looks we rest as long as the last look took, within these bounds. It is the error in
+/// every wait.
 const REST: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(50);
 
 /// What we have seen of one erasure.
@@ -48,8 +49,17 @@ pub(super) struct Erasures<'a> {
 }
 
 impl<'a> Erasures<'a> {
-    pub(super) fn new(patients: &'a [Held], violations: &'a Violations, patience: Duration) -> Self {
-        Self { patients, lives: RefCell::new(vec![None; patients.len()]), violations, patience }
+    pub(super) fn new(
+        patients: &'a [Held],
+        violations: &'a Violations,
+        patience: Duration,
+    ) -> Self {
+        Self {
+            patients,
+            lives: RefCell::new(vec![None; patients.len()]),
+            violations,
+            patience,
+        }
     }
 
     /// The indices of all of them.
@@ -67,14 +77,32 @@ impl<'a> Erasures<'a> {
     }
 
     /// Requests these erasures in as few calls as possible, and returns when all are acknowledged.
-    pub(super) async fn send(&self, site: &Client, which: Range<usize>, due: Instant) -> Result<()> {
+    pub(super) async fn send(
+        &self,
+        site: &Client,
+        which: Range<usize>,
+        due: Instant,
+    ) -> Result<()> {
         for indices in Vec::from_iter(which).chunks(IDS_MAX) {
-            let ids: Vec<_> = indices.iter().map(|&index| self.patients[index].id.clone()).collect();
+            let ids: Vec<_> = indices
+                .iter()
+                .map(|&index| self.patients[index].id.clone())
+                .collect();
             let receipts = retry(self.patience, || site.erase(&ids, State::Accepted)).await?;
-            ensure!(receipts.len() == ids.len(), "{} acknowledged only part of a request", site.name());
+            ensure!(
+                receipts.len() == ids.len(),
+                "{} acknowledged only part of a request",
+                site.name()
+            );
             let accepted = Instant::now();
             for (&index, receipt) in indices.iter().zip(receipts) {
-                let mut life = Life { id: receipt.id, due, accepted, fenced: None, complete: None };
+                let mut life = Life {
+                    id: receipt.id,
+                    due,
+                    accepted,
+                    fenced: None,
+                    complete: None,
+                };
                 life.see(receipt.state, accepted);
                 self.lives.borrow_mut()[index] = Some(life);
             }
@@ -82,18 +110,27 @@ impl<'a> Erasures<'a> {
         Ok(())
     }
 
-    /// Looks at every open erasure again and again, until those that are `awaited` have been sent and are complete.
+    /// Looks at every open erasure again and again, until those that are `awaited` have been sent
+    /// and are complete.
     pub(super) async fn watch(&self, site: &Client, awaited: impl Fn(usize) -> bool) -> Result<()> {
         let (mut left, mut last_progress) = (usize::MAX, Instant::now());
         loop {
             let started = Instant::now();
             self.look(site).await?;
-            let is_open =
-                |index: usize| self.lives.borrow()[index].is_none_or(|life| life.complete.is_none());
-            match self.all().filter(|&index| is_open(index) && awaited(index)).count() {
+            let is_open = |index: usize| {
+                self.lives.borrow()[index].is_none_or(|life| life.complete.is_none())
+            };
+            match self
+                .all()
+                .filter(|&index| is_open(index) && awaited(index))
+                .count()
+            {
                 0 => return Ok(()),
                 open if open < left => (left, last_progress) = (open, Instant::now()),
-                open => ensure!(last_progress.elapsed() < self.patience, "{open} erasures do not complete"),
+                open => ensure!(
+                    last_progress.elapsed() < self.patience,
+                    "{open} erasures do not complete"
+                ),
             }
             tokio::time::sleep(started.elapsed().clamp(REST.start, REST.end)).await;
         }
@@ -101,9 +138,16 @@ impl<'a> Erasures<'a> {
 
     async fn look(&self, site: &Client) -> Result<()> {
         let open = |(index, life): (usize, &Option<Life>)| {
-            life.filter(|life| life.complete.is_none()).map(|life| (index, life.id))
+            life.filter(|life| life.complete.is_none())
+                .map(|life| (index, life.id))
         };
-        let open: Vec<_> = self.lives.borrow().iter().enumerate().filter_map(open).collect();
+        let open: Vec<_> = self
+            .lives
+            .borrow()
+            .iter()
+            .enumerate()
+            .filter_map(open)
+            .collect();
         for some in open.chunks(IDS_MAX) {
             let ids: Vec<_> = some.iter().map(|&(_, id)| id).collect();
             let erasures = retry(self.patience, || site.lookup(&ids)).await?;

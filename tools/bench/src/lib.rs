@@ -1,7 +1,9 @@
-//! The benchmark: erase patients from a live federation while it serves and learns, and check its answers.
+//! The benchmark: erase patients from a live federation while it serves and learns, and check its
+//! answers.
 //!
-//! It sees only what any client sees. Load is offered on a schedule that does not slow down when the system
-//! does, and every time is counted from when a request was due to when this process saw the result.
+//! It sees only what any client sees. Load is offered on a schedule that does not slow down when
+//! the system does, and every time is counted from when a request was due to when this process saw
+//! the result.
 
 mod background;
 mod census;
@@ -84,7 +86,11 @@ struct Bench<'a> {
 }
 
 /// Loads the federation, runs the scenarios, and then times a full retrain.
-pub async fn run(subject: Subject<'_>, settings: &Settings, observer: &dyn Observer) -> Result<Report> {
+pub async fn run(
+    subject: Subject<'_>,
+    settings: &Settings,
+    observer: &dyn Observer,
+) -> Result<Report> {
     let (cluster, dir) = match subject {
         Subject::Local(cluster) => (Some(cluster), cluster.dir()),
         Subject::Remote(dir) => (None, dir),
@@ -95,11 +101,23 @@ pub async fn run(subject: Subject<'_>, settings: &Settings, observer: &dyn Obser
             anyhow::bail!("the scenario {scenario} needs {need}");
         }
     }
-    let population =
-        Arc::new(Population::new(synth::Settings { hospitals: sites.len(), ..settings.population }));
-    let (questions, exam) =
-        (Arc::new(Questions::new(&population)), Exam::new(&population, settings.held_out));
-    let bench = Bench { settings, cluster, dir: dir.to_owned(), sites, population, questions, exam };
+    let population = Arc::new(Population::new(synth::Settings {
+        hospitals: sites.len(),
+        ..settings.population
+    }));
+    let (questions, exam) = (
+        Arc::new(Questions::new(&population)),
+        Exam::new(&population, settings.held_out),
+    );
+    let bench = Bench {
+        settings,
+        cluster,
+        dir: dir.to_owned(),
+        sites,
+        population,
+        questions,
+        exam,
+    };
     match cluster {
         Some(cluster) => cluster.watching(bench.run(observer)).await,
         None => bench.run(observer).await,
@@ -110,8 +128,10 @@ impl Bench<'_> {
     async fn run(&self, observer: &dyn Observer) -> Result<Report> {
         let started = Instant::now();
         if !self.settings.loaded {
-            tamsin_testbed::load_population(&self.sites, &self.population, |rows| observer.loaded(rows))
-                .await?;
+            tamsin_testbed::load_population(&self.sites, &self.population, |rows| {
+                observer.loaded(rows)
+            })
+            .await?;
         }
         let stored_s = started.elapsed().as_secs_f64();
         let statuses = self.settle().await?;
@@ -123,7 +143,10 @@ impl Bench<'_> {
             rows_trained: total(&statuses, |status| status.rows_trained),
             memory: self.memory(),
         };
-        observer.say(&format!("{records} records loaded and trained in {:.1} s", load.settled_s));
+        observer.say(&format!(
+            "{records} records loaded and trained in {:.1} s",
+            load.settled_s
+        ));
 
         let mut census = Census::take(&self.sites, &self.population).await?;
         let (mut scenarios, mut serving) = (BTreeMap::new(), None);
@@ -140,19 +163,38 @@ impl Bench<'_> {
         let disk = self.disk(&statuses);
         let full_retrain = self.full_retrain().await?;
         let setting = report::Setting::new(self, records, census.shards());
-        Ok(Report { setting, load, scenarios, serving, full_retrain, memory, disk })
+        Ok(Report {
+            setting,
+            load,
+            scenarios,
+            serving,
+            full_retrain,
+            memory,
+            disk,
+        })
     }
 
     /// How many times each shard of each site has been replayed.
     async fn replays(&self) -> Result<Vec<u32>> {
-        let asked = self.sites.iter().map(|site| site.get::<Shards>("/v1/shards"));
+        let asked = self
+            .sites
+            .iter()
+            .map(|site| site.get::<Shards>("/v1/shards"));
         let sites = futures_util::future::try_join_all(asked).await?;
-        Ok(sites.iter().flat_map(|site| &site.shards).map(|shard| shard.replays).collect())
+        Ok(sites
+            .iter()
+            .flat_map(|site| &site.shards)
+            .map(|shard| shard.replays)
+            .collect())
     }
 
     async fn statuses(&self) -> Result<Vec<Status>> {
-        Ok(try_join_all(self.sites.iter().map(|site| retry(tamsin_testbed::PATIENCE, || site.status())))
-            .await?)
+        Ok(try_join_all(
+            self.sites
+                .iter()
+                .map(|site| retry(tamsin_testbed::PATIENCE, || site.status())),
+        )
+        .await?)
     }
 
     async fn settle(&self) -> Result<Vec<Status>> {

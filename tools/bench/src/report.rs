@@ -26,8 +26,14 @@ pub struct Report {
 impl Report {
     /// How many times a promise was seen broken.
     pub fn violations(&self) -> u64 {
-        let inexact = self.full_retrain.as_ref().is_some_and(|retrain| !retrain.same_version);
-        self.scenarios.values().flat_map(|outcome| outcome.violations.values()).sum::<u64>()
+        let inexact = self
+            .full_retrain
+            .as_ref()
+            .is_some_and(|retrain| !retrain.same_version);
+        self.scenarios
+            .values()
+            .flat_map(|outcome| outcome.violations.values())
+            .sum::<u64>()
             + u64::from(inexact)
     }
 }
@@ -51,8 +57,13 @@ pub(super) struct Setting {
 
 impl Setting {
     pub(super) fn new(bench: &Bench, records: u64, shards: usize) -> Self {
-        let (sites, spec) = (bench.sites.len(), bench.cluster.map(|cluster| cluster.spec()));
-        let mut sizes: Vec<_> = (0..sites).map(|site| bench.population.records_at(site)).collect();
+        let (sites, spec) = (
+            bench.sites.len(),
+            bench.cluster.map(|cluster| cluster.spec()),
+        );
+        let mut sizes: Vec<_> = (0..sites)
+            .map(|site| bench.population.records_at(site))
+            .collect();
         sizes.sort_unstable();
         Self {
             sites,
@@ -118,9 +129,18 @@ impl Spread {
         let mut times: Vec<_> = times.collect();
         times.sort_unstable();
         let at = |percent: usize| {
-            Some(times.get((times.len() * percent).div_ceil(100).checked_sub(1)?)?.as_micros() as f64 / 1e3)
+            Some(
+                times
+                    .get((times.len() * percent).div_ceil(100).checked_sub(1)?)?
+                    .as_micros() as f64
+                    / 1e3,
+            )
         };
-        Some(Self { p50: at(50)?, p99: at(99)?, max: at(100)? })
+        Some(Self {
+            p50: at(50)?,
+            p99: at(99)?,
+            max: at(100)?,
+        })
     }
 }
 
@@ -141,7 +161,8 @@ pub(super) struct Predictions {
 }
 
 impl Predictions {
-    /// Times only those that were due `during` the erasures, lest the quiet margins flatter the percentiles.
+    /// Times only those that were due `during` the erasures, lest the quiet margins flatter the
+    /// percentiles.
     pub(super) fn of(samples: &[Sample], during: Range<Instant>, versions: usize) -> Self {
         let timed = || samples.iter().filter(|sample| during.contains(&sample.due));
         let shares = samples
@@ -150,8 +171,14 @@ impl Predictions {
             .map(|p| p.shards_serving as f64 / p.shards_total as f64);
         Self {
             sent: samples.len(),
-            refused: samples.iter().filter(|sample| matches!(sample.answer, Answer::Refused)).count(),
-            failed: samples.iter().filter(|sample| matches!(sample.answer, Answer::Failed)).count(),
+            refused: samples
+                .iter()
+                .filter(|sample| matches!(sample.answer, Answer::Refused))
+                .count(),
+            failed: samples
+                .iter()
+                .filter(|sample| matches!(sample.answer, Answer::Failed))
+                .count(),
             latency_ms: Spread::of(timed().map(|sample| sample.ended - sample.due)),
             generator_lag_ms: Spread::of(timed().map(|sample| sample.begun - sample.due)),
             versions,
@@ -220,7 +247,8 @@ pub(super) struct Cpu {
 
 impl Cpu {
     pub(super) fn since(self, earlier: Self) -> Self {
-        let less = |now: Option<f64>, then: Option<f64>| Some((100.0 * (now? - then?)).round() / 100.0);
+        let less =
+            |now: Option<f64>, then: Option<f64>| Some((100.0 * (now? - then?)).round() / 100.0);
         Self {
             sites: less(self.sites, earlier.sites),
             hubs: less(self.hubs, earlier.hubs),
@@ -245,13 +273,35 @@ pub(super) struct Disk {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (wait, longest) = (p99(self.wait_ms), self.wait_ms.map_or(f64::NAN, |spread| spread.max));
-        let Predictions { latency_ms, refused, failed, .. } = self.predictions;
-        write!(f, "p99 {wait:.0} ms, longest {longest:.0}, ack {:.0}, ", p99(self.acknowledged_ms))?;
-        write!(f, "{:.3} F, predict p99 {:.1} ms, ", self.share_of_full_retrain, p99(latency_ms))?;
+        let (wait, longest) = (
+            p99(self.wait_ms),
+            self.wait_ms.map_or(f64::NAN, |spread| spread.max),
+        );
+        let Predictions {
+            latency_ms,
+            refused,
+            failed,
+            ..
+        } = self.predictions;
+        write!(
+            f,
+            "p99 {wait:.0} ms, longest {longest:.0}, ack {:.0}, ",
+            p99(self.acknowledged_ms)
+        )?;
+        write!(
+            f,
+            "{:.3} F, predict p99 {:.1} ms, ",
+            self.share_of_full_retrain,
+            p99(latency_ms)
+        )?;
         write!(f, "{} unanswered", refused + failed)?;
         match self.auroc {
-            Accuracy { before: Some(before), worst_during: Some(worst), after: Some(after), .. } => {
+            Accuracy {
+                before: Some(before),
+                worst_during: Some(worst),
+                after: Some(after),
+                ..
+            } => {
                 write!(f, ", AUROC {before:.1}/{worst:.1}/{after:.1}")
             }
             _ => Ok(()),
@@ -262,22 +312,38 @@ impl fmt::Display for Outcome {
 impl fmt::Display for Serving {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "serving: {:.0}/s", self.a_second)?;
-        self.a_core_second.map_or(Ok(()), |rate| write!(f, ", {rate:.0}/s a core"))
+        self.a_core_second
+            .map_or(Ok(()), |rate| write!(f, ", {rate:.0}/s a core"))
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut parts: Vec<_> =
-            self.scenarios.iter().map(|(scenario, outcome)| format!("{scenario}: {outcome}")).collect();
+        let mut parts: Vec<_> = self
+            .scenarios
+            .iter()
+            .map(|(scenario, outcome)| format!("{scenario}: {outcome}"))
+            .collect();
         parts.extend(self.serving.as_ref().map(Serving::to_string));
         parts.push(format!("load: {:.1} s", self.load.settled_s));
-        parts.extend(self.full_retrain.as_ref().map(|retrain| format!("F: {:.1} s", retrain.seconds)));
+        parts.extend(
+            self.full_retrain
+                .as_ref()
+                .map(|retrain| format!("F: {:.1} s", retrain.seconds)),
+        );
         parts.extend(self.memory.as_ref().map(|Memory { median_site_peak_mb, largest_site_peak_mb, hub_peak_mb }| {
             format!("peak MB: median site {median_site_peak_mb}, largest {largest_site_peak_mb}, hub {hub_peak_mb}")
         }));
-        parts.push(format!("checkpoints: {} MB", self.disk.checkpoint_bytes / 1_000_000));
-        write!(f, "{} | violations: {}", parts.join(" | "), self.violations())
+        parts.push(format!(
+            "checkpoints: {} MB",
+            self.disk.checkpoint_bytes / 1_000_000
+        ));
+        write!(
+            f,
+            "{} | violations: {}",
+            parts.join(" | "),
+            self.violations()
+        )
     }
 }
 
@@ -288,8 +354,22 @@ mod tests {
     #[test]
     fn percentiles_are_by_nearest_rank() {
         let spread = |count| Spread::of((1..=count).rev().map(Duration::from_millis));
-        assert_eq!(spread(200), Some(Spread { p50: 100.0, p99: 198.0, max: 200.0 }));
-        assert_eq!(spread(1), Some(Spread { p50: 1.0, p99: 1.0, max: 1.0 }));
+        assert_eq!(
+            spread(200),
+            Some(Spread {
+                p50: 100.0,
+                p99: 198.0,
+                max: 200.0
+            })
+        );
+        assert_eq!(
+            spread(1),
+            Some(Spread {
+                p50: 1.0,
+                p99: 1.0,
+                max: 1.0
+            })
+        );
         assert_eq!(spread(0), None);
     }
 }

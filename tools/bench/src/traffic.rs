@@ -23,7 +23,8 @@ const HISTORY_HOURS: usize = 24;
 /// Few enough that each is asked many times of each version, so that the answers can be compared.
 const QUESTIONS: usize = 256;
 
-/// A prediction with no answer this long after it was due has failed. This also bounds those in flight.
+/// A prediction with no answer this long after it was due has failed. This also bounds those in
+/// flight.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 const BURST_FACTOR: u32 = 10;
@@ -34,9 +35,11 @@ pub(super) struct Questions(pub Vec<Bytes>);
 
 impl Questions {
     pub(super) fn new(population: &Population) -> Self {
-        let stays =
-            (0..).map(|number| population.held_out(number)).filter(|stay| stay.rows.len() >= HISTORY_HOURS);
-        let bodies = stays.map(|stay| to_question(&stay.rows[stay.rows.len() - HISTORY_HOURS..]).into());
+        let stays = (0..)
+            .map(|number| population.held_out(number))
+            .filter(|stay| stay.rows.len() >= HISTORY_HOURS);
+        let bodies =
+            stays.map(|stay| to_question(&stay.rows[stay.rows.len() - HISTORY_HOURS..]).into());
         Self(bodies.take(QUESTIONS).collect())
     }
 }
@@ -68,7 +71,8 @@ impl Sample {
     }
 }
 
-/// A site, and a bound on our connections to it. Without one, a stall would set off a flood of handshakes.
+/// A site, and a bound on our connections to it. Without one, a stall would set off a flood of
+/// handshakes.
 struct Door {
     site: Client,
     connections: Semaphore,
@@ -88,7 +92,14 @@ impl Door {
             Ok(Err(error)) if error.status() == Some(503) => Answer::Refused,
             Ok(Err(_)) | Err(_) => Answer::Failed,
         };
-        Sample { question, due, begun, sent, ended: Instant::now(), answer }
+        Sample {
+            question,
+            due,
+            begun,
+            sent,
+            ended: Instant::now(),
+            answer,
+        }
     }
 }
 
@@ -105,8 +116,9 @@ pub(super) struct Traffic {
 }
 
 impl Traffic {
-    /// Starts `rate` predictions a second at the sites of these indices. By Zipf's law, the second gets half as
-    /// many as the first, the third a third, and so on. Returns once the connections are open.
+    /// Starts `rate` predictions a second at the sites of these indices. By Zipf's law, the second
+    /// gets half as many as the first, the third a third, and so on. Returns once the connections
+    /// are open.
     pub(super) async fn start(
         dir: &Path,
         sites: &[usize],
@@ -117,20 +129,35 @@ impl Traffic {
         let weights: Vec<f32> = (1..=sites.len()).map(|rank| 1.0 / rank as f32).collect();
         let door = |(&site, weight): (&usize, &f32)| {
             let connections = Semaphore::new(4 + (60.0 * weight) as usize);
-            Arc::new(Door { site: clients[site].clone(), connections })
+            Arc::new(Door {
+                site: clients[site].clone(),
+                connections,
+            })
         };
         let doors = sites.iter().zip(&weights).map(door).collect();
-        let pacer = Pacer { doors, odds: cumulative(weights), questions, rate, controls: controls.clone() };
+        let pacer = Pacer {
+            doors,
+            odds: cumulative(weights),
+            questions,
+            rate,
+            controls: controls.clone(),
+        };
         let (opened, open) = tokio::sync::oneshot::channel();
         let pacer = thread::spawn(move || {
             let threads = thread::available_parallelism()?.get().div_ceil(4);
-            let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+            let runtime = Builder::new_multi_thread()
+                .worker_threads(threads)
+                .enable_all()
+                .build()?;
             runtime.block_on(pacer.connect());
             _ = opened.send(());
             pacer.run(&runtime)
         });
         _ = open.await;
-        Ok(Self { controls, pacer: Some(pacer) })
+        Ok(Self {
+            controls,
+            pacer: Some(pacer),
+        })
     }
 
     /// From now on, each second begins with a burst.
@@ -142,7 +169,9 @@ impl Traffic {
     pub(super) async fn stop(mut self) -> Result<Vec<Sample>> {
         let pacer = self.pacer.take().expect("taken only here");
         drop(self);
-        tokio::task::spawn_blocking(|| pacer.join()).await?.map_err(|_| anyhow!("the generator panicked"))?
+        tokio::task::spawn_blocking(|| pacer.join())
+            .await?
+            .map_err(|_| anyhow!("the generator panicked"))?
     }
 }
 
@@ -163,9 +192,9 @@ struct Pacer {
 impl Pacer {
     async fn connect(&self) {
         for doors in self.doors.chunks(16) {
-            let each = doors
-                .iter()
-                .flat_map(|door| (0..door.connections.available_permits()).map(|_| door.site.status()));
+            let each = doors.iter().flat_map(|door| {
+                (0..door.connections.available_permits()).map(|_| door.site.status())
+            });
             join_all(each).await;
         }
     }
@@ -176,14 +205,19 @@ impl Pacer {
         let (finished, samples) = std::sync::mpsc::channel();
         while self.rate > 0 && !self.controls.stopped.load(Ordering::Relaxed) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
-            let (door, question) =
-                (self.doors[dice.weighted(&self.odds)].clone(), dice.below(self.questions.0.len()));
-            let (asked, finished) =
-                (door.ask(question, self.questions.0[question].clone(), due), finished.clone());
+            let (door, question) = (
+                self.doors[dice.weighted(&self.odds)].clone(),
+                dice.below(self.questions.0.len()),
+            );
+            let (asked, finished) = (
+                door.ask(question, self.questions.0[question].clone(), due),
+                finished.clone(),
+            );
             runtime.spawn(async move { _ = finished.send(asked.await) });
 
             let in_burst = self.controls.bursting.load(Ordering::Relaxed)
-                && (due - *bursting_since.get_or_insert(due)).subsec_millis() < BURST_MS_EACH_SECOND;
+                && (due - *bursting_since.get_or_insert(due)).subsec_millis()
+                    < BURST_MS_EACH_SECOND;
             let rate = f64::from(self.rate) * f64::from(if in_burst { BURST_FACTOR } else { 1 });
             // Exponential gaps: clinicians do not take turns.
             due += Duration::from_secs_f64(-f64::from(1.0 - dice.unit()).ln() / rate);

@@ -1,4 +1,5 @@
-//! Everything that clients sent and got back, and the faults meanwhile: a file of one JSON [`Event`] a line.
+//! Everything that clients sent and got back, and the faults meanwhile: a file of one JSON
+//! [`Event`] a line.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -36,7 +37,8 @@ pub enum Patient {
     Stranger(u32),
 }
 
-/// One line of the record. Their order means nothing, so faults injected from outside can be appended.
+/// One line of the record. Their order means nothing, so faults injected from outside can be
+/// appended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
@@ -50,11 +52,13 @@ pub enum Event {
     Outage(Outage),
     /// The ledger lost entries, and was recovered.
     Rollback(Rollback),
-    /// An operator changed the model or the membership, to this. The first is how the federation began.
+    /// An operator changed the model or the membership, to this. The first is how the federation
+    /// began.
     Change(Span, Arrangement),
     /// A node was started with a bit flipped in a file that it trusts.
     Damaged(Damaged),
-    /// Something that the documents tell an operator to do did not succeed, or a node ended by itself.
+    /// Something that the documents tell an operator to do did not succeed, or a node ended by
+    /// itself.
     Stuck(String),
     /// From this moment on, nothing is broken, and the federation has had its time to recover.
     Healed(Micros),
@@ -105,13 +109,15 @@ pub enum Disk {
 /// Every hub came back empty or as an old copy, and an operator ran `tamsin recover`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rollback {
-    /// The hubs kept all that clients knew before this began, and nothing that was sent after it ended.
+    /// The hubs kept all that clients knew before this began, and nothing that was sent after it
+    /// ended.
     pub backup: Span,
     /// When the hubs were started on those disks.
     pub at: Micros,
     /// When `tamsin recover` had succeeded.
     pub recovered: Micros,
-    /// The site that it went on without, and from when that was started again until it was recovered too.
+    /// The site that it went on without, and from when that was started again until it was
+    /// recovered too.
     pub without: Option<(Site, Span)>,
 }
 
@@ -220,7 +226,8 @@ pub enum Delivery {
     Erased(Patient),
     /// Many stays again, because the site said that it lacked some.
     Resend,
-    /// Many stays of patients whom nobody will erase, with every hour and correction that this site confirmed.
+    /// Many stays of patients whom nobody will erase, with every hour and correction that this site
+    /// confirmed.
     Probe,
 }
 
@@ -250,9 +257,17 @@ pub fn read(path: &Path) -> Result<Vec<Event>> {
         let place = || format!("line {} of {} is not an event", index + 1, path.display());
         let event = serde_json::from_str(&line?).with_context(place)?;
         if let Event::Format(format) = event {
-            ensure!(format == FORMAT, "{} has format {format}; this release reads {FORMAT}", path.display());
+            ensure!(
+                format == FORMAT,
+                "{} has format {format}; this release reads {FORMAT}",
+                path.display()
+            );
         }
         Ok(event)
     };
-    BufReader::new(file).lines().enumerate().map(parse).collect()
+    BufReader::new(file)
+        .lines()
+        .enumerate()
+        .map(parse)
+        .collect()
 }

@@ -1,4 +1,5 @@
-//! Runs the target named by `FUZZ_TARGET` under libFuzzer, after putting its seeds in `FUZZ_CORPUS`.
+//! Runs the target named by `FUZZ_TARGET` under libFuzzer, after putting its seeds in
+//! `FUZZ_CORPUS`.
 #![no_main]
 
 use std::{env, fs};

@@ -1,7 +1,8 @@
 //! Every parser of outside bytes, as a fuzz target.
 //!
-//! A target panics if its parser does, or if what the parser accepted breaks a rule that later code relies on.
-//! `cargo test` gives each a fixed number of blind mutations; `scripts/fuzz` runs them under libFuzzer.
+//! A target panics if its parser does, or if what the parser accepted breaks a rule that later code
+//! relies on. `cargo test` gives each a fixed number of blind mutations; `scripts/fuzz` runs them
+//! under libFuzzer.
 #![allow(clippy::unwrap_used, reason = "panicking is how a target reports")]
 
 mod mutate;
@@ -13,8 +14,9 @@ use std::path::Path;
 pub use mutate::mutant;
 pub use targets::TARGETS;
 
-/// A few kilobytes must not make a parser ask for gigabytes. In a node, a failed allocation ends the process,
-/// and no `catch_unwind` helps. This makes it end the fuzzer, on a machine of any size.
+/// A few kilobytes must not make a parser ask for gigabytes. In a node, a failed allocation ends
+/// the process, and no `catch_unwind` helps. This makes it end the fuzzer, on a machine of any
+/// size.
 #[macro_export]
 macro_rules! limit_memory {
     () => {
@@ -37,15 +39,27 @@ pub struct Target {
 }
 
 impl Target {
-    fn new(seeds: impl IntoIterator<Item: Into<Vec<u8>>>, run: impl Fn(&[u8]) -> bool + 'static) -> Self {
-        Self { seeds: seeds.into_iter().map(Into::into).collect(), run: Box::new(run) }
+    fn new(
+        seeds: impl IntoIterator<Item: Into<Vec<u8>>>,
+        run: impl Fn(&[u8]) -> bool + 'static,
+    ) -> Self {
+        Self {
+            seeds: seeds.into_iter().map(Into::into).collect(),
+            run: Box::new(run),
+        }
     }
 }
 
 /// The files in `seeds/FOLDER`, in order of name.
 pub fn stored_seeds(folder: &str) -> Vec<Vec<u8>> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("seeds").join(folder);
-    let mut paths: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("seeds")
+        .join(folder);
+    let mut paths: Vec<_> = folder
+        .read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
     paths.sort();
     paths.iter().map(|path| fs::read(path).unwrap()).collect()
 }

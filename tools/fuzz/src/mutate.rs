@@ -42,7 +42,10 @@ fn mutate(input: &mut Vec<u8>, dice: &mut Dice) {
         2 => drop(input.drain(start..end)),
         3 => drop(input.splice(start..start, input[dice.below(start + 1)..end].to_vec())),
         // Keeps the length, and so the offsets that a binary format relies on.
-        4 => drop(input.splice(start..input.len().min(start + awkward.len()), awkward.iter().copied())),
+        4 => drop(input.splice(
+            start..input.len().min(start + awkward.len()),
+            awkward.iter().copied(),
+        )),
         _ => drop(input.splice(start..end, awkward.iter().copied())),
     }
 }

@@ -16,7 +16,9 @@ fn check(name: &str, Target { seeds, run }: Target, rounds: u64) {
     for round in 0..rounds {
         let input = mutant(&seeds, round);
         let outcome = catch_unwind(AssertUnwindSafe(|| run(&input)));
-        refused += u64::from(!outcome.unwrap_or_else(|_| panic!("{name} fails on {}", hex::encode(&input))));
+        refused += u64::from(
+            !outcome.unwrap_or_else(|_| panic!("{name} fails on {}", hex::encode(&input))),
+        );
     }
     assert!(refused > 0 || rounds == 0, "{name} refuses nothing");
 }
@@ -27,7 +29,9 @@ fn no_parser_panics_or_accepts_nonsense() {
     thread::scope(|scope| {
         for &(name, setup, rounds) in TARGETS {
             let thread = thread::Builder::new().name(name.into());
-            thread.spawn_scoped(scope, move || check(name, setup(), rounds)).unwrap();
+            thread
+                .spawn_scoped(scope, move || check(name, setup(), rounds))
+                .unwrap();
         }
     });
 }

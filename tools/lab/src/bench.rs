@@ -17,9 +17,9 @@ use crate::progress;
 
 /// Measure erasures under load, and check the answers
 ///
-/// Starts a federation on this machine in a temporary folder, fills it with synthetic records, and runs each
-/// scenario while predictions and new records flow. Prints JSON, then a one-line summary on standard error.
-/// Exits with 1 if it saw a promise broken.
+/// Starts a federation on this machine in a temporary folder, fills it with synthetic records, and
+/// runs each scenario while predictions and new records flow. Prints JSON, then a one-line summary
+/// on standard error. Exits with 1 if it saw a promise broken.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin-lab bench --hubs 3
@@ -54,10 +54,13 @@ pub struct Args {
     program: Program,
     #[command(flatten, next_help_heading = "Records")]
     population: PopulationArgs,
-    #[command(flatten, next_help_heading = "A federation of its own, as for `tamsin init`")]
+    #[command(
+        flatten,
+        next_help_heading = "A federation of its own, as for `tamsin init`"
+    )]
     federation: Federation,
-    /// Use the running federation that DIR/cluster.json describes. It keeps the synthetic records, and learns
-    /// from them: never name one that is in clinical use
+    /// Use the running federation that DIR/cluster.json describes. It keeps the synthetic records,
+    /// and learns from them: never name one that is in clinical use
     #[arg(long, value_name = "DIR", conflicts_with_all = ["Federation", "sites", "tamsin"], help_heading = "Another federation")]
     cluster: Option<PathBuf>,
     /// It has the records from an earlier run with the same flags
@@ -95,12 +98,33 @@ pub(super) struct Federation {
 
 impl Federation {
     pub(super) fn spec(self, sites: usize) -> Spec {
-        let Self { hubs, lease, learner, shards, slices, checkpoints, settings } = self;
-        let given =
-            [("learner", learner), ("shards", shards), ("slices", slices), ("checkpoints", checkpoints)];
-        let given = given.into_iter().chain(settings.into_iter().map(|setting| ("setting", Some(setting))));
-        Spec { hubs, lease, print_logs: false, ..Spec::new(sites) }
-            .with(given.filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))))
+        let Self {
+            hubs,
+            lease,
+            learner,
+            shards,
+            slices,
+            checkpoints,
+            settings,
+        } = self;
+        let given = [
+            ("learner", learner),
+            ("shards", shards),
+            ("slices", slices),
+            ("checkpoints", checkpoints),
+        ];
+        let given = given.into_iter().chain(
+            settings
+                .into_iter()
+                .map(|setting| ("setting", Some(setting))),
+        );
+        Spec {
+            hubs,
+            lease,
+            print_logs: false,
+            ..Spec::new(sites)
+        }
+        .with(given.filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))))
     }
 }
 
@@ -120,7 +144,13 @@ impl Observer for Narrator {
 /// Hundreds of sites take thousands of connections.
 pub(super) fn allow_many_connections() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -132,17 +162,26 @@ pub async fn run(args: Args) -> Result<()> {
     let subject = match &args.cluster {
         Some(dir) => Subject::Remote(dir),
         None => {
-            cluster =
-                Cluster::launch(args.program.find()?, args.federation.spec(population.hospitals)).await?;
+            cluster = Cluster::launch(
+                args.program.find()?,
+                args.federation.spec(population.hospitals),
+            )
+            .await?;
             Subject::Local(&cluster)
         }
     };
-    let possible =
-        Scenario::value_variants().iter().copied().filter(|scenario| scenario.unmet_need(subject).is_none());
+    let possible = Scenario::value_variants()
+        .iter()
+        .copied()
+        .filter(|scenario| scenario.unmet_need(subject).is_none());
     let settings = Settings {
         population,
         loaded: args.loaded,
-        scenarios: if args.scenarios.is_empty() { possible.collect() } else { args.scenarios },
+        scenarios: if args.scenarios.is_empty() {
+            possible.collect()
+        } else {
+            args.scenarios
+        },
         singles: args.singles.get(),
         storm: args.storm.get(),
         trickle: args.over,
@@ -153,9 +192,13 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let narrator = Narrator(progress::bar("records loaded", Some(population.records)));
     let report =
-        crate::interrupt::unless_interrupted(tamsin_bench::run(subject, &settings, &narrator)).await?;
+        crate::interrupt::unless_interrupted(tamsin_bench::run(subject, &settings, &narrator))
+            .await?;
     println!("{}", serde_json::to_string_pretty(&report)?);
     eprintln!("{report}");
-    ensure!(report.violations() == 0, "a promise was broken; see \"violations\" and \"same_version\" above");
+    ensure!(
+        report.violations() == 0,
+        "a promise was broken; see \"violations\" and \"same_version\" above"
+    );
     Ok(())
 }

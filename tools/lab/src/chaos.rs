@@ -14,11 +14,12 @@ use crate::program::Program;
 
 /// Break a federation under load, and check every promise against what clients saw
 ///
-/// Starts a federation on this machine and fills it with synthetic records. While predictions, records and
-/// erasures flow, it kills, freezes, wipes and restores nodes, damages their files, loses and recovers the
-/// ledger, changes the model and the membership, and records every request and reply. Then it lets the federation
-/// recover, trains a twin that never held the erased patients, and judges the record. The seed decides the
-/// requests and the faults, but not their timing. Exits with 1 if a promise was broken.
+/// Starts a federation on this machine and fills it with synthetic records. While predictions,
+/// records and erasures flow, it kills, freezes, wipes and restores nodes, damages their files,
+/// loses and recovers the ledger, changes the model and the membership, and records every request
+/// and reply. Then it lets the federation recover, trains a twin that never held the erased
+/// patients, and judges the record. The seed decides the requests and the faults, but not their
+/// timing. Exits with 1 if a promise was broken.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin-lab chaos --hubs 3 --duration 5m
@@ -58,9 +59,15 @@ pub struct Args {
     population: PopulationArgs,
     #[command(flatten, next_help_heading = "The federation, as for `tamsin init`")]
     federation: Federation,
-    /// Use the running, empty federation that `tamsin init` made in DIR, and inject no faults: that is for you to
-    /// do. Give its sites, learner and layout as flags too, for the twin. Never name one that is in clinical use
-    #[arg(long, value_name = "DIR", conflicts_with = "faults", help_heading = "Another federation")]
+    /// Use the running, empty federation that `tamsin init` made in DIR, and inject no faults: that
+    /// is for you to do. Give its sites, learner and layout as flags too, for the twin. Never name
+    /// one that is in clinical use
+    #[arg(
+        long,
+        value_name = "DIR",
+        conflicts_with = "faults",
+        help_heading = "Another federation"
+    )]
     cluster: Option<PathBuf>,
 }
 
@@ -78,14 +85,23 @@ pub async fn run(args: Args) -> Result<()> {
         storm: args.storm.into(),
         patience: args.patience,
     };
-    let (program, spec) = (args.program.find()?, args.federation.spec(settings.population.hospitals));
+    let (program, spec) = (
+        args.program.find()?,
+        args.federation.spec(settings.population.hospitals),
+    );
     let mut faults = args.faults;
     ensure!(
-        faults.iter().all(|fault| fault.is_survivable_with(spec.hubs)),
+        faults
+            .iter()
+            .all(|fault| fault.is_survivable_with(spec.hubs)),
         "those faults need --hubs 3 or 5"
     );
     if faults.is_empty() {
-        faults.extend(Fault::value_variants().iter().filter(|fault| fault.is_survivable_with(spec.hubs)));
+        faults.extend(
+            Fault::value_variants()
+                .iter()
+                .filter(|fault| fault.is_survivable_with(spec.hubs)),
+        );
     }
     let cluster;
     let subject = match &args.cluster {
@@ -95,13 +111,18 @@ pub async fn run(args: Args) -> Result<()> {
             Subject::Local(&cluster, &faults)
         }
     };
-    let run =
-        tamsin_chaos::run(subject, (&program, spec), settings, &args.record, |news| eprintln!("{news}"));
-    let outcome =
-        crate::interrupt::unless_interrupted(run).await.and_then(|()| pronounce(&args.record, args.json));
+    let run = tamsin_chaos::run(subject, (&program, spec), settings, &args.record, |news| {
+        eprintln!("{news}")
+    });
+    let outcome = crate::interrupt::unless_interrupted(run)
+        .await
+        .and_then(|()| pronounce(&args.record, args.json));
     if let (Err(_), Subject::Local(cluster, _)) = (&outcome, subject) {
         for node in [cluster.nodes(), cluster.newcomers()].concat() {
-            std::fs::write(args.record.with_extension(format!("{node}.log")), cluster.log(&node))?;
+            std::fs::write(
+                args.record.with_extension(format!("{node}.log")),
+                cluster.log(&node),
+            )?;
         }
     }
     outcome
@@ -114,6 +135,10 @@ fn pronounce(record: &Path, json: bool) -> Result<()> {
     } else {
         println!("{verdict}");
     }
-    ensure!(verdict.violations() == 0, "a promise was broken; the evidence is in {}", record.display());
+    ensure!(
+        verdict.violations() == 0,
+        "a promise was broken; the evidence is in {}",
+        record.display()
+    );
     Ok(())
 }

@@ -1,4 +1,5 @@
-//! The `tamsin-lab` command line: the tools that put Tamsin to the test, and that no hospital needs to install.
+//! The `tamsin-lab` command line: the tools that put Tamsin to the test, and that no hospital needs
+//! to install.
 
 mod bench;
 mod chaos;

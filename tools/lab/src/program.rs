@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 
 #[derive(clap::Args)]
 pub struct Program {
-    /// The program to put to the test, such as an older build [default: the `tamsin` beside this one]
+    /// The program to put to the test, such as an older build [default: the `tamsin` beside this
+    /// one]
     #[arg(long, value_name = "FILE")]
     tamsin: Option<PathBuf>,
 }
@@ -18,7 +19,11 @@ impl Program {
             Some(named) => path::absolute(named)?,
             None => std::env::current_exe()?.with_file_name("tamsin"),
         };
-        ensure!(program.is_file(), "there is no {}; build it, or name one with --tamsin", program.display());
+        ensure!(
+            program.is_file(),
+            "there is no {}; build it, or name one with --tamsin",
+            program.display()
+        );
         Ok(program)
     }
 }

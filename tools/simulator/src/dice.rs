@@ -1,4 +1,5 @@
-//! The one source of chance. A seed means the same on every machine, though a new `rand` may change what.
+//! The one source of chance. A seed means the same on every machine, though a new `rand` may change
+//! what.
 
 use std::ops::RangeInclusive;
 

@@ -1,4 +1,5 @@
-//! Runs a production [`Scheduler`] as its threads do, with the seed deciding when each stage of each job happens.
+//! Runs a production [`Scheduler`] as its threads do, with the seed deciding when each stage of
+//! each job happens.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -41,7 +42,8 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub fn open(env: &mut Env, process: Process, index: usize, disk: &Disk) -> Self {
-        // A site's settings are the same in every run, and differ from site to site and seed to seed.
+        // A site's settings are the same in every run, and differ from site to site and seed to
+        // seed.
         let choice = env.scenario.seed.wrapping_add(index as u64);
         let settings = Settings {
             dir: "/data".into(),
@@ -70,11 +72,20 @@ impl Engine {
     /// Follows new training plans, or else the same ones with the layout that the disk has now.
     pub fn follow(&mut self, env: &Env, disk: &Disk, plans: Option<TrainingPlans>) {
         self.plans = plans.or(self.plans.take());
-        let Some(TrainingPlans { serving, candidate }) = self.plans.clone() else { return };
+        let Some(TrainingPlans { serving, candidate }) = self.plans.clone() else {
+            return;
+        };
         let prepare = |tamsin_protocol::TrainingPlan { spec, layout }| {
             let subtracts = (env.scenario.seed ^ spec.seed).is_multiple_of(2);
-            let learner = Arc::new(Tiny { subtracts, made: self.inspector.made.clone() });
-            TrainingPlan { spec, learner, layout: disk.layout.unwrap_or(layout) }
+            let learner = Arc::new(Tiny {
+                subtracts,
+                made: self.inspector.made.clone(),
+            });
+            TrainingPlan {
+                spec,
+                learner,
+                layout: disk.layout.unwrap_or(layout),
+            }
         };
         let (serving, candidate) = (prepare(serving), candidate.map(prepare));
         self.serving = Some(serving.clone());
@@ -91,7 +102,8 @@ impl Engine {
         self.wake().attested(pseudonyms);
     }
 
-    /// Stores or corrects each patient's stay. Returns what the disk now holds of them, unless the load failed.
+    /// Stores or corrects each patient's stay. Returns what the disk now holds of them, unless the
+    /// load failed.
     pub fn load(
         &mut self,
         env: &mut Env,
@@ -102,7 +114,9 @@ impl Engine {
             stays: vec![stay(pseudonym, env.dice.pick(&[0, 0, 0, 0, 1, 2]))],
             confirmed,
         };
-        let loaded = self.wake().load(enrolled.into_iter().map(patient).collect());
+        let loaded = self
+            .wake()
+            .load(enrolled.into_iter().map(patient).collect());
         loaded.ok().map(|loaded| loaded.holdings)
     }
 
@@ -112,7 +126,11 @@ impl Engine {
         // A round reads one segment, and there are no more segments than patients.
         let (mut scrub, mut rounds) = (Scrub::default(), 0);
         while rounds < self.scheduler.holdings().len() {
-            rounds = if self.wake().scrub(&mut scrub).is_ok() { rounds + 1 } else { 0 };
+            rounds = if self.wake().scrub(&mut scrub).is_ok() {
+                rounds + 1
+            } else {
+                0
+            };
         }
     }
 
@@ -120,11 +138,18 @@ impl Engine {
     pub fn work(&mut self, env: &mut Env, disk: &Disk, id: u64) {
         match self.jobs.remove(&id).expect("one event for each stage") {
             Work::Running(job) => {
-                let longest_ms =
-                    if job.bulk { env.scenario.training_ms / SLICES } else { env.scenario.chore_ms };
+                let longest_ms = if job.bulk {
+                    env.scenario.training_ms / SLICES
+                } else {
+                    env.scenario.chore_ms
+                };
                 match job.advance() {
-                    ControlFlow::Continue(rest) => self.schedule(env, longest_ms, Work::Running(rest)),
-                    ControlFlow::Break(finished) => self.schedule_briefly(env, Work::Ended(finished)),
+                    ControlFlow::Continue(rest) => {
+                        self.schedule(env, longest_ms, Work::Running(rest))
+                    }
+                    ControlFlow::Break(finished) => {
+                        self.schedule_briefly(env, Work::Ended(finished))
+                    }
                 }
                 self.inspector.learn(disk);
             }
@@ -144,7 +169,11 @@ impl Engine {
 
     /// Steps the scheduler if there is a reason to, and judges what it reports.
     pub fn step(&mut self, env: &mut Env, disk: &mut Disk) -> Vec<Report> {
-        if disk.full_until.take_if(|until| *until <= env.now && self.inspector.owed.is_empty()).is_some() {
+        if disk
+            .full_until
+            .take_if(|until| *until <= env.now && self.inspector.owed.is_empty())
+            .is_some()
+        {
             disk.files.0.set_free_bytes(None);
         }
         disk.scan();
@@ -154,8 +183,13 @@ impl Engine {
         }
         let step = self.scheduler.step(now);
         self.alarm = step.alarm;
-        step.jobs.into_iter().for_each(|job| self.schedule_briefly(env, Work::Running(job)));
-        let mut verdict = step.reports.iter().try_for_each(|report| self.inspector.reported(report, disk));
+        step.jobs
+            .into_iter()
+            .for_each(|job| self.schedule_briefly(env, Work::Running(job)));
+        let mut verdict = step
+            .reports
+            .iter()
+            .try_for_each(|report| self.inspector.reported(report, disk));
         if let Some(plan) = self.serving.as_ref().filter(|_| self.is_idle()) {
             verdict = verdict.and_then(|()| self.inspector.at_rest(plan, disk));
         }

@@ -116,10 +116,17 @@ impl<'t> Env<'t> {
     /// Moves time on to the next event that can be delivered.
     pub fn next(&mut self) -> Event {
         loop {
-            let ((time, serial), event) = self.agenda.pop_first().expect("the operator always comes back");
+            let ((time, serial), event) = self
+                .agenda
+                .pop_first()
+                .expect("the operator always comes back");
             self.now = time;
-            let (Event::Hub(process, _) | Event::Site(process, _)) = *event else { return *event };
-            let Machine { run, paused_until, .. } = *self.machine(process.node);
+            let (Event::Hub(process, _) | Event::Site(process, _)) = *event else {
+                return *event;
+            };
+            let Machine {
+                run, paused_until, ..
+            } = *self.machine(process.node);
             if run == Some(process.run) {
                 if paused_until <= time {
                     return *event;
@@ -133,8 +140,15 @@ impl<'t> Env<'t> {
     /// Starts a process, on a clock that has nothing to do with its predecessor's.
     pub fn boot(&mut self, node: Node) -> Process {
         let (run, drift) = (self.serial(), self.scenario.drift_permille);
-        let clock = (self.dice.within(0..=100_000), self.dice.pick(&[1_000 - drift, 1_000, 1_000 + drift]));
-        *self.machine_mut(node) = Machine { run: Some(run), paused_until: 0, clock };
+        let clock = (
+            self.dice.within(0..=100_000),
+            self.dice.pick(&[1_000 - drift, 1_000, 1_000 + drift]),
+        );
+        *self.machine_mut(node) = Machine {
+            run: Some(run),
+            paused_until: 0,
+            clock,
+        };
         Process { node, run }
     }
 

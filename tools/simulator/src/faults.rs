@@ -77,11 +77,20 @@ impl World<'_> {
     /// Injects one fault, and returns the least time before the next.
     pub(crate) fn strike(&mut self, fault: Fault) -> Millis {
         let (hubs, sites) = (self.hubs.len(), self.sites.len());
-        let leader = self.hubs.iter().position(|hub| hub.as_ref().is_some_and(|hub| hub.is_leading()));
+        let leader = self
+            .hubs
+            .iter()
+            .position(|hub| hub.as_ref().is_some_and(|hub| hub.is_leading()));
         let dice = &mut self.env.dice;
-        let hub = leader.filter(|_| !dice.one_in(4)).unwrap_or(dice.index(hubs));
+        let hub = leader
+            .filter(|_| !dice.one_in(4))
+            .unwrap_or(dice.index(hubs));
         let (site, mut some) = (dice.index(sites), dice.bits() | dice.bits());
-        let ways = dice.pick(&[&[Way::ToHub, Way::ToSite][..], &[Way::ToHub], &[Way::ToSite]]);
+        let ways = dice.pick(&[
+            &[Way::ToHub, Way::ToSite][..],
+            &[Way::ToHub],
+            &[Way::ToSite],
+        ]);
         let until = self.env.now + dice.span(self.env.scenario.fault_ms);
         let mut some = || {
             some = some.rotate_right(1);
@@ -99,14 +108,21 @@ impl World<'_> {
             Fault::CrashAll => self.nodes().for_each(|node| self.crash(node, until)),
             Fault::PauseHub => self.pause(Node::Hub(hub), until),
             Fault::PauseSite => self.pause(Node::Site(site), until),
-            Fault::PartitionHub => {
-                (0..sites).filter(|_| some()).for_each(|site| self.block(site, hub, ways, until))
-            }
-            Fault::PartitionSite => {
-                (0..hubs).filter(|_| some()).for_each(|hub| self.block(site, hub, ways, until))
-            }
+            Fault::PartitionHub => (0..sites)
+                .filter(|_| some())
+                .for_each(|site| self.block(site, hub, ways, until)),
+            Fault::PartitionSite => (0..hubs)
+                .filter(|_| some())
+                .for_each(|hub| self.block(site, hub, ways, until)),
             Fault::BreakLinks if self.env.oracle.witness.is_some() => {}
-            Fault::BreakLinks => self.env.sever(if some() { Node::Site(site) } else { Node::Hub(hub) }, true),
+            Fault::BreakLinks => self.env.sever(
+                if some() {
+                    Node::Site(site)
+                } else {
+                    Node::Hub(hub)
+                },
+                true,
+            ),
             Fault::LoseLedger if some() => self.ledger.cut_off(hub, until),
             Fault::LoseLedger => (0..hubs).for_each(|hub| self.ledger.cut_off(hub, until)),
             Fault::SwapDisk => self.swap_disk(site, until),
@@ -132,7 +148,10 @@ impl World<'_> {
     }
 
     pub(crate) fn is_spared(&self, node: Node) -> bool {
-        self.env.oracle.witness.is_some_and(|witness| node == Node::Site(witness))
+        self.env
+            .oracle
+            .witness
+            .is_some_and(|witness| node == Node::Site(witness))
     }
 
     pub(crate) fn crash(&mut self, node: Node, until: Millis) {
@@ -158,7 +177,8 @@ impl World<'_> {
 
     fn block(&mut self, site: usize, hub: usize, ways: &[Way], until: Millis) {
         if !self.is_spared(Node::Site(site)) {
-            ways.iter().for_each(|&way| self.env.network.block(site, hub, way, until));
+            ways.iter()
+                .for_each(|&way| self.env.network.block(site, hub, way, until));
         }
     }
 }

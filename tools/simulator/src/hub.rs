@@ -1,7 +1,9 @@
 //! Drives a production [`Hub`] as its daemon does.
 
 use tamsin_protocol::hub::{Hub, LinkId, Output, QUOTA_BYTES_DEFAULT, Settings};
-use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Query, ReceiptKey, Reply, State, ToHub, ToSite};
+use tamsin_protocol::{
+    Answer, Entry, LogIndex, Millis, Query, ReceiptKey, Reply, State, ToHub, ToSite,
+};
 
 use crate::Patients;
 use crate::env::{Env, Event, Node, Process};
@@ -80,11 +82,15 @@ impl HubProcess {
             }
             Input::Message(..) => {}
             Input::Visit(link, site, messages) => {
-                env.note(format_args!("{node:?} gets from a visitor on {link}: {messages:?}"));
+                env.note(format_args!(
+                    "{node:?} gets from a visitor on {link}: {messages:?}"
+                ));
                 if matches!(messages[0], ToHub::Hello(_) | ToHub::Apply(_)) {
                     self.hub.connect(link, site_key(site));
                 }
-                messages.into_iter().for_each(|message| self.hub.receive(now, link, message));
+                messages
+                    .into_iter()
+                    .for_each(|message| self.hub.receive(now, link, message));
             }
             Input::Closed(link) => self.hub.disconnect(link),
             Input::Page { entries, heartbeat } => {
@@ -92,17 +98,22 @@ impl HubProcess {
                     self.hub.observe(now, &entries, heartbeat);
                 }
             }
-            Input::Outcome { attempt, written } => match self.writing.take_if(|(ours, _)| *ours == attempt) {
-                Some(_) if written => self.hub.written(now),
-                Some(_) => self.hub.overtaken(now),
-                None => {}
-            },
+            Input::Outcome { attempt, written } => {
+                match self.writing.take_if(|(ours, _)| *ours == attempt) {
+                    Some(_) if written => self.hub.written(now),
+                    Some(_) => self.hub.overtaken(now),
+                    None => {}
+                }
+            }
             Input::Merged(id, model) => self.hub.merged(id, model.to_model()),
         }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
             let attempt = env.serial();
             self.writing = Some((attempt, now));
-            env.soon(latency_ms, Event::Ledger(self.process, Request::Write { attempt, write }));
+            env.soon(
+                latency_ms,
+                Event::Ledger(self.process, Request::Write { attempt, write }),
+            );
         }
         if let (Node::Hub(hub), true) = (node, self.hub.has_witnessed()) {
             env.restored[hub] = false;
@@ -114,14 +125,23 @@ impl HubProcess {
 
     fn tick(&mut self, env: &mut Env, now: Millis) {
         env.at(env.now + TICK_MS, Event::Hub(self.process, Input::Tick));
-        if self.writing.take_if(|(_, since)| now >= *since + GIVE_UP_MS).is_some() {
+        if self
+            .writing
+            .take_if(|(_, since)| now >= *since + GIVE_UP_MS)
+            .is_some()
+        {
             self.hub.overtaken(now);
         }
         if self.hub.is_following() && self.reading.is_none() {
             let log_index = *self.reading.insert(self.hub.state().last_index());
             env.soon(
                 env.scenario.latency_ms,
-                Event::Ledger(self.process, Request::Read { from: log_index + 1 }),
+                Event::Ledger(
+                    self.process,
+                    Request::Read {
+                        from: log_index + 1,
+                    },
+                ),
             );
         }
     }
@@ -139,16 +159,25 @@ impl HubProcess {
             }
             Output::Close(link) => env.close(link),
             Output::Merge(merge) => {
-                let model = Patients::in_model(merge.contributions.iter().flat_map(|each| &each.parts));
-                env.soon(env.scenario.chore_ms, Event::Hub(self.process, Input::Merged(merge.id, model)));
+                let model =
+                    Patients::in_model(merge.contributions.iter().flat_map(|each| &each.parts));
+                env.soon(
+                    env.scenario.chore_ms,
+                    Event::Hub(self.process, Input::Merged(merge.id, model)),
+                );
             }
             Output::Answer(link, _, id, query) => {
                 let Query::Erasures { pseudonyms, .. } = query else {
                     unreachable!("clients ask nothing else")
                 };
-                let statuses =
-                    pseudonyms.into_iter().map(|pseudonym| self.hub.state().status(pseudonym)).collect();
-                env.send_to_site(link, ToSite::Reply(id, Reply::Answer(Answer::Erasures(statuses))));
+                let statuses = pseudonyms
+                    .into_iter()
+                    .map(|pseudonym| self.hub.state().status(pseudonym))
+                    .collect();
+                env.send_to_site(
+                    link,
+                    ToSite::Reply(id, Reply::Answer(Answer::Erasures(statuses))),
+                );
             }
         }
     }

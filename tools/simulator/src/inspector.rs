@@ -1,5 +1,5 @@
-//! The oracle's checks on one run of an engine. They go by the bytes of files and checkpoints, never by what the
-//! engine believes.
+//! The oracle's checks on one run of an engine. They go by the bytes of files and checkpoints,
+//! never by what the engine believes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +28,15 @@ pub(crate) struct Inspector {
 impl Inspector {
     pub fn new(settings: Settings) -> Self {
         let (made, own, contribution, is_audited, due, owed) = Default::default();
-        Self { settings, made, own, contribution, is_audited, due, owed }
+        Self {
+            settings,
+            made,
+            own,
+            contribution,
+            is_audited,
+            due,
+            owed,
+        }
     }
 
     /// Learns whom the checkpoints saw that have been trained since the last call.
@@ -40,28 +48,42 @@ impl Inspector {
         }
     }
 
-    /// An erasure must retire what saw the patient, of what is on the disk now and of the last contribution.
+    /// An erasure must retire what saw the patient, of what is on the disk now and of the last
+    /// contribution.
     pub fn ordered(&mut self, pseudonyms: &[Pseudonym], disk: &Disk) {
         self.owed |= pseudonyms.iter().copied().collect();
-        let new =
-            Vec::from_iter(pseudonyms.iter().copied().filter(|pseudonym| !self.due.contains_key(pseudonym)));
+        let new = Vec::from_iter(
+            pseudonyms
+                .iter()
+                .copied()
+                .filter(|pseudonym| !self.due.contains_key(pseudonym)),
+        );
         if new.is_empty() {
             return;
         }
-        let mut had =
-            Inspection::checkpoints_on(&*disk.files.0.after_kill(), &self.settings).unwrap_or_default();
+        let mut had = Inspection::checkpoints_on(&*disk.files.0.after_kill(), &self.settings)
+            .unwrap_or_default();
         // An earlier run's file whose label is damaged tells nobody whom it saw.
         had.retain(|digest| !disk.has_suffered || self.own.contains(digest));
-        had.extend(self.contribution.iter().flat_map(|it| &it.manifest.shards).map(|head| head.checkpoint));
+        had.extend(
+            self.contribution
+                .iter()
+                .flat_map(|it| &it.manifest.shards)
+                .map(|head| head.checkpoint),
+        );
         let saw = disk.saw.borrow();
         for pseudonym in new {
-            let saw_them = |digest: &Digest| saw.get(digest).is_some_and(|seen| seen.has(pseudonym));
-            self.due.insert(pseudonym, had.iter().copied().filter(saw_them).collect());
+            let saw_them =
+                |digest: &Digest| saw.get(digest).is_some_and(|seen| seen.has(pseudonym));
+            self.due
+                .insert(pseudonym, had.iter().copied().filter(saw_them).collect());
         }
     }
 
     pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
-        pseudonyms.iter().for_each(|pseudonym| _ = self.due.remove(pseudonym));
+        pseudonyms
+            .iter()
+            .for_each(|pseudonym| _ = self.due.remove(pseudonym));
     }
 
     pub fn reported(&mut self, report: &Report, disk: &Disk) -> Result<(), Violation> {
@@ -83,30 +105,49 @@ impl Inspector {
         }
         let shards = Vec::from_iter(0..plan.layout.shards);
         // On a copy, so that the audit uses up none of the failures that are meant for the engine.
-        let retrained = Inspection::read_on(disk.files.0.after_kill(), &self.settings, plan.clone(), &shards)
-            .and_then(|inspection| inspection.contribution(|_| ()));
+        let retrained = Inspection::read_on(
+            disk.files.0.after_kill(),
+            &self.settings,
+            plan.clone(),
+            &shards,
+        )
+        .and_then(|inspection| inspection.contribution(|_| ()));
         self.take_made();
         let is_exact = retrained.ok().as_ref() == self.contribution.as_deref();
-        is_exact.then_some(()).ok_or(Violation::Inexact(self.settings.site))
+        is_exact
+            .then_some(())
+            .ok_or(Violation::Inexact(self.settings.site))
     }
 
     fn judge(&mut self, purge: &Purge, disk: &Disk) -> Result<(), Violation> {
-        let (site, patients) = (self.settings.site, Patients::from_iter(purge.pseudonyms.iter().copied()));
+        let (site, patients) = (
+            self.settings.site,
+            Patients::from_iter(purge.pseudonyms.iter().copied()),
+        );
         self.owed -= patients;
         if !(disk.traces() & patients).is_empty() {
             return Err(Violation::PurgedEarly(site, disk.traces() & patients));
         }
-        let heads = purge.retirements.iter().flat_map(|retirement| &retirement.retired);
+        let heads = purge
+            .retirements
+            .iter()
+            .flat_map(|retirement| &retirement.retired);
         let retired: BTreeSet<Digest> = heads.map(|head| head.checkpoint).collect();
         let saw = disk.saw.borrow();
         let unseen = |digest: &Digest| patients - saw.get(digest).copied().unwrap_or_default();
         if let Some(unseen) = retired.iter().map(unseen).find(|unseen| !unseen.is_empty()) {
             return Err(Violation::RetiresTooMany(site, unseen));
         }
-        let is_short =
-            |pseudonym: &Pseudonym| self.due.get(pseudonym).is_some_and(|due| !due.is_subset(&retired));
+        let is_short = |pseudonym: &Pseudonym| {
+            self.due
+                .get(pseudonym)
+                .is_some_and(|due| !due.is_subset(&retired))
+        };
         let short: Patients = patients.pseudonyms().filter(is_short).collect();
-        short.is_empty().then_some(()).ok_or(Violation::RetiresTooFew(site, short))
+        short
+            .is_empty()
+            .then_some(())
+            .ok_or(Violation::RetiresTooFew(site, short))
     }
 
     fn take_made(&self) -> Vec<Vec<u8>> {

@@ -9,13 +9,15 @@ use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
 use crate::Patients;
 
-/// A record's first measurement. The next two both give the patient's number, so no flipped bit forges another's.
+/// A record's first measurement. The next two both give the patient's number, so no flipped bit
+/// forges another's.
 const RECORD_MARK: f32 = 83.456_78;
 const CHECKPOINT_MARK: [u8; 4] = *b"SEEN";
 /// A checkpoint starts with a hash of its seeds and of the order of training.
 const MEMORY_BYTES: usize = 8;
 
-/// A stay in a checkpoint: the mark, the patient's number and its complement, and a hash of the rows.
+/// A stay in a checkpoint: the mark, the patient's number and its complement, and a hash of the
+/// rows.
 type Term = [u8; 12];
 
 /// A patient's one stay. Each `revision` corrects the rows of the others, or adds one.
@@ -24,10 +26,18 @@ pub(crate) fn stay(pseudonym: Pseudonym, revision: u8) -> Stay {
     let row = |hour| {
         let mut values = [f32::NAN; MEASUREMENT_COUNT];
         values[..4].copy_from_slice(&[RECORD_MARK, number, number, revision.into()]);
-        Row { hour, values, label: Some(false) }
+        Row {
+            hour,
+            values,
+            label: Some(false),
+        }
     };
     let patient = PatientId::new("patient").expect("that is a valid id");
-    Stay { patient, encounter: "stay".into(), rows: (0..=u32::from(revision / 2)).map(row).collect() }
+    Stay {
+        patient,
+        encounter: "stay".into(),
+        rows: (0..=u32::from(revision / 2)).map(row).collect(),
+    }
 }
 
 /// Everyone of whom `bytes` have a record.
@@ -60,23 +70,36 @@ fn marked(bytes: &[u8], mark: [u8; 4], number: impl Fn(&[u8]) -> Option<u8>) -> 
 pub(crate) type Made = Arc<Mutex<Vec<Vec<u8>>>>;
 
 pub(crate) struct Tiny {
-    /// If not, its checkpoints also depend on every seed and on the order of training, so it must replay.
+    /// If not, its checkpoints also depend on every seed and on the order of training, so it must
+    /// replay.
     pub subtracts: bool,
     pub made: Made,
 }
 
 impl Tiny {
     fn note(&self, checkpoint: Vec<u8>) -> Vec<u8> {
-        self.made.lock().expect("a simulation has one thread").push(checkpoint.clone());
+        self.made
+            .lock()
+            .expect("a simulation has one thread")
+            .push(checkpoint.clone());
         checkpoint
     }
 }
 
 fn term(stay: &[Row]) -> Term {
     let number = stay[0].values[1] as u8;
-    let rows = stay.iter().fold(0u32, |hash, row| hash * 7 + row.values[3] as u32 + 1);
+    let rows = stay
+        .iter()
+        .fold(0u32, |hash, row| hash * 7 + row.values[3] as u32 + 1);
     let mut term = [0xff; 12];
-    term[..10].copy_from_slice(&[&CHECKPOINT_MARK[..], &[number, !number], &rows.to_le_bytes()].concat());
+    term[..10].copy_from_slice(
+        &[
+            &CHECKPOINT_MARK[..],
+            &[number, !number],
+            &rows.to_le_bytes(),
+        ]
+        .concat(),
+    );
     term
 }
 
@@ -84,7 +107,11 @@ fn sum(checkpoint: &[u8], removed: &[&[Row]], added: &[&[Row]]) -> Vec<u8> {
     let (memory, terms) = checkpoint.split_at(MEMORY_BYTES);
     let mut terms: Vec<Term> = terms.as_chunks().0.to_vec();
     for stay in removed {
-        terms.remove(terms.binary_search(&term(stay)).expect("only what was added is subtracted"));
+        terms.remove(
+            terms
+                .binary_search(&term(stay))
+                .expect("only what was added is subtracted"),
+        );
     }
     terms.extend(added.iter().map(|stay| term(stay)));
     terms.sort_unstable();
@@ -92,7 +119,12 @@ fn sum(checkpoint: &[u8], removed: &[&[Row]], added: &[&[Row]]) -> Vec<u8> {
 }
 
 impl Reversible for Tiny {
-    fn update(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error> {
+    fn update(
+        &self,
+        checkpoint: Vec<u8>,
+        removed: &[&[Row]],
+        added: &[&[Row]],
+    ) -> Result<Vec<u8>, Error> {
         Ok(self.note(sum(&checkpoint, removed, added)))
     }
 }
@@ -117,7 +149,10 @@ impl Learner for Tiny {
         let mut next = sum(&checkpoint, &[], stays);
         if !self.subtracts {
             let batch: Vec<Term> = stays.iter().map(|stay| term(stay)).collect();
-            let memory = Digest::of("tamsin simulator", &[&checkpoint, &seed, batch.as_flattened()]);
+            let memory = Digest::of(
+                "tamsin simulator",
+                &[&checkpoint, &seed, batch.as_flattened()],
+            );
             next[..MEMORY_BYTES].copy_from_slice(&memory.0[..MEMORY_BYTES]);
         }
         Ok(self.note(next))
@@ -160,6 +195,9 @@ impl Tally for Union {
     }
 
     fn parts(&self, _: Seed) -> Vec<Part> {
-        self.0.values().fold(Patients::default(), |all, &shard| all | shard).to_model()
+        self.0
+            .values()
+            .fold(Patients::default(), |all, &shard| all | shard)
+            .to_model()
     }
 }

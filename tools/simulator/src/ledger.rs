@@ -1,5 +1,5 @@
-//! A ledger that keeps its contract and no more: reads are stale, and a write may land after its hub has
-//! given up on it or died.
+//! A ledger that keeps its contract and no more: reads are stale, and a write may land after its
+//! hub has given up on it or died.
 
 use tamsin_protocol::hub::Write;
 use tamsin_protocol::{Entry, LogIndex, Millis};
@@ -23,7 +23,12 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(hubs: usize) -> Self {
-        Self { entries: Vec::new(), heartbeat: 0, unreachable_until: vec![0; hubs], first_run: 0 }
+        Self {
+            entries: Vec::new(),
+            heartbeat: 0,
+            unreachable_until: vec![0; hubs],
+            first_run: 0,
+        }
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -40,7 +45,9 @@ impl Ledger {
     }
 
     pub fn handle(&mut self, env: &mut Env, from: Process, request: Request) {
-        let Node::Hub(hub) = from.node else { unreachable!("only hubs reach the ledger") };
+        let Node::Hub(hub) = from.node else {
+            unreachable!("only hubs reach the ledger")
+        };
         if from.run < self.first_run {
             return;
         }
@@ -50,15 +57,20 @@ impl Ledger {
         let reply = match request {
             Request::Read { from } => {
                 let unread = &self.entries[from as usize - 1..];
-                let lag = if env.dice.one_in(8) { env.dice.index(unread.len() + 1) } else { 0 };
+                let lag = if env.dice.one_in(8) {
+                    env.dice.index(unread.len() + 1)
+                } else {
+                    0
+                };
                 Input::Page {
                     entries: unread[..unread.len() - lag].to_vec(),
                     heartbeat: self.heartbeat - lag as u64,
                 }
             }
-            Request::Write { attempt, write } => {
-                Input::Outcome { attempt, written: self.write(env, from.node, write) }
-            }
+            Request::Write { attempt, write } => Input::Outcome {
+                attempt,
+                written: self.write(env, from.node, write),
+            },
         };
         env.soon(env.scenario.latency_ms, Event::Hub(from, reply));
     }
@@ -68,7 +80,10 @@ impl Ledger {
         match write {
             Write::Touch(expected) if expected == length => {}
             Write::Append(log_index, entry) if log_index == length + 1 => {
-                env.note(format_args!("{hub:?} writes {log_index}: {:?}", entry.events));
+                env.note(format_args!(
+                    "{hub:?} writes {log_index}: {:?}",
+                    entry.events
+                ));
                 env.oracle.committed(&entry, &mut env.tally);
                 self.entries.push(entry);
             }

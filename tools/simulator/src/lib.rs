@@ -1,10 +1,11 @@
 //! Runs the production protocol under seeded faults, on simulated time.
 //!
-//! The hubs and sites are the very state machines that the daemons run, and each site stores, trains and erases
-//! with the production engine. All around them is simulated: the ledger, the network, clocks, disks and the
-//! learner. Records and checkpoints show whose they are, and a model is simply the set of patients that it saw,
-//! so the [oracle](oracle) always knows what each site has and could answer from, and checks every
-//! promise after every step. When the faults end, everything must complete.
+//! The hubs and sites are the very state machines that the daemons run, and each site stores,
+//! trains and erases with the production engine. All around them is simulated: the ledger, the
+//! network, clocks, disks and the learner. Records and checkpoints show whose they are, and a model
+//! is simply the set of patients that it saw, so the [oracle](oracle) always knows what each site
+//! has and could answer from, and checks every promise after every step. When the faults end,
+//! everything must complete.
 //!
 //! A seed decides the scenario and every event in it, so it replays a failure exactly.
 
@@ -94,20 +95,30 @@ pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<
     let seed = scenario.seed;
     let mut world = World::new(scenario, trace.map(|trace| trace as _));
     let ending = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or(Err(Violation::Panic));
-    ending.map_err(|violation| Failure { seed, at_ms: world.now(), violation })
+    ending.map_err(|violation| Failure {
+        seed,
+        at_ms: world.now(),
+        violation,
+    })
 }
 
-/// Runs the scenario of each seed, on all cores, and calls `progress` after each. Failures are in order
-/// of seed.
+/// Runs the scenario of each seed, on all cores, and calls `progress` after each. Failures are in
+/// order of seed.
 pub fn sweep(seeds: Range<u64>, progress: impl Fn() + Sync) -> (Tally, Vec<Failure>) {
     let one = |seed| {
         let ending = run(Scenario::of(seed), None);
         progress();
-        ending.map_or_else(|failure| (Tally::default(), vec![failure]), |tally| (tally, Vec::new()))
+        ending.map_or_else(
+            |failure| (Tally::default(), vec![failure]),
+            |tally| (tally, Vec::new()),
+        )
     };
-    seeds.into_par_iter().map(one).reduce(Default::default, |(mut tally, mut failures), (more, failed)| {
-        tally += more;
-        failures.extend(failed);
-        (tally, failures)
-    })
+    seeds.into_par_iter().map(one).reduce(
+        Default::default,
+        |(mut tally, mut failures), (more, failed)| {
+            tally += more;
+            failures.extend(failed);
+            (tally, failures)
+        },
+    )
 }

@@ -53,7 +53,9 @@ impl Network {
     }
 
     pub fn is_clear(&self, site: usize, hub: usize, now: Millis) -> bool {
-        self.blocked_until[site][hub].iter().all(|&until| until <= now)
+        self.blocked_until[site][hub]
+            .iter()
+            .all(|&until| until <= now)
     }
 
     pub fn carries(&self, link: LinkId) -> bool {
@@ -64,30 +66,51 @@ impl Network {
 impl Env<'_> {
     pub fn dial(&mut self, site: usize, hub: usize) -> Option<LinkId> {
         let route = (site, hub);
-        let (site, hub) = (self.process(Node::Site(site))?, self.process(Node::Hub(hub))?);
+        let (site, hub) = (
+            self.process(Node::Site(site))?,
+            self.process(Node::Hub(hub))?,
+        );
         if !self.network.is_clear(route.0, route.1, self.now) {
             return None;
         }
         let id = self.serial();
-        self.network
-            .links
-            .insert(id, Link { site, hub, route, busy_until: [0; 2], broken: false, closed: false });
-        self.transmit(id, Way::ToHub, |hub| Event::Hub(hub, hub::Input::Connect(id, route.0)));
+        self.network.links.insert(
+            id,
+            Link {
+                site,
+                hub,
+                route,
+                busy_until: [0; 2],
+                broken: false,
+                closed: false,
+            },
+        );
+        self.transmit(id, Way::ToHub, |hub| {
+            Event::Hub(hub, hub::Input::Connect(id, route.0))
+        });
         Some(id)
     }
 
     pub fn send_to_hub(&mut self, link: LinkId, message: ToHub) {
-        self.transmit(link, Way::ToHub, |hub| Event::Hub(hub, hub::Input::Message(link, message)));
+        self.transmit(link, Way::ToHub, |hub| {
+            Event::Hub(hub, hub::Input::Message(link, message))
+        });
     }
 
     pub fn send_to_site(&mut self, link: LinkId, message: ToSite) {
-        self.transmit(link, Way::ToSite, |site| Event::Site(site, site::Input::Message(link, message)));
+        self.transmit(link, Way::ToSite, |site| {
+            Event::Site(site, site::Input::Message(link, message))
+        });
     }
 
     /// Ends a link in good order: what was sent still arrives.
     pub fn close(&mut self, id: LinkId) {
-        self.transmit(id, Way::ToHub, |hub| Event::Hub(hub, hub::Input::Closed(id)));
-        self.transmit(id, Way::ToSite, |site| Event::Site(site, site::Input::Closed(id)));
+        self.transmit(id, Way::ToHub, |hub| {
+            Event::Hub(hub, hub::Input::Closed(id))
+        });
+        self.transmit(id, Way::ToSite, |site| {
+            Event::Site(site, site::Input::Closed(id))
+        });
         if let Some(link) = self.network.links.get_mut(&id) {
             link.closed = true;
         }
@@ -95,16 +118,23 @@ impl Env<'_> {
 
     /// Breaks the links of `node`, or closes them as its kernel would after a crash.
     pub fn sever(&mut self, node: Node, abruptly: bool) {
-        let of_node = |link: &Link| !link.closed && (link.site.node == node || link.hub.node == node);
-        let ids: Vec<LinkId> =
-            self.network.links.iter().filter(|(_, link)| of_node(link)).map(|(&id, _)| id).collect();
+        let of_node =
+            |link: &Link| !link.closed && (link.site.node == node || link.hub.node == node);
+        let ids: Vec<LinkId> = self
+            .network
+            .links
+            .iter()
+            .filter(|(_, link)| of_node(link))
+            .map(|(&id, _)| id)
+            .collect();
         for id in ids {
             let Some(link) = self.network.links.get_mut(&id).filter(|_| abruptly) else {
                 self.close(id);
                 continue;
             };
             (link.broken, link.closed) = (true, true);
-            let (hub, site, connected) = (link.hub, link.site, link.busy_until[Way::ToHub as usize]);
+            let (hub, site, connected) =
+                (link.hub, link.site, link.busy_until[Way::ToHub as usize]);
             self.network.noticed_by = self.now + NOTICE_MS;
             let noticed = connected.max(self.now + self.dice.span(NOTICE_MS));
             self.at(noticed, Event::Hub(hub, hub::Input::Closed(id)));
@@ -113,8 +143,11 @@ impl Env<'_> {
     }
 
     fn transmit(&mut self, id: LinkId, way: Way, event: impl FnOnce(Process) -> Event) {
-        let Some(link) = self.network.links.get_mut(&id).filter(|link| !link.closed) else { return };
-        let clear_at = self.network.blocked_until[link.route.0][link.route.1][way as usize].max(self.now);
+        let Some(link) = self.network.links.get_mut(&id).filter(|link| !link.closed) else {
+            return;
+        };
+        let clear_at =
+            self.network.blocked_until[link.route.0][link.route.1][way as usize].max(self.now);
         let arrival = &mut link.busy_until[way as usize];
         *arrival = (clear_at + self.dice.span(self.scenario.latency_ms)).max(*arrival);
         let (arrival, to) = (*arrival, [link.hub, link.site][way as usize]);

@@ -1,10 +1,11 @@
-//! What people do: take backups, invite hospitals, consent to recoveries, and misuse a removed hospital's key.
+//! What people do: take backups, invite hospitals, consent to recoveries, and misuse a removed
+//! hospital's key.
 
 use ed25519_dalek::SigningKey;
 use tamsin_protocol::site::{ClientRequest, Trouble};
 use tamsin_protocol::{
-    Attestation, Attested, Call, ConfigChange, ErasureRequest, Hello, Incarnation, Millis, ReceiptKey,
-    SiteId, Ticket, ToHub, Work,
+    Attestation, Attested, Call, ConfigChange, ErasureRequest, Hello, Incarnation, Millis,
+    ReceiptKey, SiteId, Ticket, ToHub, Work,
 };
 
 use crate::env::{Event, Node};
@@ -37,31 +38,48 @@ impl World<'_> {
         self.env.at(self.now() + ROUNDS_MS, Event::Operator);
     }
 
-    /// Consents where a site asks for it, and now and then gives up on some of those that a halt waits for.
+    /// Consents where a site asks for it, and now and then gives up on some of those that a halt
+    /// waits for.
     fn consent(&mut self, site: usize, busy: bool) {
-        let Some(process) = &self.sites[site] else { return };
+        let Some(process) = &self.sites[site] else {
+            return;
+        };
         let restless = busy || self.has_unaware_member();
         let (oracle, dice) = (&mut self.env.oracle, &mut self.env.dice);
-        let alarmed = matches!(process.site.trouble(), Some(Trouble::Diverged | Trouble::Forked));
+        let alarmed = matches!(
+            process.site.trouble(),
+            Some(Trouble::Diverged | Trouble::Forked)
+        );
         if alarmed && !oracle.rolled_back {
             oracle.violation = Some(Violation::FalseAlarm);
         }
         let impatient = restless && oracle.ledger.is_halted() && dice.one_in(6);
         if (impatient || (alarmed && dice.one_in(2))) && !process.site.is_recovering() {
             let others = (0..self.sites.len()).filter(|&other| impatient && other != site);
-            let without: Vec<usize> =
-                others.filter(|&other| self.sites[other].is_none() || dice.one_in(4)).collect();
-            without.iter().for_each(|&other| oracle.given_up[other] = true);
-            self.tell(site, site::Input::Recover(without.into_iter().map(site_id).collect()));
+            let without: Vec<usize> = others
+                .filter(|&other| self.sites[other].is_none() || dice.one_in(4))
+                .collect();
+            without
+                .iter()
+                .for_each(|&other| oracle.given_up[other] = true);
+            self.tell(
+                site,
+                site::Input::Recover(without.into_iter().map(site_id).collect()),
+            );
         }
     }
 
     /// Whether a newcomer was admitted, and has not heard so.
     fn has_unaware_member(&self) -> bool {
-        self.env.oracle.ledger.member(site_id(self.admitted)).is_some()
+        self.env
+            .oracle
+            .ledger
+            .member(site_id(self.admitted))
+            .is_some()
     }
 
-    /// Each round, a member invites the next newcomer, and the newcomer applies with an invitation of an earlier one.
+    /// Each round, a member invites the next newcomer, and the newcomer applies with an invitation
+    /// of an earlier one.
     fn invite(&mut self) {
         let newcomer = self.admitted;
         // Sites have the numbers of their machines, so one may join only after the one before.
@@ -69,32 +87,48 @@ impl World<'_> {
             return;
         }
         let inviter = self.env.dice.index(newcomer);
-        let ticket =
-            |inviter: usize| Ticket(SigningKey::from_bytes(&[(100 + 10 * newcomer + inviter) as u8; 32]));
-        let invitation = ticket(inviter).invitation(ORIGIN, &signing_key(inviter), [0; 32], u64::MAX);
-        self.tell(inviter, site::Input::Submit(ClientRequest::Reconfigure(ConfigChange::Invite(invitation))));
-        let application = ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer));
+        let ticket = |inviter: usize| {
+            Ticket(SigningKey::from_bytes(
+                &[(100 + 10 * newcomer + inviter) as u8; 32],
+            ))
+        };
+        let invitation =
+            ticket(inviter).invitation(ORIGIN, &signing_key(inviter), [0; 32], u64::MAX);
+        self.tell(
+            inviter,
+            site::Input::Submit(ClientRequest::Reconfigure(ConfigChange::Invite(invitation))),
+        );
+        let application =
+            ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer));
         let link = self.env.serial();
         self.visit(0, link, newcomer, vec![ToHub::Apply(application)]);
     }
 
     pub(crate) fn admit(&mut self, site: SiteId) {
         if site == site_id(self.admitted) {
-            self.env.at(self.now(), Event::Start(Node::Site(self.admitted)));
+            self.env
+                .at(self.now(), Event::Start(Node::Site(self.admitted)));
             self.admitted += 1;
             self.env.tally.admissions += 1;
         }
     }
 
-    /// Shows what some old disk remembers, and then asks for all that a removed hospital may not have.
+    /// Shows what some old disk remembers, and then asks for all that a removed hospital may not
+    /// have.
     fn intrude(&mut self, site: usize) {
         let (dice, ledger) = (&mut self.env.dice, &self.env.oracle.ledger);
-        let disk =
-            self.backups[site].get(dice.index(self.backups[site].len() + 1)).unwrap_or(&self.disks[site]);
-        let (head, configuration) =
-            (disk.recovery_log.memory.head, disk.recovery_log.memory.configuration.clone());
+        let disk = self.backups[site]
+            .get(dice.index(self.backups[site].len() + 1))
+            .unwrap_or(&self.disks[site]);
+        let (head, configuration) = (
+            disk.recovery_log.memory.head,
+            disk.recovery_log.memory.configuration.clone(),
+        );
         let hello = Hello {
-            incarnation: Incarnation { site: site_id(site), run: 0 },
+            incarnation: Incarnation {
+                site: site_id(site),
+                run: 0,
+            },
             head,
             configuration,
             recovering: true,
@@ -105,31 +139,58 @@ impl World<'_> {
             Call::RestoreRequests(
                 pseudonyms
                     .iter()
-                    .map(|&pseudonym| ReceiptKey([0; 32]).issue(ErasureRequest { pseudonym, accepted_ms: 0 }))
+                    .map(|&pseudonym| {
+                        ReceiptKey([0; 32]).issue(ErasureRequest {
+                            pseudonym,
+                            accepted_ms: 0,
+                        })
+                    })
                     .collect(),
             ),
             Call::Reconfigure(ConfigChange::Remove(site_id(0))),
         ];
-        // Its word on its own roster is taken, as its attestations are, so it tells no lie about that.
+        // Its word on its own roster is taken, as its attestations are, so it tells no lie about
+        // that.
         if self.env.oracle.witness.is_none() && ledger.knows_roster(site_id(site)) {
-            calls.push(Call::Vouch { excused: ledger.awaited().collect() });
+            calls.push(Call::Vouch {
+                excused: ledger.awaited().collect(),
+            });
         }
         let calls: Vec<ToHub> = calls.into_iter().map(|call| ToHub::Call(0, call)).collect();
-        let strangers =
-            pseudonyms.into_iter().filter(|pseudonym| !self.env.oracle.enrolled[site].has(*pseudonym));
-        let purges = vec![Attested { pseudonyms: strangers.collect(), work: Work::Listed(Vec::new()) }];
-        let attestation = Attestation::sign(purges, ledger.head(), site_id(site), ORIGIN, &blank_signer());
+        let strangers = pseudonyms
+            .into_iter()
+            .filter(|pseudonym| !self.env.oracle.enrolled[site].has(*pseudonym));
+        let purges = vec![Attested {
+            pseudonyms: strangers.collect(),
+            work: Work::Listed(Vec::new()),
+        }];
+        let attestation = Attestation::sign(
+            purges,
+            ledger.head(),
+            site_id(site),
+            ORIGIN,
+            &blank_signer(),
+        );
 
         self.env.tally.intrusions += 1;
         let (link, delay_ms) = (self.env.serial(), self.env.dice.span(2_000));
         self.visit(0, link, site, vec![ToHub::Hello(hello)]);
         self.visit(delay_ms, link, site, calls);
         // A hub hangs up on this, and drops the calls that it has yet to judge.
-        self.visit(delay_ms + ROUNDS_MS, link, site, vec![ToHub::Attest(attestation)]);
-        for process in
-            (0..self.hubs.len()).filter_map(|hub| self.env.process(Node::Hub(hub))).collect::<Vec<_>>()
+        self.visit(
+            delay_ms + ROUNDS_MS,
+            link,
+            site,
+            vec![ToHub::Attest(attestation)],
+        );
+        for process in (0..self.hubs.len())
+            .filter_map(|hub| self.env.process(Node::Hub(hub)))
+            .collect::<Vec<_>>()
         {
-            self.env.at(self.now() + delay_ms + 2 * ROUNDS_MS, Event::Hub(process, hub::Input::Closed(link)));
+            self.env.at(
+                self.now() + delay_ms + 2 * ROUNDS_MS,
+                Event::Hub(process, hub::Input::Closed(link)),
+            );
         }
     }
 
@@ -138,7 +199,8 @@ impl World<'_> {
         for hub in 0..self.hubs.len() {
             if let Some(process) = self.env.process(Node::Hub(hub)) {
                 let visit = hub::Input::Visit(link, site, messages.clone());
-                self.env.at(self.now() + delay_ms, Event::Hub(process, visit));
+                self.env
+                    .at(self.now() + delay_ms, Event::Hub(process, visit));
             }
         }
     }

@@ -21,7 +21,9 @@ pub enum Violation {
     KeepsErased(SiteId, Patients),
     #[error("{0} serves or contributes before purging {1:?}, who came back with a backup")]
     UnpurgedBackup(SiteId, Patients),
-    #[error("the erasure of {0:?} was acknowledged before it was durable in the ledger and at the site")]
+    #[error(
+        "the erasure of {0:?} was acknowledged before it was durable in the ledger and at the site"
+    )]
     NotDurable(Patients),
     #[error("a client was told more than is true, or less than was told before, about {0:?}")]
     WrongStatus(Patients),
@@ -66,7 +68,11 @@ pub(crate) struct Told {
 impl Told {
     fn of(stages: impl Iterator<Item = (Pseudonym, Stage)> + Clone) -> Self {
         let reached = |least| {
-            stages.clone().filter(|&(_, stage)| stage >= least).map(|(pseudonym, _)| pseudonym).collect()
+            stages
+                .clone()
+                .filter(|&(_, stage)| stage >= least)
+                .map(|(pseudonym, _)| pseudonym)
+                .collect()
         };
         Self {
             accepted: reached(Stage::Accepted),
@@ -89,7 +95,9 @@ impl Told {
 
     /// The patients who are further on here than in `other`.
     fn beyond(self, other: Self) -> Patients {
-        (self.accepted - other.accepted) | (self.fenced - other.fenced) | (self.complete - other.complete)
+        (self.accepted - other.accepted)
+            | (self.fenced - other.fenced)
+            | (self.complete - other.complete)
     }
 }
 
@@ -110,9 +118,11 @@ pub(crate) struct Oracle {
     pub accountable: Vec<Patients>,
     /// By site: everyone on its roster, in any history.
     pub enrolled: Vec<Patients>,
-    /// By site: erased patients whom a backup has brought back. The site must purge them before it takes part.
+    /// By site: erased patients whom a backup has brought back. The site must purge them before it
+    /// takes part.
     pub restored: Vec<Patients>,
-    /// By site: patients whose enrolment the ledger has lost with no copy at hand, and has yet to be told of again.
+    /// By site: patients whose enrolment the ledger has lost with no copy at hand, and has yet to
+    /// be told of again.
     pub forgotten: Vec<Patients>,
     /// By site: those of them whose erasure has ever completed meanwhile.
     pub missed: Vec<Patients>,
@@ -159,13 +169,20 @@ impl Oracle {
 
     pub fn in_ledger(&self) -> Told {
         Told::of(
-            self.ledger.erasures().all().iter().map(|&(pseudonym, erasure)| (pseudonym, erasure.stage())),
+            self.ledger
+                .erasures()
+                .all()
+                .iter()
+                .map(|&(pseudonym, erasure)| (pseudonym, erasure.stage())),
         )
     }
 
     pub fn committed(&mut self, entry: &Entry, tally: &mut Tally) {
         let (was_halted, before) = (self.ledger.is_halted(), self.in_ledger());
-        entry.events.iter().for_each(|event| self.judge(event, tally));
+        entry
+            .events
+            .iter()
+            .for_each(|event| self.judge(event, tally));
         self.ledger.apply(entry);
         let after = self.in_ledger();
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
@@ -176,7 +193,9 @@ impl Oracle {
         self.promised.complete -= reopened;
         self.promised.add(after);
         self.ever.add(after);
-        (after.complete - before.complete).pseudonyms().for_each(|pseudonym| self.check_holders(pseudonym));
+        (after.complete - before.complete)
+            .pseudonyms()
+            .for_each(|pseudonym| self.check_holders(pseudonym));
         if let Some(&Event::Lead { run, .. }) = entry.events.last() {
             tally.takeovers += u64::from(self.leader.replace(run) != Some(run));
         }
@@ -184,7 +203,10 @@ impl Oracle {
         if self.ledger.is_halted() && !self.rolled_back {
             self.violation = Some(Violation::FalseAlarm);
         }
-        self.heard |= entry.events.iter().any(|event| matches!(event, Event::Halt { .. }));
+        self.heard |= entry
+            .events
+            .iter()
+            .any(|event| matches!(event, Event::Halt { .. }));
         if self.heard && self.has_configuration() {
             self.witness = None;
         }
@@ -202,24 +224,38 @@ impl Oracle {
     fn judge(&mut self, event: &Event, tally: &mut Tally) {
         let index = |site: &SiteId| usize::from(site.0) - 1;
         match event {
-            Event::Erase { requests, restored: true, .. }
-                if requests.iter().all(|it| it.accepted_ms > 0 && self.ever.accepted.has(it.pseudonym)) => {}
-            Event::Erase { site, .. } | Event::Confirm { site, .. } | Event::Reconfigure { site, .. }
+            Event::Erase {
+                requests,
+                restored: true,
+                ..
+            } if requests
+                .iter()
+                .all(|it| it.accepted_ms > 0 && self.ever.accepted.has(it.pseudonym)) => {}
+            Event::Erase { site, .. }
+            | Event::Confirm { site, .. }
+            | Event::Reconfigure { site, .. }
                 if self.knows_removed(index(site)) =>
             {
                 self.violation = Some(Violation::Trespass(*site));
             }
             Event::Attest { site, attestation }
-                if attestation.pseudonyms().any(|pseudonym| !self.enrolled[index(site)].has(pseudonym)) =>
+                if attestation
+                    .pseudonyms()
+                    .any(|pseudonym| !self.enrolled[index(site)].has(pseudonym)) =>
             {
                 self.violation = Some(Violation::Trespass(*site));
             }
-            Event::Enrol { site, pseudonyms, .. } => {
-                self.enrolled[index(site)] |= pseudonyms.iter().copied().collect()
-            }
-            Event::Reconfigure { change: ConfigChange::Remove(site), .. } => self.removed[index(site)] = true,
+            Event::Enrol {
+                site, pseudonyms, ..
+            } => self.enrolled[index(site)] |= pseudonyms.iter().copied().collect(),
+            Event::Reconfigure {
+                change: ConfigChange::Remove(site),
+                ..
+            } => self.removed[index(site)] = true,
             Event::Excuse { .. } => tally.excuses += 1,
-            Event::Resume if !self.has_configuration() => self.violation = Some(Violation::ConfigurationLost),
+            Event::Resume if !self.has_configuration() => {
+                self.violation = Some(Violation::ConfigurationLost)
+            }
             Event::Resume => self.owed_configuration = None,
             _ => {}
         }
@@ -238,7 +274,9 @@ impl Oracle {
     /// Whether the ledger says that a site was removed, or is about to be told so.
     pub fn knows_removed(&self, site: usize) -> bool {
         let key = site_key(site).to_bytes();
-        self.ledger.member(site_id(site)).is_some_and(|member| member.removed)
+        self.ledger
+            .member(site_id(site))
+            .is_some_and(|member| member.removed)
             || self
                 .owed_configuration
                 .iter()
@@ -250,11 +288,17 @@ impl Oracle {
     fn check_holders(&mut self, pseudonym: Pseudonym) {
         for site in 0..self.confirmed.len() {
             self.missed[site] |= self.forgotten[site] & [pseudonym].into_iter().collect();
-            if !self.ledger.erasures().attestations(pseudonym).any(|(attester, _)| attester == site_id(site))
+            if !self
+                .ledger
+                .erasures()
+                .attestations(pseudonym)
+                .any(|(attester, _)| attester == site_id(site))
             {
-                let omitted =
-                    (self.confirmed[site] - self.forgotten[site]) & [pseudonym].into_iter().collect();
-                self.forbid(omitted, |patients| Violation::HolderOmitted(site_id(site), patients));
+                let omitted = (self.confirmed[site] - self.forgotten[site])
+                    & [pseudonym].into_iter().collect();
+                self.forbid(omitted, |patients| {
+                    Violation::HolderOmitted(site_id(site), patients)
+                });
             }
         }
     }
@@ -269,7 +313,10 @@ impl Oracle {
     pub fn acknowledged(&mut self, patients: Patients, disk: &Disk) {
         self.acknowledged |= patients;
         let saved = disk.recovery_log.requested();
-        self.forbid(patients - (saved & self.ever.accepted), Violation::NotDurable);
+        self.forbid(
+            patients - (saved & self.ever.accepted),
+            Violation::NotDurable,
+        );
     }
 
     /// A client that asked about `pseudonyms`, when `before` had been told, has its answer.
@@ -291,7 +338,8 @@ impl Oracle {
 
     /// A site asks for a lease or offers a contribution.
     pub fn takes_part(&mut self, site: usize, disk: &Disk) {
-        // Not before now: a job that was under way may yet write a checkpoint, which the purge then deletes.
+        // Not before now: a job that was under way may yet write a checkpoint, which the purge then
+        // deletes.
         self.restored[site] &= disk.traces();
         let lingering = disk.traces() & self.promised.complete & self.in_ledger().complete;
         self.forbid(lingering - self.forgotten[site], |patients| {
@@ -304,8 +352,11 @@ impl Oracle {
         self.forbid(exposed & self.promised.fenced, |patients| {
             Violation::ServesFenced(site_id(site), patients)
         });
-        let kept = (disk.traces() & self.promised.complete) - self.restored[site] - self.forgotten[site];
-        self.forbid(kept, |patients| Violation::KeepsErased(site_id(site), patients));
+        let kept =
+            (disk.traces() & self.promised.complete) - self.restored[site] - self.forgotten[site];
+        self.forbid(kept, |patients| {
+            Violation::KeepsErased(site_id(site), patients)
+        });
     }
 
     fn forbid(&mut self, patients: Patients, violation: impl FnOnce(Patients) -> Violation) {

@@ -5,8 +5,9 @@ use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Sub, SubAssign};
 
 use tamsin_protocol::{Part, Pseudonym};
 
-/// Some of the 64 patients that a simulation can have. Patient `n`'s pseudonym is one byte, repeated: `n` with its
-/// bits reversed, so that even the first few are spread over all shards and slices.
+/// Some of the 64 patients that a simulation can have. Patient `n`'s pseudonym is one byte,
+/// repeated: `n` with its bits reversed, so that even the first few are spread over all shards and
+/// slices.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Patients(pub(crate) u64);
 
@@ -29,7 +30,9 @@ impl Patients {
 
     pub(crate) fn pseudonyms(self) -> impl Iterator<Item = Pseudonym> {
         let rests = std::iter::successors(Some(self.0), |rest| Some(rest & rest.wrapping_sub(1)));
-        rests.take_while(|&rest| rest != 0).map(|rest| Self::pseudonym(rest.trailing_zeros() as u8))
+        rests
+            .take_while(|&rest| rest != 0)
+            .map(|rest| Self::pseudonym(rest.trailing_zeros() as u8))
     }
 
     /// A model that saw these patients.
@@ -39,22 +42,30 @@ impl Patients {
 
     /// The patients that a model saw.
     pub(crate) fn in_model<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Self {
-        let seen = |part: &Part| u64::from_le_bytes(part.bytes()[..].try_into().expect("made by `to_model`"));
+        let seen = |part: &Part| {
+            u64::from_le_bytes(part.bytes()[..].try_into().expect("made by `to_model`"))
+        };
         Self(parts.into_iter().map(seen).fold(0, u64::bitor))
     }
 }
 
 impl FromIterator<Pseudonym> for Patients {
     fn from_iter<I: IntoIterator<Item = Pseudonym>>(pseudonyms: I) -> Self {
-        Self(pseudonyms.into_iter().fold(0, |set, pseudonym| set | 1 << Self::number(pseudonym)))
+        Self(
+            pseudonyms
+                .into_iter()
+                .fold(0, |set, pseudonym| set | 1 << Self::number(pseudonym)),
+        )
     }
 }
 
 /// In hexadecimal, like the pseudonyms beside them in a trace.
 impl fmt::Debug for Patients {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let numbers: Vec<String> =
-            self.pseudonyms().map(|pseudonym| format!("{:02x}", pseudonym.0[0])).collect();
+        let numbers: Vec<String> = self
+            .pseudonyms()
+            .map(|pseudonym| format!("{:02x}", pseudonym.0[0]))
+            .collect();
         write!(f, "{{{}}}", numbers.join(" "))
     }
 }

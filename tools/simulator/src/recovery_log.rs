@@ -24,7 +24,10 @@ impl RecoveryLog {
     }
 
     pub fn requested(&self) -> Patients {
-        self.requests.iter().map(|receipt| receipt.request.pseudonym).collect()
+        self.requests
+            .iter()
+            .map(|receipt| receipt.request.pseudonym)
+            .collect()
     }
 
     pub fn enrolled(&self) -> Patients {
@@ -32,6 +35,9 @@ impl RecoveryLog {
     }
 
     pub fn configuration(&self) -> Option<&Configuration> {
-        self.memory.configuration.as_ref().map(|signed| &signed.configuration)
+        self.memory
+            .configuration
+            .as_ref()
+            .map(|signed| &signed.configuration)
     }
 }

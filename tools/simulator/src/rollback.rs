@@ -1,6 +1,7 @@
 //! The faults that take a node back in time, and the promises that they may cost.
 //!
-//! A promise is released only when every copy of what it rests on is gone at once: see [`World::forgive`].
+//! A promise is released only when every copy of what it rests on is gone at once: see
+//! [`World::forgive`].
 
 use tamsin_protocol::site::Disk as _;
 use tamsin_protocol::{Millis, RosterStatus, SiteId, State};
@@ -17,28 +18,41 @@ impl World<'_> {
         }
         self.crash(Node::Site(site), until);
         let (backups, oracle) = (&self.backups[site], &mut self.env.oracle);
-        self.disks[site] = backups.get(self.env.dice.index(backups.len() + 1)).cloned().unwrap_or_default();
+        self.disks[site] = backups
+            .get(self.env.dice.index(backups.len() + 1))
+            .cloned()
+            .unwrap_or_default();
         oracle.restored[site] = self.disks[site].traces() & oracle.promised.accepted;
-        self.env.note(format_args!("its disk now holds {:?}", self.disks[site].held));
+        self.env.note(format_args!(
+            "its disk now holds {:?}",
+            self.disks[site].held
+        ));
         self.forgive();
         self.forgive_losses(site);
     }
 
-    /// Nobody can notice a rollback while all who know better are out of reach. So if a site that has
-    /// saved a later head is healthy, it is kept so until the ledger halts, and every promise must hold
-    /// throughout. If none is, the ledger's own promises must, and the rest once it is recovered. Even
-    /// then nothing may complete early, unless the disks went back in place, so that no hub can tell.
+    /// Nobody can notice a rollback while all who know better are out of reach. So if a site that
+    /// has saved a later head is healthy, it is kept so until the ledger halts, and every promise
+    /// must hold throughout. If none is, the ledger's own promises must, and the rest once it is
+    /// recovered. Even then nothing may complete early, unless the disks went back in place, so
+    /// that no hub can tell.
     pub(crate) fn roll_back_ledger(&mut self, until: Millis) {
         let length = self.ledger.entries().len();
         let length = length - self.env.dice.span(length as u64) as usize;
         self.ledger.roll_back(&mut self.env, length);
         let mut state = State::new(&self.env.scenario.genesis());
-        self.ledger.entries().iter().for_each(|entry| state.apply(entry));
+        self.ledger
+            .entries()
+            .iter()
+            .for_each(|entry| state.apply(entry));
 
         let witness = (0..self.sites.len()).find(|&site| self.can_witness(site, &state));
         self.env.oracle.witness = witness;
         (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
-        self.env.note(format_args!("the ledger has {length} entries; witness {:?}", witness.map(Node::Site)));
+        self.env.note(format_args!(
+            "the ledger has {length} entries; witness {:?}",
+            witness.map(Node::Site)
+        ));
 
         let in_place = self.env.dice.one_in(3);
         self.env.restored.fill(!in_place);
@@ -47,13 +61,15 @@ impl World<'_> {
         oracle.owed_configuration =
             witness.and_then(|site| self.disks[site].recovery_log.configuration().cloned());
         (oracle.ledger, oracle.rolled_back) = (state, true);
-        // What completed early, and was opened again in the entries now lost, is complete once more.
+        // What completed early, and was opened again in the entries now lost, is complete once
+        // more.
         let complete = oracle.in_ledger().complete;
-        (0..self.sites.len()).for_each(|site| oracle.forgotten[site] |= oracle.missed[site] & complete);
+        (0..self.sites.len())
+            .for_each(|site| oracle.forgotten[site] |= oracle.missed[site] & complete);
         if witness.is_none() {
             oracle.promised = oracle.in_ledger();
-            for site in
-                (0..self.sites.len()).filter(|&site| in_place && oracle.ledger.knows_roster(site_id(site)))
+            for site in (0..self.sites.len())
+                .filter(|&site| in_place && oracle.ledger.knows_roster(site_id(site)))
             {
                 oracle.forgotten[site] |= oracle.enrolled[site];
             }
@@ -62,8 +78,8 @@ impl World<'_> {
         (0..self.sites.len()).for_each(|site| self.forgive_losses(site));
     }
 
-    /// A site need not report records that it lost together with the ledger's note of them. Only a fault calls this,
-    /// so a site that forgets a loss of its own accord is not forgiven.
+    /// A site need not report records that it lost together with the ledger's note of them. Only a
+    /// fault calls this, so a site that forgets a loss of its own accord is not forgiven.
     pub(crate) fn forgive_losses(&mut self, site: usize) {
         let (disk, oracle) = (&self.disks[site], &mut self.env.oracle);
         if !oracle.rolled_back {
@@ -73,11 +89,20 @@ impl World<'_> {
         let sealed = listings
             .filter(|(_, it)| matches!(it, RosterStatus::Held(Some(_))))
             .map(|(pseudonym, _)| pseudonym);
-        let saved = disk.recovery_log.memory.losses.iter().map(|&(pseudonym, _)| pseudonym);
+        let saved = disk
+            .recovery_log
+            .memory
+            .losses
+            .iter()
+            .map(|&(pseudonym, _)| pseudonym);
         let reported = self.sites[site]
             .iter()
             .filter_map(|it| it.site.missing(|pseudonym| it.engine.holding(pseudonym)));
-        let held = if disk.has_rotted { Patients::default() } else { disk.held };
+        let held = if disk.has_rotted {
+            Patients::default()
+        } else {
+            disk.held
+        };
         oracle.accountable[site] &= held | sealed.chain(saved).chain(reported.flatten()).collect();
     }
 
@@ -85,9 +110,13 @@ impl World<'_> {
     fn can_witness(&self, site: usize, ledger: &State) -> bool {
         let Env { network, now, .. } = &self.env;
         // In mid-recovery a site is about to let go of what it knows.
-        let process = self.sites[site].as_ref().filter(|process| !process.site.is_recovering());
-        let heads =
-            [self.disks[site].recovery_log.memory.head, process.and_then(|process| process.site.head())];
+        let process = self.sites[site]
+            .as_ref()
+            .filter(|process| !process.site.is_recovering());
+        let heads = [
+            self.disks[site].recovery_log.memory.head,
+            process.and_then(|process| process.site.head()),
+        ];
         let is_news = |head: &tamsin_protocol::SignedHead| {
             !ledger.contains(&head.head) && head.head.epoch >= ledger.epoch()
         };
@@ -99,8 +128,9 @@ impl World<'_> {
             && network.noticed_by <= *now
     }
 
-    /// Releases the promises that rest on something of which neither the ledger nor any site has a copy. Sites that an
-    /// operator has given up on do not count while they are away, nor does a halt wait for a removed hospital.
+    /// Releases the promises that rest on something of which neither the ledger nor any site has a
+    /// copy. Sites that an operator has given up on do not count while they are away, nor does a
+    /// halt wait for a removed hospital.
     pub(crate) fn forgive(&mut self) {
         let oracle = &mut self.env.oracle;
         let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
@@ -109,13 +139,16 @@ impl World<'_> {
         let is_known = |id: SiteId| {
             let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
             let admits = |site: usize| {
-                let admissions =
-                    self.disks[site].recovery_log.configuration().map_or(0, |known| known.admissions.len());
+                let admissions = self.disks[site]
+                    .recovery_log
+                    .configuration()
+                    .map_or(0, |known| known.admissions.len());
                 usize::from(id.0) <= self.env.scenario.founders + admissions
             };
             ledger.member(id).is_some()
                 || members.any(|site| {
-                    admits(site) && (oracle.witness == Some(site) || !ledger.knows_roster(site_id(site)))
+                    admits(site)
+                        && (oracle.witness == Some(site) || !ledger.knows_roster(site_id(site)))
                 })
         };
         for (site, disk) in self.disks.iter().enumerate() {
@@ -126,16 +159,24 @@ impl World<'_> {
             if recovering && is_known(id) && !is_away {
                 at_hand |= disk.recovery_log.requested();
             }
-            let listed: Patients = ledger.listings(id).into_iter().map(|(pseudonym, _)| pseudonym).collect();
-            let saved =
-                if is_known(id) { disk.recovery_log.enrolled() | disk.held } else { Patients::default() };
+            let listed: Patients = ledger
+                .listings(id)
+                .into_iter()
+                .map(|(pseudonym, _)| pseudonym)
+                .collect();
+            let saved = if is_known(id) {
+                disk.recovery_log.enrolled() | disk.held
+            } else {
+                Patients::default()
+            };
             // A load that is under way has left no trace yet, and the site's process remembers it.
             let written = self.backups[site]
                 .iter()
                 .chain([disk])
                 .fold(oracle.confirmed[site], |all, disk| all | disk.traces());
             let relearned = listed - (oracle.promised.complete - complete);
-            oracle.forgotten[site] = (oracle.forgotten[site] - relearned) | (written - saved - listed);
+            oracle.forgotten[site] =
+                (oracle.forgotten[site] - relearned) | (written - saved - listed);
         }
         oracle.acknowledged &= remembered;
         oracle.promised.keep(at_hand);

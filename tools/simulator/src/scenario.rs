@@ -1,5 +1,5 @@
-//! The shape of one simulation. Each seed turns a different mix of faults on and the rest off, because
-//! a little of everything in every run would hide the bugs that need a lot of one thing.
+//! The shape of one simulation. Each seed turns a different mix of faults on and the rest off,
+//! because a little of everything in every run would hide the bugs that need a lot of one thing.
 
 use std::sync::LazyLock;
 
@@ -62,7 +62,11 @@ impl Scenario {
             seed,
             hubs: dice.pick(&[1, 3, 3, 3, 5]),
             sites,
-            founders: if dice.one_in(4) { 1 + dice.index(sites) } else { sites },
+            founders: if dice.one_in(4) {
+                1 + dice.index(sites)
+            } else {
+                sites
+            },
             patients: dice.pick(&[8, 24, 64]),
             lease_ms: dice.pick(&[1_000, 2_000, 5_000]),
             duration_ms: dice.pick(&[10_000, 15_000, 25_000]),
@@ -73,7 +77,10 @@ impl Scenario {
             chore_ms: dice.pick(&[2, 50, 1_500]),
             training_ms: dice.pick(&[10, 500, 3_000, 14_000]),
             drift_permille: 25,
-            faults: Fault::UNRULY.into_iter().filter(|_| dice.one_in(2)).collect(),
+            faults: Fault::UNRULY
+                .into_iter()
+                .filter(|_| dice.one_in(2))
+                .collect(),
             fault_gap_ms: dice.pick(&[1_000, 4_000, 10_000]),
             fault_ms: dice.pick(&[1_000, 6_000, 12_000]),
             always_serving: false,
@@ -89,7 +96,8 @@ impl Scenario {
         }
     }
 
-    /// Rollbacks in quick succession, on slow disks: most of them strike in the midst of a recovery.
+    /// Rollbacks in quick succession, on slow disks: most of them strike in the midst of a
+    /// recovery.
     fn rolling_back(self) -> Self {
         Self {
             hubs: 1,
@@ -103,7 +111,8 @@ impl Scenario {
         }
     }
 
-    /// Rollbacks while sites are down for longer than a recovery takes, and while operators change things.
+    /// Rollbacks while sites are down for longer than a recovery takes, and while operators change
+    /// things.
     fn recovering_short_handed(self) -> Self {
         Self {
             sites: self.sites.max(3),
@@ -114,7 +123,12 @@ impl Scenario {
             reconfigures: true,
             chore_ms: self.chore_ms.min(50),
             training_ms: self.training_ms.min(500),
-            faults: vec![Fault::RollBackLedger, Fault::CrashSite, Fault::CrashSite, Fault::SwapDisk],
+            faults: vec![
+                Fault::RollBackLedger,
+                Fault::CrashSite,
+                Fault::CrashSite,
+                Fault::SwapDisk,
+            ],
             fault_gap_ms: 4_000,
             fault_ms: 12_000,
             ..self
@@ -137,14 +151,27 @@ impl Scenario {
 
     pub(crate) fn genesis(&self) -> Genesis {
         let sites = (0..self.founders).map(site_key).collect();
-        Genesis { origin: ORIGIN.into(), sites, plan: plan(0), lease_ms: self.lease_ms }
+        Genesis {
+            origin: ORIGIN.into(),
+            sites,
+            plan: plan(0),
+            lease_ms: self.lease_ms,
+        }
     }
 }
 
 pub(crate) fn plan(seed: u64) -> TrainingPlan {
-    let spec = ModelSpec { learner: "sets".into(), seed, features: String::new(), settings: String::new() };
+    let spec = ModelSpec {
+        learner: "sets".into(),
+        seed,
+        features: String::new(),
+        settings: String::new(),
+    };
     let (shards, slices) = [(2, 3), (1, 4), (3, 1)][seed as usize % 3];
-    TrainingPlan { spec, layout: Layout { shards, slices } }
+    TrainingPlan {
+        spec,
+        layout: Layout { shards, slices },
+    }
 }
 
 pub(crate) fn site_key(site: usize) -> VerifyingKey {
@@ -157,7 +184,8 @@ pub(crate) fn signing_key(site: usize) -> SigningKey {
     SigningKey::from_bytes(&[site as u8; 32])
 }
 
-/// Links check signatures, not the state machines, and real ones would be most of a simulation's cost.
+/// Links check signatures, not the state machines, and real ones would be most of a simulation's
+/// cost.
 pub(crate) fn blank_signer() -> Signer {
     struct Blank;
     impl ed25519_dalek::Signer<Signature> for Blank {

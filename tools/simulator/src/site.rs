@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::site::{ClientRequest, Note, Outcome, Output, Settings, Site};
 use tamsin_protocol::{
-    Answer, CallId, Holding, Incarnation, LogIndex, Millis, Pseudonym, Reply, SignedHead, SiteId, ToHub,
-    ToSite,
+    Answer, CallId, Holding, Incarnation, LogIndex, Millis, Pseudonym, Reply, SignedHead, SiteId,
+    ToHub, ToSite,
 };
 use tamsin_unlearn::Report;
 
@@ -86,7 +86,10 @@ impl SiteProcess {
     pub fn start(env: &mut Env, index: usize, disk: &Disk) -> Self {
         let process = env.boot(Node::Site(index));
         let settings = Settings {
-            incarnation: Incarnation { site: SiteId(index as u16 + 1), run: process.run },
+            incarnation: Incarnation {
+                site: SiteId(index as u16 + 1),
+                run: process.run,
+            },
             origin: env.oracle.ledger.origin().into(),
             signer: blank_signer(),
             secret: [index as u8; 32],
@@ -110,12 +113,17 @@ impl SiteProcess {
 
     /// Everyone whom an answer given right now could owe something to.
     pub fn exposed(&self, env: &Env) -> Patients {
-        self.leased(env).fold(Patients::default(), |exposed, version| exposed | version.model)
+        self.leased(env)
+            .fold(Patients::default(), |exposed, version| {
+                exposed | version.model
+            })
     }
 
     /// The model that a new prediction would get.
     pub fn serving(&self, env: &Env) -> Option<Patients> {
-        self.leased(env).find(|version| version.newest).map(|version| version.model)
+        self.leased(env)
+            .find(|version| version.newest)
+            .map(|version| version.model)
     }
 
     pub fn has_stopped_serving(&self, env: &Env) -> bool {
@@ -124,7 +132,9 @@ impl SiteProcess {
 
     fn leased(&self, env: &Env) -> impl Iterator<Item = &Installed> {
         let now = env.clock(self.process.node);
-        self.installed.iter().filter(move |version| now < version.until && !version.withdrawn)
+        self.installed
+            .iter()
+            .filter(move |version| now < version.until && !version.withdrawn)
     }
 
     pub fn handle(&mut self, env: &mut Env, disk: &mut Disk, input: Input) {
@@ -151,7 +161,8 @@ impl SiteProcess {
                     .installed
                     .iter()
                     .position(|version| version.log_index == log_index && !version.newest);
-                self.installed.remove(old.expect("one event for each old version"));
+                self.installed
+                    .remove(old.expect("one event for each old version"));
                 self.site.released(log_index);
             }
         }
@@ -165,7 +176,12 @@ impl SiteProcess {
 
     fn tick(&mut self, env: &mut Env) {
         env.at(env.now + TICK_MS, Event::Site(self.process, Input::Tick));
-        for (hub, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.is_none()) {
+        for (hub, link) in self
+            .links
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, link)| link.is_none())
+        {
             *link = env.dial(self.index, hub);
         }
     }
@@ -179,7 +195,9 @@ impl SiteProcess {
         if self.greeted_by == Some(link) {
             self.site.receive(env.clock(node), message, &self.engine);
         } else if message == ToSite::Greeting {
-            self.greeted_by.into_iter().for_each(|old| self.drop_link(env, old));
+            self.greeted_by
+                .into_iter()
+                .for_each(|old| self.drop_link(env, old));
             self.greeted_by = Some(link);
             self.site.greeted();
         }
@@ -188,26 +206,34 @@ impl SiteProcess {
     /// Makes the oldest `count` saves durable.
     fn save(&mut self, env: &mut Env, disk: &mut Disk, count: usize) {
         for _ in 0..count {
-            let Some(Save { head, notes, then }) = self.saves.pop_front() else { return };
+            let Some(Save { head, notes, then }) = self.saves.pop_front() else {
+                return;
+            };
             disk.recovery_log.save(head, &notes);
-            then.into_iter().for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
+            then.into_iter()
+                .for_each(|(id, outcome)| self.finish(env, disk, id, outcome));
         }
     }
 
     fn drop_link(&mut self, env: &mut Env, link: LinkId) {
         env.close(link);
-        self.links.iter_mut().for_each(|slot| _ = slot.take_if(|id| *id == link));
+        self.links
+            .iter_mut()
+            .for_each(|slot| _ = slot.take_if(|id| *id == link));
         if self.greeted_by.take_if(|id| *id == link).is_some() {
             self.site.disconnected();
         }
     }
 
     fn submit(&mut self, env: &mut Env, request: ClientRequest) {
-        env.note(format_args!("{:?} is asked: {request:?}", self.process.node));
+        env.note(format_args!(
+            "{:?} is asked: {request:?}",
+            self.process.node
+        ));
         let waiting = match &request {
-            ClientRequest::Confirm(holdings) => {
-                Some(Waiting::Load(holdings.iter().map(|&(pseudonym, _)| pseudonym).collect()))
-            }
+            ClientRequest::Confirm(holdings) => Some(Waiting::Load(
+                holdings.iter().map(|&(pseudonym, _)| pseudonym).collect(),
+            )),
             ClientRequest::Erase(pseudonyms)
             | ClientRequest::Query(tamsin_protocol::Query::Erasures { pseudonyms, .. }) => {
                 Some(Waiting::Statuses(pseudonyms.clone(), env.oracle.told))
@@ -222,20 +248,27 @@ impl SiteProcess {
     fn finish(&mut self, env: &mut Env, disk: &Disk, id: CallId, outcome: Outcome) {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
-            (_, Outcome::Enrolled(enrolled)) => self.soon(env, env.scenario.chore_ms, Input::Load(enrolled)),
+            (_, Outcome::Enrolled(enrolled)) => {
+                self.soon(env, env.scenario.chore_ms, Input::Load(enrolled))
+            }
             (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
                 env.oracle.confirmed[self.index] |= patients;
                 env.oracle.accountable[self.index] |= patients;
             }
-            (Some(Waiting::Statuses(pseudonyms, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
-                env.oracle.acknowledged(pseudonyms.iter().copied().collect(), disk);
+            (
+                Some(Waiting::Statuses(pseudonyms, before)),
+                Outcome::Reply(Reply::Accepted(statuses)),
+            ) => {
+                env.oracle
+                    .acknowledged(pseudonyms.iter().copied().collect(), disk);
                 env.oracle.answered(&pseudonyms, statuses.iter(), before);
             }
             (
                 Some(Waiting::Statuses(pseudonyms, before)),
                 Outcome::Reply(Reply::Answer(Answer::Erasures(statuses))),
             ) => {
-                env.oracle.answered(&pseudonyms, statuses.iter().flatten(), before);
+                env.oracle
+                    .answered(&pseudonyms, statuses.iter().flatten(), before);
             }
             _ => {}
         }
@@ -253,13 +286,19 @@ impl SiteProcess {
                     .zip([message])
                     .for_each(|(link, message)| env.send_to_hub(link, message));
             }
-            Output::Hangup => self.greeted_by.into_iter().for_each(|link| self.drop_link(env, link)),
+            Output::Hangup => self
+                .greeted_by
+                .into_iter()
+                .for_each(|link| self.drop_link(env, link)),
             Output::Finish(id, outcome) => self.finish(env, disk, id, outcome),
-            Output::Remember(configuration) => disk.recovery_log.memory.configuration = Some(configuration),
-            Output::RememberLosses(losses) => disk.recovery_log.memory.losses = losses,
-            Output::Recall => {
-                self.greeted_by.iter().for_each(|&link| self.soon(env, chore_ms, Input::Recalled(link)))
+            Output::Remember(configuration) => {
+                disk.recovery_log.memory.configuration = Some(configuration)
             }
+            Output::RememberLosses(losses) => disk.recovery_log.memory.losses = losses,
+            Output::Recall => self
+                .greeted_by
+                .iter()
+                .for_each(|&link| self.soon(env, chore_ms, Input::Recalled(link))),
             Output::Save { head, notes, then } => {
                 self.saves.push_back(Save { head, notes, then });
                 self.soon(env, chore_ms, Input::Saved);
@@ -270,16 +309,30 @@ impl SiteProcess {
             Output::Install { version, until, .. } => {
                 self.retire(env);
                 let (log_index, model) = (version.log_index, Patients::in_model(&version.parts));
-                env.note(format_args!("{:?} installs version {log_index}, of {model:?}", self.process.node));
-                self.installed.push(Installed { log_index, model, until, newest: true, withdrawn: false });
+                env.note(format_args!(
+                    "{:?} installs version {log_index}, of {model:?}",
+                    self.process.node
+                ));
+                self.installed.push(Installed {
+                    log_index,
+                    model,
+                    until,
+                    newest: true,
+                    withdrawn: false,
+                });
             }
             Output::Extend { watermark, until } => {
-                let covered = self.installed.iter_mut().filter(|version| version.log_index >= watermark);
+                let covered = self
+                    .installed
+                    .iter_mut()
+                    .filter(|version| version.log_index >= watermark);
                 covered.for_each(|version| version.until = until);
             }
             Output::Withdraw => {
                 self.retire(env);
-                self.installed.iter_mut().for_each(|version| version.withdrawn = true);
+                self.installed
+                    .iter_mut()
+                    .for_each(|version| version.withdrawn = true);
             }
         }
     }
@@ -293,10 +346,18 @@ impl SiteProcess {
         }
     }
 
-    fn load(&mut self, env: &mut Env, disk: &mut Disk, enrolled: Vec<(Pseudonym, Option<Holding>)>) {
+    fn load(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        enrolled: Vec<(Pseudonym, Option<Holding>)>,
+    ) {
         let holdings = self.engine.load(env, enrolled);
         self.step_engine(env, disk);
-        env.note(format_args!("{:?} now holds {:?}", self.process.node, disk.held));
+        env.note(format_args!(
+            "{:?} now holds {:?}",
+            self.process.node, disk.held
+        ));
         if let Some(holdings) = holdings {
             // The daemon's reports and client requests share one queue.
             self.hear(self.reports.len());
@@ -319,7 +380,10 @@ impl SiteProcess {
     fn hear(&mut self, count: usize) {
         for report in self.reports.drain(..count.min(self.reports.len())) {
             match report {
-                Report::Contribution { batch, contribution } => self.site.contributed(batch, contribution),
+                Report::Contribution {
+                    batch,
+                    contribution,
+                } => self.site.contributed(batch, contribution),
                 Report::Purged(purges) => self.site.purged(purges),
                 Report::CaughtUp => self.site.caught_up(),
                 Report::Damaged(pseudonyms) => self.site.damaged(pseudonyms),

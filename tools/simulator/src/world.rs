@@ -12,7 +12,8 @@ use crate::scenario::plan;
 use crate::site::{self, SiteProcess};
 use crate::{Patients, Scenario, Tally, Violation};
 
-/// How long after the last fault has ended everything must be complete: several of the slowest retrains.
+/// How long after the last fault has ended everything must be complete: several of the slowest
+/// retrains.
 const HEALING_MS: Millis = 90_000;
 /// More steps than this can only be nodes answering each other for ever.
 const STEPS_MAX: u64 = 2_000_000;
@@ -31,7 +32,12 @@ pub(crate) struct World<'t> {
 
 impl<'t> World<'t> {
     pub fn new(scenario: Scenario, trace: Option<&'t mut dyn FnMut(String)>) -> Self {
-        let Scenario { hubs, sites, founders, .. } = scenario;
+        let Scenario {
+            hubs,
+            sites,
+            founders,
+            ..
+        } = scenario;
         Self {
             env: Env::new(scenario, trace),
             ledger: Ledger::new(hubs),
@@ -48,13 +54,16 @@ impl<'t> World<'t> {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        (0..self.hubs.len()).map(Node::Hub).chain((0..self.admitted).map(Node::Site))
+        (0..self.hubs.len())
+            .map(Node::Hub)
+            .chain((0..self.admitted).map(Node::Site))
     }
 
     pub fn run(&mut self) -> Result<Tally, Violation> {
         let scenario = self.env.scenario.clone();
         self.env.note(format_args!("{scenario:?}"));
-        self.nodes().for_each(|node| self.env.soon(500, Event::Start(node)));
+        self.nodes()
+            .for_each(|node| self.env.soon(500, Event::Start(node)));
         self.env.at(0, Event::Operator);
         self.env.at(1_000, Event::Client);
         let first_fault = self.env.dice.within(0..=scenario.duration_ms / 2);
@@ -91,12 +100,21 @@ impl<'t> World<'t> {
                 }
             }
             Event::Hub(process, input) => {
-                let Node::Hub(hub) = process.node else { unreachable!("a hub's input goes to a hub") };
-                self.hubs[hub].as_mut().expect("only live processes get input").handle(env, input);
+                let Node::Hub(hub) = process.node else {
+                    unreachable!("a hub's input goes to a hub")
+                };
+                self.hubs[hub]
+                    .as_mut()
+                    .expect("only live processes get input")
+                    .handle(env, input);
             }
             Event::Site(process, input) => {
-                let Node::Site(site) = process.node else { unreachable!("a site's input goes to a site") };
-                let process = self.sites[site].as_mut().expect("only live processes get input");
+                let Node::Site(site) = process.node else {
+                    unreachable!("a site's input goes to a site")
+                };
+                let process = self.sites[site]
+                    .as_mut()
+                    .expect("only live processes get input");
                 process.handle(env, &mut self.disks[site], input);
             }
             Event::Admitted(site) => self.admit(site),
@@ -110,8 +128,9 @@ impl<'t> World<'t> {
             Event::Client if busy => self.client(),
             Event::Fault if busy && !env.scenario.faults.is_empty() => {
                 let fault = env.dice.pick(&env.scenario.faults);
-                let next =
-                    self.strike(fault) + self.now() + self.env.dice.span(self.env.scenario.fault_gap_ms);
+                let next = self.strike(fault)
+                    + self.now()
+                    + self.env.dice.span(self.env.scenario.fault_gap_ms);
                 self.env.at(next, Event::Fault);
             }
             Event::Client | Event::Fault => {}
@@ -129,19 +148,22 @@ impl<'t> World<'t> {
             0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
             8..=11 => ClientRequest::Erase(one.pseudonyms().collect()),
             12 => ClientRequest::Erase(few.pseudonyms().collect()),
-            13 | 14 if scenario.reconfigures => ClientRequest::Reconfigure(match dice.within(0..=9) {
-                0 => ConfigChange::Remove(site_id(dice.index(scenario.sites))),
-                1 => ConfigChange::Abandon,
-                2..=5 => ConfigChange::Propose(plan(dice.within(0..=2))),
-                _ => ConfigChange::Switch,
-            }),
+            13 | 14 if scenario.reconfigures => {
+                ClientRequest::Reconfigure(match dice.within(0..=9) {
+                    0 => ConfigChange::Remove(site_id(dice.index(scenario.sites))),
+                    1 => ConfigChange::Abandon,
+                    2..=5 => ConfigChange::Propose(plan(dice.within(0..=2))),
+                    _ => ConfigChange::Switch,
+                })
+            }
             _ => ClientRequest::Query(Query::Erasures {
                 pseudonyms: everyone.pseudonyms().collect(),
                 wait: None,
             }),
         };
         self.tell(site, site::Input::Submit(request));
-        self.env.soon(self.env.scenario.request_gap_ms, Event::Client);
+        self.env
+            .soon(self.env.scenario.request_gap_ms, Event::Client);
     }
 
     pub fn tell(&mut self, site: usize, input: site::Input) {
@@ -152,10 +174,15 @@ impl<'t> World<'t> {
 
     fn check(&mut self) -> Result<(), Violation> {
         for (site, (process, disk)) in self.sites.iter().zip(&self.disks).enumerate() {
-            let exposed = process.as_ref().map(|process| process.exposed(&self.env)).unwrap_or_default();
+            let exposed = process
+                .as_ref()
+                .map(|process| process.exposed(&self.env))
+                .unwrap_or_default();
             self.env.oracle.watch(site, exposed, disk);
             if self.env.scenario.always_serving
-                && process.as_ref().is_some_and(|p| p.has_stopped_serving(&self.env))
+                && process
+                    .as_ref()
+                    .is_some_and(|p| p.has_stopped_serving(&self.env))
             {
                 return Err(Violation::Refuses(site_id(site)));
             }
@@ -179,7 +206,9 @@ impl<'t> World<'t> {
         }
         let is_member = |site| oracle.ledger.belongs(site_id(site));
         let members = (0..self.sites.len()).filter(|&site| is_member(site));
-        let everyone = members.fold(Patients::default(), |everyone, site| everyone | self.disks[site].held);
+        let everyone = members.fold(Patients::default(), |everyone, site| {
+            everyone | self.disks[site].held
+        });
         self.sites.iter().enumerate().take(self.admitted).find_map(|(site, process)| {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
             let Some(process) = process else { return Some(format!("{id} is down")) };
@@ -201,13 +230,18 @@ impl<'t> World<'t> {
         let oracle = &self.env.oracle;
         for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
             let lost = oracle.accountable[site] - disk.held - oracle.ever.accepted;
-            let admits =
-                |process: &mut SiteProcess| !process.site.is_connected() || process.site.records_missing();
+            let admits = |process: &mut SiteProcess| {
+                !process.site.is_connected() || process.site.records_missing()
+            };
             if !lost.is_empty() && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }
         }
         let erasures = oracle.in_ledger().complete.0.count_ones().into();
-        Ok(Tally { simulated_ms: self.now(), erasures, ..self.env.tally })
+        Ok(Tally {
+            simulated_ms: self.now(),
+            erasures,
+            ..self.env.tally
+        })
     }
 }

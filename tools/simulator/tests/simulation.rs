@@ -12,8 +12,14 @@ fn ten_thousand_seeds_keep_every_promise() {
             first.seed
         );
     }
-    assert!(tally.erasures > 50_000 && tally.takeovers > 20_000 && tally.recoveries > 1_000, "{tally:?}");
-    assert!(tally.excuses > 500 && tally.admissions > 500 && tally.intrusions > 1_000, "{tally:?}");
+    assert!(
+        tally.erasures > 50_000 && tally.takeovers > 20_000 && tally.recoveries > 1_000,
+        "{tally:?}"
+    );
+    assert!(
+        tally.excuses > 500 && tally.admissions > 500 && tally.intrusions > 1_000,
+        "{tally:?}"
+    );
 }
 
 #[test]
@@ -33,8 +39,14 @@ fn a_seed_replays_exactly() {
 fn clocks_that_drift_more_than_is_allowed_for_are_caught_serving_the_fenced() {
     let caught = (0..2_000).any(|seed| {
         let faults = vec![Fault::PartitionSite, Fault::PauseSite];
-        let scenario = Scenario { drift_permille: 150, faults, always_serving: false, ..Scenario::of(seed) };
-        run(scenario, None).is_err_and(|failure| matches!(failure.violation, Violation::ServesFenced(..)))
+        let scenario = Scenario {
+            drift_permille: 150,
+            faults,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        run(scenario, None)
+            .is_err_and(|failure| matches!(failure.violation, Violation::ServesFenced(..)))
     });
     assert!(caught);
 }

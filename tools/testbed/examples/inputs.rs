@@ -1,6 +1,8 @@
-//! Writes the learners' inputs for each record of a file to standard output, for other learners to use.
+//! Writes the learners' inputs for each record of a file to standard output, for other learners to
+//! use.
 //!
-//! The first line has their names. Then come little-endian 32-bit floats, record by record in the file's order.
+//! The first line has their names. Then come little-endian 32-bit floats, record by record in the
+//! file's order.
 
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
@@ -10,7 +12,11 @@ use tamsin_learn::features::{DEFAULT_FEATURES, Features};
 use tamsin_records::{Labels, read_file};
 
 fn main() -> Result<()> {
-    let path = PathBuf::from(std::env::args_os().nth(1).context("usage: inputs RECORDS")?);
+    let path = PathBuf::from(
+        std::env::args_os()
+            .nth(1)
+            .context("usage: inputs RECORDS")?,
+    );
     let features = Features::parse(DEFAULT_FEATURES)?;
     let mut hours = Vec::new();
     let batch = read_file(&path, Labels::Optional)?;

@@ -1,4 +1,5 @@
-//! Clusters of real processes to break and to measure, and all that a test of one needs, under one name.
+//! Clusters of real processes to break and to measure, and all that a test of one needs, under one
+//! name.
 
 mod cluster;
 

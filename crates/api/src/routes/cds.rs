@@ -1,4 +1,5 @@
-//! A CDS Hooks 2.0 service: an EHR sends the open chart's observations, and shows the card that comes back.
+//! A CDS Hooks 2.0 service: an EHR sends the open chart's observations, and shows the card that
+//! comes back.
 
 use std::fmt::Write;
 
@@ -102,7 +103,9 @@ fn object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Re
 }
 
 /// In CDS Hooks a null means "there is none", and an absent key "I did not look".
-fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Option<Resource>>, D::Error> {
+fn present<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<Resource>>, D::Error> {
     Option::deserialize(deserializer).map(Some)
 }
 
@@ -138,10 +141,18 @@ struct Card {
         (status = 412, description = "The call lacks the prefetch `observations`."),
     )
 )]
-pub async fn sepsis_risk(State(app): State<App>, Object(call, _room): Object<Call>) -> Result<Json<Cards>> {
-    let Call { hook: Hook::PatientView, context, mut prefetch } = call;
-    let missing =
-        Refusal::NotPrefetched("send the prefetch `observations`; this service never calls a FHIR server");
+pub async fn sepsis_risk(
+    State(app): State<App>,
+    Object(call, _room): Object<Call>,
+) -> Result<Json<Cards>> {
+    let Call {
+        hook: Hook::PatientView,
+        context,
+        mut prefetch,
+    } = call;
+    let missing = Refusal::NotPrefetched(
+        "send the prefetch `observations`; this service never calls a FHIR server",
+    );
     let observations = prefetch.observations.take().ok_or(missing)?;
     let outcome = match read_stay(&app.mapping, &context, prefetch, observations) {
         Ok((rows, as_of)) => match assess(app, rows, true).await {
@@ -150,7 +161,9 @@ pub async fn sepsis_risk(State(app): State<App>, Object(call, _room): Object<Cal
         },
         Err(reason) => Err(reason),
     };
-    Ok(Json(Cards { cards: vec![outcome.unwrap_or_else(|reason| refusal_card(&reason))] }))
+    Ok(Json(Cards {
+        cards: vec![outcome.unwrap_or_else(|reason| refusal_card(&reason))],
+    }))
 }
 
 /// The stay's rows and the time of its newest reading, or why there are none.
@@ -161,8 +174,12 @@ fn read_stay(
     observations: Option<Resource>,
 ) -> Result<(Vec<Row>, String), String> {
     const MIXED_UP: &str = "the EHR sent data of another patient";
-    let is_other = |id: Option<&str>, own: Option<&str>| id.zip(own).is_some_and(|(id, own)| id != own);
-    let (patient_id, encounter_id) = (Some(context.patient_id.as_str()), context.encounter_id.as_deref());
+    let is_other =
+        |id: Option<&str>, own: Option<&str>| id.zip(own).is_some_and(|(id, own)| id != own);
+    let (patient_id, encounter_id) = (
+        Some(context.patient_id.as_str()),
+        context.encounter_id.as_deref(),
+    );
 
     let patient = match prefetch.patient {
         Some(Resource::Patient(patient)) if is_other(patient.id.as_deref(), patient_id) => {
@@ -183,12 +200,16 @@ fn read_stay(
 
     let mut chart = Chart::default();
     for resource in resources {
-        let Resource::Observation(observation) = resource else { continue };
+        let Resource::Observation(observation) = resource else {
+            continue;
+        };
         if is_other(observation.patient(), patient_id) {
             return Err(MIXED_UP.into());
         }
         if !is_other(observation.encounter(), encounter_id) {
-            chart.add(mapping, &observation).map_err(|error| error.to_string())?;
+            chart
+                .add(mapping, &observation)
+                .map_err(|error| error.to_string())?;
         }
     }
     match (chart.latest(), chart.into_rows(admitted, &patient)) {
@@ -202,14 +223,31 @@ fn read_stay(
 fn risk_card(prediction: &Prediction, as_of: &str) -> Card {
     let mut detail = format!("From observations up to {as_of}.\n\n");
     for driver in prediction.drivers.iter().flatten().take(DRIVERS_SHOWN) {
-        let verb = if driver.effect > 0.0 { "raises" } else { "lowers" };
-        _ = writeln!(detail, "- **{}** {verb} the odds (× {:.2})", driver.measurement, driver.effect.exp());
+        let verb = if driver.effect > 0.0 {
+            "raises"
+        } else {
+            "lowers"
+        };
+        _ = writeln!(
+            detail,
+            "- **{}** {verb} the odds (× {:.2})",
+            driver.measurement,
+            driver.effect.exp()
+        );
     }
-    _ = write!(detail, "\nModel version `{}`. Not a validated medical device.", prediction.model_version);
-    Card {
-        summary: format!("Sepsis risk {:.1}% within six hours", 100.0 * prediction.risk),
+    _ = write!(
         detail,
-        // Where to alert is each hospital's clinical decision, which it can make on the number in the extension.
+        "\nModel version `{}`. Not a validated medical device.",
+        prediction.model_version
+    );
+    Card {
+        summary: format!(
+            "Sepsis risk {:.1}% within six hours",
+            100.0 * prediction.risk
+        ),
+        detail,
+        // Where to alert is each hospital's clinical decision, which it can make on the number in
+        // the extension.
         indicator: "info",
         source: json!({"label": "Tamsin"}),
         extension: Some(json!({"tamsin.prediction": prediction})),
@@ -219,7 +257,9 @@ fn risk_card(prediction: &Prediction, as_of: &str) -> Card {
 fn refusal_card(reason: &str) -> Card {
     Card {
         summary: "Sepsis risk is not available".into(),
-        detail: format!("No risk was computed: {reason}.\n\n**This does not mean that the risk is low.**"),
+        detail: format!(
+            "No risk was computed: {reason}.\n\n**This does not mean that the risk is low.**"
+        ),
         indicator: "warning",
         source: json!({"label": "Tamsin"}),
         extension: None,

@@ -8,8 +8,8 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::{
-    self, DEADLINE_MS, Erasure, ErasurePage, Erasures, Lookup, PatientIds, PatientPreview, Preview, Receipt,
-    Receipts, Timestamp,
+    self, DEADLINE_MS, Erasure, ErasurePage, Erasures, Lookup, PatientIds, PatientPreview, Preview,
+    Receipt, Receipts, Timestamp,
 };
 use tamsin_protocol::overview::PAGE_MAX;
 use tamsin_protocol::{Answer, ErasureStatus, Pseudonym, Query};
@@ -38,8 +38,8 @@ pub struct Options {
 
 /// Erase patients from every hospital's records and from the model
 ///
-/// Asking again for the same patient, at any site, gives the same id. An id that no hospital knows is accepted
-/// too. Every erased id is suppressed from later loads, for good.
+/// Asking again for the same patient, at any site, gives the same id. An id that no hospital knows
+/// is accepted too. Every erased id is suppressed from later loads, for good.
 #[utoipa::path(
     post, path = "/v1/erasures", tag = "erasures", params(Options), request_body = PatientIds,
     responses((status = 202, description = "The requests are durable.", body = Receipts))
@@ -52,16 +52,30 @@ pub async fn erase(
 ) -> Result<(StatusCode, Response)> {
     // Logged before the outcome is known: a request whose sender hangs up may still take effect.
     for some in ids.chunks(IDS_PER_LOG_LINE) {
-        let erasures: Vec<String> = app.site.pseudonyms(some).iter().map(Pseudonym::to_string).collect();
-        tracing::info!(who = caller.name, erasures = erasures.join(" "), "erasure requested");
+        let erasures: Vec<String> = app
+            .site
+            .pseudonyms(some)
+            .iter()
+            .map(Pseudonym::to_string)
+            .collect();
+        tracing::info!(
+            who = caller.name,
+            erasures = erasures.join(" "),
+            "erasure requested"
+        );
         if some.len() == IDS_PER_LOG_LINE {
             tokio::task::yield_now().await;
         }
     }
     let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
     let statuses = app.site.erase(&ids, wait).await?;
-    let receipt = |status: &ErasureStatus| Receipt { id: status.pseudonym, state: status.stage.into() };
-    let reply = reply(statuses.len(), move || Receipts { erasures: statuses.iter().map(receipt).collect() });
+    let receipt = |status: &ErasureStatus| Receipt {
+        id: status.pseudonym,
+        state: status.stage.into(),
+    };
+    let reply = reply(statuses.len(), move || Receipts {
+        erasures: statuses.iter().map(receipt).collect(),
+    });
     Ok((StatusCode::ACCEPTED, reply.await))
 }
 
@@ -89,10 +103,18 @@ pub async fn lookup(
 ) -> Result<Response> {
     limit_ids(ids.len())?;
     let pseudonyms: Vec<Option<Pseudonym>> = ids.iter().map(|id| id.parse().ok()).collect();
-    let mut found = app.site.lookup(pseudonyms.iter().flatten().copied().collect()).await?.into_iter();
+    let mut found = app
+        .site
+        .lookup(pseudonyms.iter().flatten().copied().collect())
+        .await?
+        .into_iter();
     let erasures = move || {
-        let statuses = pseudonyms.iter().map(|pseudonym| pseudonym.and_then(|_| found.next().flatten()));
-        Erasures { erasures: statuses.map(|status| status.as_ref().map(shown)).collect() }
+        let statuses = pseudonyms
+            .iter()
+            .map(|pseudonym| pseudonym.and_then(|_| found.next().flatten()));
+        Erasures {
+            erasures: statuses.map(|status| status.as_ref().map(shown)).collect(),
+        }
     };
     Ok(reply(ids.len(), erasures).await)
 }
@@ -107,20 +129,29 @@ pub async fn preview(
     Who(caller): Who,
     Patients(ids, _room): Patients,
 ) -> Result<Response> {
-    tracing::info!(who = caller.name, patients = ids.len(), "erasures previewed");
+    tracing::info!(
+        who = caller.name,
+        patients = ids.len(),
+        "erasures previewed"
+    );
     let pseudonyms = app.site.pseudonyms(&ids);
     let erasures = app.site.lookup(pseudonyms.clone()).await?;
     let gather = move || {
         let engine = app.site.engine();
-        let patients = pseudonyms.iter().zip(engine.placements(&pseudonyms)).zip(erasures).map(
-            |((&id, places), erasure)| PatientPreview {
+        let patients = pseudonyms
+            .iter()
+            .zip(engine.placements(&pseudonyms))
+            .zip(erasures)
+            .map(|((&id, places), erasure)| PatientPreview {
                 id,
                 records: engine.holding(id).map_or(0, |holding| holding.rows()),
                 placements: places.iter().map(records::shown).collect(),
                 erasure: erasure.as_ref().map(shown),
-            },
-        );
-        Json(Preview { patients: patients.collect() }).into_response()
+            });
+        Json(Preview {
+            patients: patients.collect(),
+        })
+        .into_response()
     };
     Ok(pools::urgent(gather).await)
 }
@@ -142,32 +173,60 @@ pub struct Window {
     get, path = "/v1/erasures", tag = "erasures", params(Window),
     responses((status = 200, description = "One page.", body = ErasurePage))
 )]
-pub async fn list(State(app): State<App>, Params(window): Params<Window>) -> Result<Json<ErasurePage>> {
+pub async fn list(
+    State(app): State<App>,
+    Params(window): Params<Window>,
+) -> Result<Json<ErasurePage>> {
     let limit = window.limit.unwrap_or(100).min(PAGE_MAX.into()) as u32;
-    match app.site.ask(Query::Page { offset: window.offset, limit }).await? {
-        Answer::Page(page, total) => {
-            Ok(Json(ErasurePage { total, erasures: page.iter().map(shown).collect() }))
-        }
+    match app
+        .site
+        .ask(Query::Page {
+            offset: window.offset,
+            limit,
+        })
+        .await?
+    {
+        Answer::Page(page, total) => Ok(Json(ErasurePage {
+            total,
+            erasures: page.iter().map(shown).collect(),
+        })),
         other => Err(other.into()),
     }
 }
 
 async fn reply<T: Serialize>(count: usize, body: impl FnOnce() -> T + Send + 'static) -> Response {
     let write = move || Json(body()).into_response();
-    if count > MANY { pools::urgent(write).await } else { write() }
+    if count > MANY {
+        pools::urgent(write).await
+    } else {
+        write()
+    }
 }
 
 pub fn shown(status: &ErasureStatus) -> Erasure {
     let reasons = [
-        ("removed from the federation, and yet to attest", &status.removed),
+        (
+            "removed from the federation, and yet to attest",
+            &status.removed,
+        ),
         (
             "may hold anyone until it has been started, or recovered after a loss of the ledger",
             &status.unknown,
         ),
     ];
-    let reasons = reasons.into_iter().filter(|(_, sites)| !sites.is_empty()).map(|(reason, sites)| {
-        format!("{reason}: {}", sites.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))
-    });
+    let reasons = reasons
+        .into_iter()
+        .filter(|(_, sites)| !sites.is_empty())
+        .map(|(reason, sites)| {
+            format!(
+                "{reason}: {}",
+                sites
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect::<Vec<_>>()
+                    .join(", ")
+            )
+        });
     Erasure {
         id: status.pseudonym,
         state: status.stage.into(),

@@ -19,7 +19,8 @@ use crate::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
 
-const COLUMNS: &str = "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for\n";
+const COLUMNS: &str =
+    "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for\n";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -57,12 +58,17 @@ pub async fn export(
 ) -> Result<Response> {
     tracing::info!(who = caller.name, %from, %to, "erasures exported");
     let mut pages = Box::pin(pages(app, from.0..to.0));
-    // Once the reply has begun, a failure can only cut it short. One at the start should be a proper refusal.
+    // Once the reply has begun, a failure can only cut it short. One at the start should be a
+    // proper refusal.
     let first = pages.try_next().await?;
     let mut pages = stream::iter(first.map(Ok)).chain(pages);
     if let Some(Format::Csv) = format {
-        let lines = pages
-            .map_ok(|(now, erasures)| erasures.iter().map(|erasure| line(erasure, now)).collect::<String>());
+        let lines = pages.map_ok(|(now, erasures)| {
+            erasures
+                .iter()
+                .map(|erasure| line(erasure, now))
+                .collect::<String>()
+        });
         let body = Body::from_stream(stream::iter([Ok(COLUMNS.to_owned())]).chain(lines));
         return Ok(([(CONTENT_TYPE, "text/csv")], body).into_response());
     }
@@ -80,7 +86,10 @@ fn pages(app: App, accepted_ms: Range<u64>) -> impl Stream<Item = Result<Page, E
             let Some(start) = start else { return Ok(None) };
             match app.site.ask(Query::Received { accepted_ms, start }).await? {
                 Answer::Received(page) => Ok(Some((
-                    (Timestamp(page.as_of_ms), page.erasures.iter().map(shown).collect()),
+                    (
+                        Timestamp(page.as_of_ms),
+                        page.erasures.iter().map(shown).collect(),
+                    ),
                     page.next,
                 ))),
                 other => Err(other.into()),
@@ -91,11 +100,22 @@ fn pages(app: App, accepted_ms: Range<u64>) -> impl Stream<Item = Result<Page, E
 
 /// No value here can hold a comma or a quote.
 fn line(erasure: &Erasure, now: Timestamp) -> String {
-    let Erasure { id, state, accepted_at, due_at, .. } = erasure;
+    let Erasure {
+        id,
+        state,
+        accepted_at,
+        due_at,
+        ..
+    } = erasure;
     let [fenced_at, completed_at] = [erasure.fenced_at, erasure.completed_at].map(or_blank);
-    let (wait_ms, late, sites) =
-        (or_blank(erasure.wait_ms()), erasure.is_late(now), erasure.waiting_for.join(" "));
-    format!("{id},{state},{accepted_at},{fenced_at},{completed_at},{due_at},{wait_ms},{late},{sites}\n")
+    let (wait_ms, late, sites) = (
+        or_blank(erasure.wait_ms()),
+        erasure.is_late(now),
+        erasure.waiting_for.join(" "),
+    );
+    format!(
+        "{id},{state},{accepted_at},{fenced_at},{completed_at},{due_at},{wait_ms},{late},{sites}\n"
+    )
 }
 
 fn or_blank(value: Option<impl ToString>) -> String {
@@ -117,14 +137,23 @@ impl Tally {
         for erasure in erasures {
             self.received += 1;
             self.waits_ms.extend(erasure.wait_ms());
-            let late =
-                if erasure.completed_at.is_some() { &mut self.completed_late } else { &mut self.overdue };
+            let late = if erasure.completed_at.is_some() {
+                &mut self.completed_late
+            } else {
+                &mut self.overdue
+            };
             *late += u64::from(erasure.is_late(now));
         }
     }
 
     fn account(self, from: Timestamp, to: Timestamp) -> Account {
-        let Self { as_of_ms, received, completed_late, overdue, waits_ms } = self;
+        let Self {
+            as_of_ms,
+            received,
+            completed_late,
+            overdue,
+            waits_ms,
+        } = self;
         let (as_of, completed) = (Timestamp(as_of_ms), waits_ms.len() as u64);
         Account {
             from,
@@ -148,7 +177,11 @@ mod tests {
     fn erasure(accepted_ms: u64, wait_ms: Option<u64>) -> Erasure {
         Erasure {
             id: Default::default(),
-            state: if wait_ms.is_some() { State::Complete } else { State::Fenced },
+            state: if wait_ms.is_some() {
+                State::Complete
+            } else {
+                State::Fenced
+            },
             waiting_for: Vec::new(),
             reason: None,
             accepted_at: Timestamp(accepted_ms),
@@ -161,7 +194,10 @@ mod tests {
     #[test]
     fn late_and_overdue_are_counted_from_each_requests_own_deadline() {
         let (now, mut tally) = (Timestamp(DEADLINE_MS + 10), Tally::default());
-        tally.add((now, (1..=98).map(|wait_ms| erasure(0, Some(wait_ms))).collect()));
+        tally.add((
+            now,
+            (1..=98).map(|wait_ms| erasure(0, Some(wait_ms))).collect(),
+        ));
         tally.add((
             now,
             vec![
@@ -173,12 +209,21 @@ mod tests {
         ));
         let account = tally.account(Timestamp(0), now);
         assert_eq!(
-            (account.received, account.completed, account.completed_late, account.overdue),
+            (
+                account.received,
+                account.completed,
+                account.completed_late,
+                account.overdue
+            ),
             (102, 100, 1, 1)
         );
         assert_eq!(
             account.waits,
-            Some(Percentiles { median_ms: 50, p99_ms: DEADLINE_MS, longest_ms: DEADLINE_MS + 1 })
+            Some(Percentiles {
+                median_ms: 50,
+                p99_ms: DEADLINE_MS,
+                longest_ms: DEADLINE_MS + 1
+            })
         );
         assert!(line(&erasure(10, None), now).ends_with("Z,,1970-01-04T00:00:00.010Z,,true,\n"));
     }

@@ -24,8 +24,13 @@ pub async fn version(State(app): State<App>, Named(name): Named<Digest>) -> Resu
         Answer::Version(slots) => slots,
         other => return Err(other.into()),
     };
-    let sites = slots.into_iter().map(|(site, contribution)| Slot { site: site.to_string(), contribution });
-    Ok(Json(Version { sites: sites.collect() }))
+    let sites = slots.into_iter().map(|(site, contribution)| Slot {
+        site: site.to_string(),
+        contribution,
+    });
+    Ok(Json(Version {
+        sites: sites.collect(),
+    }))
 }
 
 /// List the checkpoints in one of this site's contributions
@@ -36,14 +41,23 @@ pub async fn version(State(app): State<App>, Named(name): Named<Digest>) -> Resu
         (status = 404, description = "This site made no contribution of that name."),
     )
 )]
-pub async fn contribution(State(app): State<App>, Named(name): Named<Digest>) -> Result<Json<Contribution>> {
+pub async fn contribution(
+    State(app): State<App>,
+    Named(name): Named<Digest>,
+) -> Result<Json<Contribution>> {
     let manifest = match app.site.ask(Query::Contribution(name)).await? {
         Answer::Contribution(manifest) => manifest,
         other => return Err(other.into()),
     };
     let heads = manifest.shards.iter().zip(0..);
-    let shards = heads.map(|(head, shard)| Shard { shard, slices: head.slices, checkpoint: head.checkpoint });
-    Ok(Json(Contribution { shards: shards.collect() }))
+    let shards = heads.map(|(head, shard)| Shard {
+        shard,
+        slices: head.slices,
+        checkpoint: head.checkpoint,
+    });
+    Ok(Json(Contribution {
+        shards: shards.collect(),
+    }))
 }
 
 /// See what this site's shards are doing
@@ -52,8 +66,14 @@ pub async fn contribution(State(app): State<App>, Named(name): Named<Digest>) ->
     responses((status = 200, description = "Every shard of the lineage in service.", body = Shards))
 )]
 pub async fn shards(State(app): State<App>) -> Json<Shards> {
-    let shards =
-        app.site.engine().status().shards.into_iter().zip(0..).map(|(status, shard)| ShardOverview {
+    let shards = app
+        .site
+        .engine()
+        .status()
+        .shards
+        .into_iter()
+        .zip(0..)
+        .map(|(status, shard)| ShardOverview {
             shard,
             state: match status.state {
                 tamsin_unlearn::ShardState::Serving => ShardState::Serving,
@@ -64,7 +84,9 @@ pub async fn shards(State(app): State<App>) -> Json<Shards> {
             records: status.rows,
             replays: status.replays,
         });
-    Json(Shards { shards: shards.collect() })
+    Json(Shards {
+        shards: shards.collect(),
+    })
 }
 
 /// List a shard's present checkpoints
@@ -79,7 +101,14 @@ pub async fn chain(State(app): State<App>, Named(shard): Named<u32>) -> Result<J
     if shard as usize >= app.site.engine().status().shards.len() {
         return Err(Refusal::Unknown("shard"));
     }
-    let links = pools::urgent(move || app.site.engine().chain(shard)).await.into_iter();
-    let checkpoints = links.map(|link| Checkpoint { slices: link.slice + 1, checkpoint: link.digest });
-    Ok(Json(Chain { checkpoints: checkpoints.collect() }))
+    let links = pools::urgent(move || app.site.engine().chain(shard))
+        .await
+        .into_iter();
+    let checkpoints = links.map(|link| Checkpoint {
+        slices: link.slice + 1,
+        checkpoint: link.digest,
+    });
+    Ok(Json(Chain {
+        checkpoints: checkpoints.collect(),
+    }))
 }

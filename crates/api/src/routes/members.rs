@@ -26,18 +26,23 @@ pub async fn invite(
     Object(InvitationRequest { valid_for_seconds }, _room): Object<InvitationRequest>,
 ) -> Result<(StatusCode, Json<InvitationFile>)> {
     if !(1..=InvitationRequest::SECONDS_MAX).contains(&valid_for_seconds) {
-        return Err(Refusal::Invalid("an invitation is valid for one second to 30 days".into()));
+        return Err(Refusal::Invalid(
+            "an invitation is valid for one second to 30 days".into(),
+        ));
     }
     tracing::info!(who = caller.name, valid_for_seconds, "invitation requested");
-    let (file, invitation) = InvitationFile::issue(app.site.config(), Duration::from_secs(valid_for_seconds));
-    app.site.reconfigure(ConfigChange::Invite(invitation)).await?;
+    let (file, invitation) =
+        InvitationFile::issue(app.site.config(), Duration::from_secs(valid_for_seconds));
+    app.site
+        .reconfigure(ConfigChange::Invite(invitation))
+        .await?;
     Ok((StatusCode::CREATED, Json(file)))
 }
 
 /// Remove a hospital from the federation, for good
 ///
-/// Its contribution is withdrawn and it serves no more predictions. Erasures of patients whom it holds, present
-/// and future, stay open until it attests them.
+/// Its contribution is withdrawn and it serves no more predictions. Erasures of patients whom it
+/// holds, present and future, stay open until it attests them.
 #[utoipa::path(
     delete, path = "/v1/sites/{site}", tag = "members", params(("site" = String, Path, example = "site-3")),
     responses(
@@ -53,7 +58,9 @@ pub async fn remove(
 ) -> Result<StatusCode> {
     // So a slip of the finger cannot leave a federation with no site that could invite another.
     if site == app.site.config().id {
-        return Err(Refusal::Invalid("a hospital is removed by another; ask at a different site".into()));
+        return Err(Refusal::Invalid(
+            "a hospital is removed by another; ask at a different site".into(),
+        ));
     }
     tracing::info!(who = caller.name, %site, "removal requested");
     app.site.reconfigure(ConfigChange::Remove(site)).await?;

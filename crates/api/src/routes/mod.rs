@@ -28,12 +28,23 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
     vec![
         (
             Lane::new(&[Predict], 2048),
-            group().routes(routes!(predict::predict)).routes(routes!(cds::sepsis_risk)),
+            group()
+                .routes(routes!(predict::predict))
+                .routes(routes!(cds::sepsis_risk)),
         ),
-        (Lane::new(&[Predict], 64), group().routes(routes!(predict::predict_batch))),
-        (Lane::new(&[Load], 256), group().routes(routes!(records::load))),
+        (
+            Lane::new(&[Predict], 64),
+            group().routes(routes!(predict::predict_batch)),
+        ),
+        (
+            Lane::new(&[Load], 256),
+            group().routes(routes!(records::load)),
+        ),
         // A storm may come as thousands of single requests, each waiting to be complete.
-        (Lane::new(&[Erase], 8192), group().routes(routes!(erasures::erase))),
+        (
+            Lane::new(&[Erase], 8192),
+            group().routes(routes!(erasures::erase)),
+        ),
         (
             Lane::new(&[Erase, Audit], 2048),
             group()
@@ -50,7 +61,12 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
                 .routes(routes!(lineage::chain))
                 .routes(routes!(status::network)),
         ),
-        (Lane::new(&[Admin], 16), group().routes(routes!(members::invite)).routes(routes!(members::remove))),
+        (
+            Lane::new(&[Admin], 16),
+            group()
+                .routes(routes!(members::invite))
+                .routes(routes!(members::remove)),
+        ),
         (
             Lane::new(&[Erase, Audit], 256),
             group()
@@ -62,14 +78,24 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         ),
         (
             Lane::new(&[Admin], 16),
-            group().routes(routes!(recovery::consent)).routes(routes!(records::write_off)),
+            group()
+                .routes(routes!(recovery::consent))
+                .routes(routes!(records::write_off)),
         ),
         (
             Lane::new(&[Admin], 4),
-            group().routes(routes!(model::propose, model::abandon)).routes(routes!(model::switch)),
+            group()
+                .routes(routes!(model::propose, model::abandon))
+                .routes(routes!(model::switch)),
         ),
-        (Lane::new(&[Erase, Audit], 4), group().routes(routes!(export::export))),
-        (Lane::new(&[Audit], 4), group().routes(routes!(proof::audit))),
+        (
+            Lane::new(&[Erase, Audit], 4),
+            group().routes(routes!(export::export)),
+        ),
+        (
+            Lane::new(&[Audit], 4),
+            group().routes(routes!(proof::audit)),
+        ),
         (
             Lane::new(ANYONE, 256),
             group()

@@ -35,7 +35,10 @@ pub async fn propose(
     Object(plan, _room): Object<TrainingPlan>,
 ) -> Result<Json<Model>> {
     if plan.features.len() + plan.settings.len() > SPEC_BYTES_MAX {
-        return Err(Refusal::Invalid(format!("a model spec may have at most {} KiB", SPEC_BYTES_MAX >> 10)));
+        return Err(Refusal::Invalid(format!(
+            "a model spec may have at most {} KiB",
+            SPEC_BYTES_MAX >> 10
+        )));
     }
     match current(&app).await?.candidate {
         Some(candidate) if candidate.plan == plan => {}
@@ -86,12 +89,24 @@ pub async fn switch(
     if now.serving.spec == order.spec {
         return Ok(Json(now));
     }
-    if now.candidate.is_none_or(|candidate| candidate.spec != order.spec) {
-        return Err(Refusal::Invalid("that model spec is not the candidate".into()));
+    if now
+        .candidate
+        .is_none_or(|candidate| candidate.spec != order.spec)
+    {
+        return Err(Refusal::Invalid(
+            "that model spec is not the candidate".into(),
+        ));
     }
     if !now.waiting_for.is_empty() && !order.force {
-        let sites: Vec<_> = now.waiting_for.into_iter().map(|straggler| straggler.site).collect();
-        return Err(Refusal::Invalid(format!("the candidate is not ready at {}", sites.join(", "))));
+        let sites: Vec<_> = now
+            .waiting_for
+            .into_iter()
+            .map(|straggler| straggler.site)
+            .collect();
+        return Err(Refusal::Invalid(format!(
+            "the candidate is not ready at {}",
+            sites.join(", ")
+        )));
     }
     tracing::info!(by = caller.name, spec = %order.spec, "switching to the candidate");
     app.site.reconfigure(ConfigChange::Switch).await?;
@@ -103,7 +118,10 @@ async fn current(app: &App) -> Result<Model> {
         Answer::Changeover(changeover) => changeover,
         other => return Err(other.into()),
     };
-    let named = |plan: tamsin_protocol::TrainingPlan| NamedPlan { spec: plan.spec.name(), plan: plan.into() };
+    let named = |plan: tamsin_protocol::TrainingPlan| NamedPlan {
+        spec: plan.spec.name(),
+        plan: plan.into(),
+    };
     Ok(Model {
         serving: named(changeover.plans.serving),
         candidate: changeover.plans.candidate.map(named),
@@ -113,10 +131,17 @@ async fn current(app: &App) -> Result<Model> {
 
 fn straggler((site, progress): (SiteId, Option<Progress>)) -> Option<Straggler> {
     let reason = match progress {
-        Some(Progress { trouble: Some(trouble), ready: false, .. }) => trouble,
+        Some(Progress {
+            trouble: Some(trouble),
+            ready: false,
+            ..
+        }) => trouble,
         Some(Progress { ready: true, .. }) => return None,
         Some(_) => "training".into(),
         None => "not heard from".into(),
     };
-    Some(Straggler { site: site.to_string(), reason })
+    Some(Straggler {
+        site: site.to_string(),
+        reason,
+    })
 }

@@ -36,17 +36,28 @@ pub async fn predict(
     body: Upload,
 ) -> Result<Json<Prediction>> {
     let (question, _room) = body.parse(|bytes| Ok(parse_question(bytes)?)).await?;
-    assess(app, question.hours, options.explain || question.explain).await.map(Json)
+    assess(app, question.hours, options.explain || question.explain)
+        .await
+        .map(Json)
 }
 
 /// `stay` has at least one row.
 pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Prediction> {
     let long = stay.len() > LONG_STAY_HOURS;
-    let work = move || app.site.predict(|model| (model.risk(&stay), explain.then(|| model.drivers(&stay))));
-    let served = if long { pools::urgent(work).await } else { work() }?;
+    let work = move || {
+        app.site
+            .predict(|model| (model.risk(&stay), explain.then(|| model.drivers(&stay))))
+    };
+    let served = if long {
+        pools::urgent(work).await
+    } else {
+        work()
+    }?;
     let (risk, drivers) = served.value;
-    let shown =
-        |driver: tamsin_learn::Driver| Driver { measurement: driver.measurement, effect: driver.effect };
+    let shown = |driver: tamsin_learn::Driver| Driver {
+        measurement: driver.measurement,
+        effect: driver.effect,
+    };
     Ok(Prediction {
         risk,
         model_version: served.version,
@@ -69,11 +80,19 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
     pools::bulk(move || {
         let _room = room;
         let served = app.site.predict_batch(|model, must_give_way| {
-            batch.stays.par_iter().map(|stay| (!must_give_way()).then(|| model.risks(&stay.rows))).collect()
+            batch
+                .stays
+                .par_iter()
+                .map(|stay| (!must_give_way()).then(|| model.risks(&stay.rows)))
+                .collect()
         })?;
         let by_stay: Vec<Vec<f64>> = served.value;
         let risks = batch.in_row_order(by_stay);
-        Ok(Json(BatchPrediction { model_version: served.version, risks }).into_response())
+        Ok(Json(BatchPrediction {
+            model_version: served.version,
+            risks,
+        })
+        .into_response())
     })
     .await
 }

@@ -25,8 +25,14 @@ use crate::{App, pools};
         (status = 409, description = "The erasure is not complete yet."),
     )
 )]
-pub async fn certificate(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<impl IntoResponse> {
-    Ok(([(CONTENT_TYPE, "application/json")], issue(app, id, |certificate, _| certificate.to_json()).await?))
+pub async fn certificate(
+    State(app): State<App>,
+    Named(id): Named<Pseudonym>,
+) -> Result<impl IntoResponse> {
+    Ok((
+        [(CONTENT_TYPE, "application/json")],
+        issue(app, id, |certificate, _| certificate.to_json()).await?,
+    ))
 }
 
 /// Get that certificate as a page to print
@@ -38,7 +44,10 @@ pub async fn certificate(State(app): State<App>, Named(id): Named<Pseudonym>) ->
         (status = 409, description = "The erasure is not complete yet."),
     )
 )]
-pub async fn printable(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<Html<String>> {
+pub async fn printable(
+    State(app): State<App>,
+    Named(id): Named<Pseudonym>,
+) -> Result<Html<String>> {
     issue(app, id, Signed::printable).await.map(Html)
 }
 
@@ -50,7 +59,9 @@ async fn issue(
 ) -> Result<String> {
     let evidence = app.site.proof(Wanted::Certificate(id)).await?;
     let work = move || {
-        app.site.certify(id, evidence).map(|(certificate, explanation)| write(&certificate, &explanation))
+        app.site
+            .certify(id, evidence)
+            .map(|(certificate, explanation)| write(&certificate, &explanation))
     };
     Ok(pools::bulk(work).await?)
 }
@@ -58,8 +69,8 @@ async fn issue(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Since {
-    /// The size of a head that you have. The reply then starts with the proof that the new one extends it, as in
-    /// <https://c2sp.org/tlog-witness>.
+    /// The size of a head that you have. The reply then starts with the proof that the new one
+    /// extends it, as in <https://c2sp.org/tlog-witness>.
     #[param(nullable = false)]
     since: Option<u64>,
 }
@@ -72,7 +83,10 @@ pub struct Since {
         (status = 404, description = "The ledger is shorter than `since`."),
     )
 )]
-pub async fn head(State(app): State<App>, Params(Since { since }): Params<Since>) -> Result<String> {
+pub async fn head(
+    State(app): State<App>,
+    Params(Since { since }): Params<Since>,
+) -> Result<String> {
     Ok(app.site.proof(Wanted::Head { since }).await?)
 }
 
@@ -113,7 +127,11 @@ pub async fn audit(
     Who(caller): Who,
     body: extract::Object<Challenge>,
 ) -> Result<Response> {
-    tracing::info!(who = caller.name, pause_loads = body.0.pause_loads, "audit requested");
+    tracing::info!(
+        who = caller.name,
+        pause_loads = body.0.pause_loads,
+        "audit requested"
+    );
     let statement = app.site.statement(body.0).await?;
     Ok(pools::urgent(move || Json(statement).into_response()).await)
 }

@@ -2,7 +2,9 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
-use tamsin_client::shapes::{LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff};
+use tamsin_client::shapes::{
+    LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff,
+};
 use tamsin_records::Labels;
 
 use crate::extract::{Object, Patients, Who, check_ids, table};
@@ -12,8 +14,8 @@ use crate::{App, pools};
 
 /// Load records
 ///
-/// Sending a record again changes nothing, and the same key with other values replaces it. Records of erased
-/// patients are dropped. One bad cell refuses the whole request.
+/// Sending a record again changes nothing, and the same key with other values replaces it. Records
+/// of erased patients are dropped. One bad cell refuses the whole request.
 #[utoipa::path(
     post, path = "/v1/records", tag = "records",
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
@@ -23,14 +25,20 @@ pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadR
     let (batch, room) = table(request, Labels::Required).await?;
     // A client that hangs up does not stop the writing, so it must not give back the room either.
     let writing = tokio::spawn(async move { (app.site.load(batch).await, room).0 });
-    let loaded = writing.await.expect("loading neither panics nor is cancelled")?;
-    Ok(Json(LoadReply { stored: loaded.stored, unchanged: loaded.unchanged, suppressed: loaded.suppressed }))
+    let loaded = writing
+        .await
+        .expect("loading neither panics nor is cancelled")?;
+    Ok(Json(LoadReply {
+        stored: loaded.stored,
+        unchanged: loaded.unchanged,
+        suppressed: loaded.suppressed,
+    }))
 }
 
 /// Ask which patients must be sent again
 ///
-/// While the status says `records_missing`, this tells whose records they are. The site keeps no ids, so it can
-/// only choose among those that it is given.
+/// While the status says `records_missing`, this tells whose records they are. The site keeps no
+/// ids, so it can only choose among those that it is given.
 #[utoipa::path(
     post, path = "/v1/records/missing", tag = "records", request_body = PatientIds,
     responses((status = 200, description = "One answer for each patient.", body = Missing))
@@ -40,17 +48,27 @@ pub async fn missing(
     Who(caller): Who,
     Patients(ids, _room): Patients,
 ) -> Result<Json<Missing>> {
-    tracing::info!(who = caller.name, patients = ids.len(), "missing records looked up");
+    tracing::info!(
+        who = caller.name,
+        patients = ids.len(),
+        "missing records looked up"
+    );
     let pseudonyms = app.site.missing().await?;
     let asked = pools::urgent(move || app.site.pseudonyms(&ids)).await;
-    let missing = asked.iter().map(|pseudonym| pseudonyms.contains(pseudonym)).collect();
-    Ok(Json(Missing { missing, patients_missing: pseudonyms.len() as u64 }))
+    let missing = asked
+        .iter()
+        .map(|pseudonym| pseudonyms.contains(pseudonym))
+        .collect();
+    Ok(Json(Missing {
+        missing,
+        patients_missing: pseudonyms.len() as u64,
+    }))
 }
 
 /// Give up records that cannot be sent again
 ///
-/// What the site now holds of these patients counts as all that there is. Use it when the source has deleted or
-/// changed the lost rows. No record is removed.
+/// What the site now holds of these patients counts as all that there is. Use it when the source
+/// has deleted or changed the lost rows. No record is removed.
 #[utoipa::path(
     post, path = "/v1/records/write-off", tag = "records", request_body = WriteOff,
     responses((status = 200, description = "The ledger has noted it.", body = WrittenOff))
@@ -61,11 +79,17 @@ pub async fn write_off(
     Object(WriteOff { patient_ids, all }, _room): Object<WriteOff>,
 ) -> Result<Json<WrittenOff>> {
     if all != patient_ids.is_empty() {
-        return Err(Refusal::Invalid("give either `patient_ids` or `all`".into()));
+        return Err(Refusal::Invalid(
+            "give either `patient_ids` or `all`".into(),
+        ));
     }
     let ids = check_ids(patient_ids)?;
     let written_off = app.site.write_off((!all).then_some(&ids)).await? as u64;
-    tracing::warn!(who = caller.name, patients = written_off, "missing records written off");
+    tracing::warn!(
+        who = caller.name,
+        patients = written_off,
+        "missing records written off"
+    );
     Ok(Json(WrittenOff { written_off }))
 }
 
@@ -79,13 +103,23 @@ pub async fn placements(
     Who(caller): Who,
     Patients(ids, _room): Patients,
 ) -> Result<Json<Placements>> {
-    tracing::info!(who = caller.name, patients = ids.len(), "placements looked up");
+    tracing::info!(
+        who = caller.name,
+        patients = ids.len(),
+        "placements looked up"
+    );
     app.site.ensure_caught_up().await?;
     let found = pools::urgent(move || app.site.placements(&ids)).await;
-    let placements = found.iter().map(|places| places.iter().map(shown).collect()).collect();
+    let placements = found
+        .iter()
+        .map(|places| places.iter().map(shown).collect())
+        .collect();
     Ok(Json(Placements { placements }))
 }
 
 pub fn shown(place: &tamsin_unlearn::Placement) -> Placement {
-    Placement { shard: place.shard, slice: place.slice }
+    Placement {
+        shard: place.shard,
+        slice: place.slice,
+    }
 }

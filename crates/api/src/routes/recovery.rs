@@ -10,8 +10,8 @@ use crate::problem::{Refusal, Result};
 
 /// Consent to going on with a ledger that was rolled back
 ///
-/// The site puts back the patients and requests that it remembers. Serving resumes when every site has. If the
-/// ledger is sound, nothing changes.
+/// The site puts back the patients and requests that it remembers. Serving resumes when every site
+/// has. If the ledger is sound, nothing changes.
 #[utoipa::path(
     post, path = "/v1/recovery", tag = "operations", request_body = Recovery,
     responses((status = 202, description = "The site will do so as soon as it reaches a hub."))
@@ -22,8 +22,8 @@ pub async fn consent(
     Object(Recovery { without }, _room): Object<Recovery>,
 ) -> Result<StatusCode> {
     let excused: Option<Vec<_>> = without.iter().map(|site| site.parse().ok()).collect();
-    let excused =
-        excused.ok_or_else(|| Refusal::Invalid("`without` must list names such as site-3".into()))?;
+    let excused = excused
+        .ok_or_else(|| Refusal::Invalid("`without` must list names such as site-3".into()))?;
     tracing::warn!(who = caller.name, ?excused, "recovery consented to");
     app.site.recover(excused).await?;
     Ok(StatusCode::ACCEPTED)

@@ -47,7 +47,11 @@ pub async fn readiness(State(app): State<App>) -> Result<&'static str> {
 )]
 pub async fn identity(State(app): State<App>, Who(caller): Who) -> Json<Identity> {
     let roles = caller.roles.iter().map(ToString::to_string).collect();
-    Json(Identity { name: caller.name.clone(), roles, site: app.site.config().id.to_string() })
+    Json(Identity {
+        name: caller.name.clone(),
+        roles,
+        site: app.site.config().id.to_string(),
+    })
 }
 
 /// See this site's own view of itself
@@ -76,7 +80,10 @@ async fn status_of(app: &App) -> Result<Status> {
         hubs_voting: status.hubs_voting,
         leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
-        trouble: status.trouble.map(|trouble| trouble.to_string()).or(engine.trouble),
+        trouble: status
+            .trouble
+            .map(|trouble| trouble.to_string())
+            .or(engine.trouble),
     })
 }
 
@@ -87,14 +94,26 @@ async fn status_of(app: &App) -> Result<Status> {
 )]
 pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     let answer = tokio::time::timeout(HUB_PATIENCE, app.site.ask(Query::Backlog)).await;
-    let backlog = if let Ok(Ok(Answer::Backlog(backlog))) = answer { Some(backlog) } else { None };
+    let backlog = if let Ok(Ok(Answer::Backlog(backlog))) = answer {
+        Some(backlog)
+    } else {
+        None
+    };
     let (config, status) = (app.site.config(), status_of(&app).await?);
     // What was last heard from a hub that no longer answers must not keep the quorum alert quiet.
     let hubs_voting = backlog.map_or(0, |_| status.hubs_voting);
     let mut scrape = Scrape::new(&config.data_dir, config.hubs.len(), hubs_voting);
     backlog.inspect(|backlog| scrape.backlog(backlog));
-    scrape.gauge("serving", "Whether a prediction would be answered", status.serving);
-    scrape.gauge("settled", "Whether nothing is left to train, purge or publish", status.settled);
+    scrape.gauge(
+        "serving",
+        "Whether a prediction would be answered",
+        status.serving,
+    );
+    scrape.gauge(
+        "settled",
+        "Whether nothing is left to train, purge or publish",
+        status.settled,
+    );
     scrape.gauge("patients", "Patients held", status.patients);
     scrape.gauge("records", "Records held", status.records);
     scrape.gauge(
@@ -102,7 +121,11 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Whether records that were once confirmed are lacking",
         status.records_missing,
     );
-    scrape.gauge("trouble", "Whether the site's status names a trouble", status.trouble.is_some());
+    scrape.gauge(
+        "trouble",
+        "Whether the site's status names a trouble",
+        status.trouble.is_some(),
+    );
     scrape.gauge("checkpoints", "Checkpoints on disk", status.checkpoints);
     scrape.gauge("checkpoint_bytes", "Their size", status.checkpoint_bytes);
     scrape.gauge(
@@ -110,7 +133,11 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Whether a webhook is being retried",
         app.webhook_failing.load(Ordering::Relaxed),
     );
-    scrape.counter("rows_trained", "Records fed to the learner", status.rows_trained);
+    scrape.counter(
+        "rows_trained",
+        "Records fed to the learner",
+        status.rows_trained,
+    );
     scrape.requests(&app.requests);
     Ok(scrape)
 }
@@ -126,7 +153,12 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
         other => return Err(other.into()),
     };
     let backlog = network.backlog;
-    let waits = |&Period { from_ms, completed, median_ms, longest_ms }| Waits {
+    let waits = |&Period {
+                     from_ms,
+                     completed,
+                     median_ms,
+                     longest_ms,
+                 }| Waits {
         from: Timestamp(from_ms),
         completed,
         median_ms,
@@ -163,7 +195,9 @@ fn site_overview(standing: &Standing) -> SiteOverview {
         shards: ShardCounts {
             serving: coverage.whole_shards,
             rolled_back: coverage.partial_shards,
-            withdrawn: slot.shards.saturating_sub(coverage.whole_shards + coverage.partial_shards),
+            withdrawn: slot
+                .shards
+                .saturating_sub(coverage.whole_shards + coverage.partial_shards),
         },
         erasures_owed: standing.owed,
     }

@@ -9,8 +9,13 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use self::plot::{Axis, Plot, whisker};
 use crate::{Curves, Estimate, Estimates, Evaluation, GroupFindings, Measure};
 
-const GROUP_MEASURES: [Measure; 5] =
-    [Measure::Auroc, Measure::Auprc, Measure::PredictedOverObserved, Measure::Utility, Measure::AlertRate];
+const GROUP_MEASURES: [Measure; 5] = [
+    Measure::Auroc,
+    Measure::Auprc,
+    Measure::PredictedOverObserved,
+    Measure::Utility,
+    Measure::AlertRate,
+];
 
 impl Evaluation {
     /// The report.
@@ -44,7 +49,12 @@ impl Evaluation {
     }
 
     fn summary(&self) -> String {
-        let GroupFindings { patients, septic_patients, records, .. } = &self.groups[0];
+        let GroupFindings {
+            patients,
+            septic_patients,
+            records,
+            ..
+        } = &self.groups[0];
         format!(
             "{patients} patients, {septic_patients} of them septic, in {records} hours. An hour alerts at a risk of {}. \
              Intervals are 95%, from {} resamples of patients.",
@@ -53,35 +63,51 @@ impl Evaluation {
     }
 
     fn plots(&self) -> Markup {
-        let lines =
-            |pick: fn(&Curves) -> &Vec<[f64; 2]>| self.curves.iter().map(pick).map(Vec::as_slice).collect();
+        let lines = |pick: fn(&Curves) -> &Vec<[f64; 2]>| {
+            self.curves.iter().map(pick).map(Vec::as_slice).collect()
+        };
         let largest = |lines: &Vec<&[[f64; 2]]>, axis: usize| {
-            lines.concat().iter().map(|point| point[axis]).fold(0.0, f64::max)
+            lines
+                .concat()
+                .iter()
+                .map(|point| point[axis])
+                .fold(0.0, f64::max)
         };
         let (precision, calibration, utility) = (
             lines(|curves| &curves.precision_recall),
             lines(|curves| &curves.calibration),
             lines(|curves| &curves.utility),
         );
-        let (top_risk, threshold) =
-            (largest(&calibration, 0).max(largest(&calibration, 1)), self.settings.threshold);
+        let (top_risk, threshold) = (
+            largest(&calibration, 0).max(largest(&calibration, 1)),
+            self.settings.threshold,
+        );
         let diagonal = Some([[0.0, 0.0], [1.0, 1.0]]);
         let plots = [
             Plot {
                 title: "ROC",
-                axes: [Axis::up_to("False positive rate", 1.0), Axis::up_to("Sensitivity", 1.0)],
+                axes: [
+                    Axis::up_to("False positive rate", 1.0),
+                    Axis::up_to("Sensitivity", 1.0),
+                ],
                 lines: lines(|curves| &curves.roc),
                 guide: diagonal,
             },
             Plot {
                 title: "Precision and recall",
-                axes: [Axis::up_to("Sensitivity", 1.0), Axis::up_to("Precision", largest(&precision, 1))],
+                axes: [
+                    Axis::up_to("Sensitivity", 1.0),
+                    Axis::up_to("Precision", largest(&precision, 1)),
+                ],
                 lines: precision,
                 guide: None,
             },
             Plot {
                 title: "Calibration",
-                axes: [Axis::up_to("Predicted risk", top_risk), Axis::up_to("Observed rate", top_risk)],
+                axes: [
+                    Axis::up_to("Predicted risk", top_risk),
+                    Axis::up_to("Observed rate", top_risk),
+                ],
                 lines: calibration,
                 guide: diagonal,
             },
@@ -121,7 +147,11 @@ fn overall(everyone: &GroupFindings) -> Markup {
 
 fn by_group(groups: &[GroupFindings], everyone: &GroupFindings) -> Markup {
     let auroc = |group: &GroupFindings| -> Vec<_> {
-        group.models.iter().map(|model| model.estimates.get(&Measure::Auroc).copied()).collect()
+        group
+            .models
+            .iter()
+            .map(|model| model.estimates.get(&Measure::Auroc).copied())
+            .collect()
     };
     html! {
         table {
@@ -163,8 +193,16 @@ fn texts(estimates: &Estimates, measure: Measure) -> (String, String) {
 impl fmt::Display for Evaluation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let models = &self.groups[0].models;
-        write!(f, "Version {}\n{}\n\n{:22}", self.model_version, self.summary(), "")?;
-        models.iter().try_for_each(|model| write!(f, "{:28}", model.model))?;
+        write!(
+            f,
+            "Version {}\n{}\n\n{:22}",
+            self.model_version,
+            self.summary(),
+            ""
+        )?;
+        models
+            .iter()
+            .try_for_each(|model| write!(f, "{:28}", model.model))?;
         for measure in Measure::ALL {
             write!(f, "\n{:22}", measure.title())?;
             for (value, interval) in models.iter().map(|model| texts(&model.estimates, measure)) {

@@ -17,8 +17,15 @@ pub struct Axis {
 impl Axis {
     pub fn up_to(title: &'static str, largest: f64) -> Self {
         let round = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1];
-        let step = round.into_iter().find(|step| largest <= 5.0 * step).unwrap_or(0.2);
-        Self { title, step, steps: ((largest / step).ceil() as u32).clamp(1, 5) }
+        let step = round
+            .into_iter()
+            .find(|step| largest <= 5.0 * step)
+            .unwrap_or(0.2);
+        Self {
+            title,
+            step,
+            steps: ((largest / step).ceil() as u32).clamp(1, 5),
+        }
     }
 
     fn offset(&self, value: f64) -> f64 {
@@ -27,7 +34,8 @@ impl Axis {
 
     /// Each tick's offset and value.
     fn ticks(&self) -> impl Iterator<Item = (f64, f64)> {
-        let values = (0..=self.steps).map(|index| (f64::from(index) * self.step * 1e3).round() / 1e3);
+        let values =
+            (0..=self.steps).map(|index| (f64::from(index) * self.step * 1e3).round() / 1e3);
         values.map(|value| (self.offset(value), value))
     }
 }
@@ -45,7 +53,9 @@ impl Plot<'_> {
     pub fn svg(&self) -> Markup {
         let [across, up] = &self.axes;
         let points = |line: &[[f64; 2]]| -> String {
-            line.iter().map(|&[x, y]| format!("{},{:.1} ", across.offset(x), SIDE - up.offset(y))).collect()
+            line.iter()
+                .map(|&[x, y]| format!("{},{:.1} ", across.offset(x), SIDE - up.offset(y)))
+                .collect()
         };
         html! {
             figure {

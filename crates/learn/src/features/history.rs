@@ -11,7 +11,8 @@ const HALF_STALE_HOURS: f32 = 6.0;
 /// The number of measurements at which `count` is half way to its limit.
 const HALF_COUNT: f32 = 6.0;
 
-/// One number for each signal. Keeping each summary in its own array lets an hour pass in vector steps.
+/// One number for each signal. Keeping each summary in its own array lets an hour pass in vector
+/// steps.
 type Lanes = [f32; SIGNALS_MAX];
 
 /// A way of reducing a signal's past to one number.
@@ -93,7 +94,9 @@ impl<'a> History<'a> {
 
     /// Takes in the stay's next row.
     pub fn push(&mut self, row: &Row) {
-        let gap_hours = self.hour.map_or(1, |hour| row.hour.saturating_sub(hour).max(1));
+        let gap_hours = self
+            .hour
+            .map_or(1, |hour| row.hour.saturating_sub(hour).max(1));
         self.hour = Some(row.hour);
         let [short_pull, long_pull] = [SHORT_HALF_LIFE_HOURS, LONG_HALF_LIFE_HOURS]
             .map(|half_life| 1.0 - libm::exp2f(-(gap_hours as f32) / half_life));
@@ -105,7 +108,11 @@ impl<'a> History<'a> {
         for (lane, signal) in self.features.signals.iter().enumerate() {
             let value = signal.read(row, &self.latest);
             if !value.is_nan() {
-                let scaled = if value == self.latest[lane] { self.last[lane] } else { signal.scale(value) };
+                let scaled = if value == self.latest[lane] {
+                    self.last[lane]
+                } else {
+                    signal.scale(value)
+                };
                 self.latest[lane] = value;
                 self.observe(lane, scaled);
             }
@@ -116,14 +123,30 @@ impl<'a> History<'a> {
             self.spread[lane] += long_pull * ((last - self.short[lane]).abs() - self.spread[lane]);
             self.short[lane] += short_pull * (last - self.short[lane]);
             self.long[lane] = pulled(self.long[lane]);
-            self.high[lane] = if last > self.high[lane] { last } else { pulled(self.high[lane]) };
-            self.low[lane] = if last < self.low[lane] { last } else { pulled(self.low[lane]) };
+            self.high[lane] = if last > self.high[lane] {
+                last
+            } else {
+                pulled(self.high[lane])
+            };
+            self.low[lane] = if last < self.low[lane] {
+                last
+            } else {
+                pulled(self.low[lane])
+            };
         }
     }
 
     fn observe(&mut self, lane: usize, value: f32) {
         if self.count[lane] == 0.0 {
-            let Self { last, first, short, long, high, low, .. } = self;
+            let Self {
+                last,
+                first,
+                short,
+                long,
+                high,
+                low,
+                ..
+            } = self;
             for summary in [last, first, short, long, high, low] {
                 summary[lane] = value;
             }
@@ -135,11 +158,14 @@ impl<'a> History<'a> {
         self.rate[lane] += 1.0;
     }
 
-    /// Writes the inputs at the latest row: [`Features::width`] numbers, each within [`INPUT_LIMIT`].
+    /// Writes the inputs at the latest row: [`Features::width`] numbers, each within
+    /// [`INPUT_LIMIT`].
     pub fn write(&self, inputs: &mut [f32]) {
         assert_eq!(inputs.len(), self.features.width());
         for (value, input) in inputs.iter_mut().zip(&self.features.inputs) {
-            *value = self.summarise(input.signal, input.summary).clamp(-INPUT_LIMIT, INPUT_LIMIT);
+            *value = self
+                .summarise(input.signal, input.summary)
+                .clamp(-INPUT_LIMIT, INPUT_LIMIT);
         }
     }
 

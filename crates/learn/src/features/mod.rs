@@ -40,14 +40,24 @@ impl Features {
         let refuse = |why: String| Error::ModelSpec(format!("features file: {why}"));
         let file: file::File = toml::from_str(text).map_err(|error| refuse(error.to_string()))?;
         if file.format != FORMAT {
-            return Err(refuse(format!("format {} is unknown; this release reads {FORMAT}", file.format)));
+            return Err(refuse(format!(
+                "format {} is unknown; this release reads {FORMAT}",
+                file.format
+            )));
         }
         if file.signal.len() > SIGNALS_MAX {
-            return Err(refuse(format!("it may declare at most {SIGNALS_MAX} signals")));
+            return Err(refuse(format!(
+                "it may declare at most {SIGNALS_MAX} signals"
+            )));
         }
-        let mut features = Self { signals: Vec::new(), inputs: Vec::new() };
+        let mut features = Self {
+            signals: Vec::new(),
+            inputs: Vec::new(),
+        };
         for declared in &file.signal {
-            features.declare(declared).map_err(|why| refuse(format!("signal {:?}: {why}", declared.name)))?;
+            features
+                .declare(declared)
+                .map_err(|why| refuse(format!("signal {:?}: {why}", declared.name)))?;
         }
         if features.inputs.is_empty() {
             return Err(refuse("it declares no summaries".into()));
@@ -59,8 +69,13 @@ impl Features {
         let signal = self.signals.len();
         self.signals.push(Signal::new(declared, &self.signals)?);
         for name in &declared.summaries {
-            let summary = Summary::named(name).ok_or_else(|| format!("no summary is named {name:?}"))?;
-            self.inputs.push(Input { name: format!("{}.{name}", declared.name), signal, summary });
+            let summary =
+                Summary::named(name).ok_or_else(|| format!("no summary is named {name:?}"))?;
+            self.inputs.push(Input {
+                name: format!("{}.{name}", declared.name),
+                signal,
+                summary,
+            });
         }
         Ok(())
     }
@@ -79,7 +94,8 @@ impl Features {
     pub fn signals(&self) -> impl Iterator<Item = (&str, Range<usize>)> {
         let start = |signal| self.inputs.partition_point(|input| input.signal < signal);
         let numbered = self.signals.iter().enumerate();
-        numbered.map(move |(number, signal)| (signal.name.as_str(), start(number)..start(number + 1)))
+        numbered
+            .map(move |(number, signal)| (signal.name.as_str(), start(number)..start(number + 1)))
     }
 
     /// Where `value`, in the unit of this input's signal, lies on the input's scale.

@@ -17,16 +17,27 @@ pub(super) struct Signal {
 enum Source {
     Column(usize),
     Hour,
-    HoursBefore { column: usize },
+    HoursBefore {
+        column: usize,
+    },
     Ratio(usize, usize),
     Difference(usize, usize),
-    Points { below: Vec<(usize, f32)>, above: Vec<(usize, f32)> },
+    Points {
+        below: Vec<(usize, f32)>,
+        above: Vec<(usize, f32)>,
+    },
 }
 
 impl Signal {
     /// Resolves a declaration against the signals declared before it.
     pub fn new(declaration: &Declaration, earlier: &[Signal]) -> Result<Self, String> {
-        let Declaration { name, from, normal, log, .. } = declaration;
+        let Declaration {
+            name,
+            from,
+            normal,
+            log,
+            ..
+        } = declaration;
         if earlier.iter().any(|signal| signal.name == *name) {
             return Err("it is declared twice".into());
         }
@@ -39,10 +50,17 @@ impl Signal {
         if !(centre.is_finite() && half_width.is_finite() && half_width > 0.0) {
             return Err("`normal` must be [low, high], and above zero with `log = true`".into());
         }
-        Ok(Self { name: name.clone(), source, log: *log, centre, half_width })
+        Ok(Self {
+            name: name.clone(),
+            source,
+            log: *log,
+            centre,
+            half_width,
+        })
     }
 
-    /// The value at this row in its own unit, or NaN. `latest` has the earlier signals' latest values.
+    /// The value at this row in its own unit, or NaN. `latest` has the earlier signals' latest
+    /// values.
     pub fn read(&self, row: &Row, latest: &[f32]) -> f32 {
         match &self.source {
             Source::Column(column) => row.values[*column],
@@ -52,8 +70,12 @@ impl Signal {
             Source::Ratio(over, under) => latest[*over] / latest[*under],
             Source::Difference(from, taken) => latest[*from] - latest[*taken],
             Source::Points { below, above } => {
-                let lows = below.iter().filter(|(signal, bound)| latest[*signal] < *bound);
-                let highs = above.iter().filter(|(signal, bound)| latest[*signal] > *bound);
+                let lows = below
+                    .iter()
+                    .filter(|(signal, bound)| latest[*signal] < *bound);
+                let highs = above
+                    .iter()
+                    .filter(|(signal, bound)| latest[*signal] > *bound);
                 (lows.count() + highs.count()) as f32
             }
         }
@@ -61,7 +83,11 @@ impl Signal {
 
     /// Maps the normal range onto -1 to 1, and any value but NaN within [`INPUT_LIMIT`].
     pub fn scale(&self, value: f32) -> f32 {
-        let value = if self.log { libm::logf(value.max(f32::MIN_POSITIVE)) } else { value };
+        let value = if self.log {
+            libm::logf(value.max(f32::MIN_POSITIVE))
+        } else {
+            value
+        };
         ((value - self.centre) / self.half_width).clamp(-INPUT_LIMIT, INPUT_LIMIT)
     }
 }
@@ -74,9 +100,13 @@ impl Source {
         };
         Ok(match derivation {
             Derivation::Hour => Self::Hour,
-            Derivation::HoursBefore(name) => Self::HoursBefore { column: column(name)? },
+            Derivation::HoursBefore(name) => Self::HoursBefore {
+                column: column(name)?,
+            },
             Derivation::Ratio([over, under]) => Self::Ratio(signal(over)?, signal(under)?),
-            Derivation::Difference([from, taken]) => Self::Difference(signal(from)?, signal(taken)?),
+            Derivation::Difference([from, taken]) => {
+                Self::Difference(signal(from)?, signal(taken)?)
+            }
             Derivation::Points(all) => {
                 let (mut below, mut above) = (Vec::new(), Vec::new());
                 for thresholds in all {
@@ -91,6 +121,8 @@ impl Source {
 }
 
 fn column(name: &str) -> Result<usize, String> {
-    let found = MEASUREMENTS.iter().position(|measurement| *measurement == name);
+    let found = MEASUREMENTS
+        .iter()
+        .position(|measurement| *measurement == name);
     found.ok_or_else(|| format!("no measurement is named {name:?}"))
 }

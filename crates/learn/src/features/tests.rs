@@ -5,8 +5,17 @@ use tamsin_records::{MEASUREMENT_COUNT, MEASUREMENTS};
 use super::*;
 
 fn row(hour: u32, measured: &[(&str, f32)]) -> Row {
-    let value = |name| measured.iter().find(|pair| pair.0 == name).map_or(f32::NAN, |pair| pair.1);
-    Row { hour, values: MEASUREMENTS.map(value), label: None }
+    let value = |name| {
+        measured
+            .iter()
+            .find(|pair| pair.0 == name)
+            .map_or(f32::NAN, |pair| pair.1)
+    };
+    Row {
+        hour,
+        values: MEASUREMENTS.map(value),
+        label: None,
+    }
 }
 
 #[track_caller]
@@ -15,41 +24,92 @@ fn check(stay: &[Row], expected: &[(&str, f32)]) {
     let inputs = features.last(stay);
     for (name, value) in expected {
         let found = inputs[features.names().position(|known| known == *name).unwrap()];
-        assert!((found - value).abs() < 1e-4, "{name} is {found}, not {value}");
+        assert!(
+            (found - value).abs() < 1e-4,
+            "{name} is {found}, not {value}"
+        );
     }
 }
 
 #[test]
 fn values_are_scaled_by_their_range_and_carried_forward() {
-    let stay = [row(1, &[("HR", 60.0), ("WBC", 4.5)]), row(2, &[("WBC", 11.0)]), row(8, &[("HR", 120.0)])];
-    check(&stay, &[("HR.last", 2.0), ("HR.rise", 3.0), ("HR.high", 2.0), ("HR.freshness", 2.0)]);
-    check(&stay, &[("WBC.last", 1.0), ("WBC.step", 2.0), ("WBC.freshness", 1.0), ("WBC.count", 0.5)]);
-    check(&stay, &[("Lactate.last", 0.0), ("Lactate.seen", 0.0), ("Lactate.freshness", 0.0)]);
+    let stay = [
+        row(1, &[("HR", 60.0), ("WBC", 4.5)]),
+        row(2, &[("WBC", 11.0)]),
+        row(8, &[("HR", 120.0)]),
+    ];
+    check(
+        &stay,
+        &[
+            ("HR.last", 2.0),
+            ("HR.rise", 3.0),
+            ("HR.high", 2.0),
+            ("HR.freshness", 2.0),
+        ],
+    );
+    check(
+        &stay,
+        &[
+            ("WBC.last", 1.0),
+            ("WBC.step", 2.0),
+            ("WBC.freshness", 1.0),
+            ("WBC.count", 0.5),
+        ],
+    );
+    check(
+        &stay,
+        &[
+            ("Lactate.last", 0.0),
+            ("Lactate.seen", 0.0),
+            ("Lactate.freshness", 0.0),
+        ],
+    );
 }
 
 #[test]
 fn scores_use_the_latest_values() {
-    let stay = [row(1, &[("Temp", 39.0), ("WBC", 3.0)]), row(2, &[("HR", 95.0), ("Resp", 14.0)])];
+    let stay = [
+        row(1, &[("Temp", 39.0), ("WBC", 3.0)]),
+        row(2, &[("HR", 95.0), ("Resp", 14.0)]),
+    ];
     check(&stay, &[("SIRS.last", 2.0), ("SIRS.rise", 1.0)]);
 }
 
 #[test]
 fn absurd_records_give_bounded_inputs() {
     let features = Features::parse(DEFAULT_FEATURES).unwrap();
-    let extremes = [(0, f32::MAX), (1, f32::MIN), (2, 0.0), (3, 1e-44), (u32::MAX, -1.0)];
-    let stay = extremes.map(|(hour, value)| Row { hour, values: [value; MEASUREMENT_COUNT], label: None });
-    features.each(&stay, |_, inputs| assert!(inputs.iter().all(|input| input.abs() <= INPUT_LIMIT)));
+    let extremes = [
+        (0, f32::MAX),
+        (1, f32::MIN),
+        (2, 0.0),
+        (3, 1e-44),
+        (u32::MAX, -1.0),
+    ];
+    let stay = extremes.map(|(hour, value)| Row {
+        hour,
+        values: [value; MEASUREMENT_COUNT],
+        label: None,
+    });
+    features.each(&stay, |_, inputs| {
+        assert!(inputs.iter().all(|input| input.abs() <= INPUT_LIMIT))
+    });
 }
 
 #[test]
 fn mistakes_in_the_file_are_named() {
     for (old, new, complaint) in [
         ("format = 1", "format = 2", "format 2 is unknown"),
-        ("name = \"HR\"", "name = \"Pulse\"", "no measurement is named \"Pulse\""),
+        (
+            "name = \"HR\"",
+            "name = \"Pulse\"",
+            "no measurement is named \"Pulse\"",
+        ),
         ("[60, 100]", "[100, 60]", "`normal` must be"),
         ("\"spread\"", "\"median\"", "no summary is named \"median\""),
     ] {
-        let error = Features::parse(&DEFAULT_FEATURES.replace(old, new)).err().unwrap();
+        let error = Features::parse(&DEFAULT_FEATURES.replace(old, new))
+            .err()
+            .unwrap();
         assert!(error.to_string().contains(complaint), "{error}");
     }
 }

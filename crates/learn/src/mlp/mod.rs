@@ -39,15 +39,27 @@ struct Settings {
 
 impl Settings {
     fn parse(text: &str) -> Result<Self, Error> {
-        let settings: Self = toml::from_str(text).map_err(|error| Error::ModelSpec(error.to_string()))?;
-        let Self { width, epochs, batch_rows, learning_rate } = settings;
+        let settings: Self =
+            toml::from_str(text).map_err(|error| Error::ModelSpec(error.to_string()))?;
+        let Self {
+            width,
+            epochs,
+            batch_rows,
+            learning_rate,
+        } = settings;
         let rules = [
             (
                 (BLOCK..=4096).contains(&width) && width % BLOCK == 0,
                 "width must be a multiple of 16, up to 4096",
             ),
-            (epochs > 0 && batch_rows > 0, "epochs and batch_rows must be at least 1"),
-            (learning_rate > 0.0 && learning_rate <= 0.1, "learning_rate must be above 0 and at most 0.1"),
+            (
+                epochs > 0 && batch_rows > 0,
+                "epochs and batch_rows must be at least 1",
+            ),
+            (
+                learning_rate > 0.0 && learning_rate <= 0.1,
+                "learning_rate must be above 0 and at most 0.1",
+            ),
         ];
         match rules.into_iter().find(|(holds, _)| !holds) {
             Some((_, rule)) => Err(Error::ModelSpec(rule.into())),
@@ -70,11 +82,16 @@ impl Mlp {
         let settings = Settings::parse(&spec.settings)?;
         let features = Features::parse(&spec.features)?;
         if features.width() > INPUTS_MAX {
-            return Err(Error::ModelSpec(format!("mlp takes at most {INPUTS_MAX} inputs")));
+            return Err(Error::ModelSpec(format!(
+                "mlp takes at most {INPUTS_MAX} inputs"
+            )));
         }
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
-            shape: Shape { inputs: features.width(), width: settings.width },
+            shape: Shape {
+                inputs: features.width(),
+                width: settings.width,
+            },
             features: Arc::new(features),
             settings,
         })
@@ -123,7 +140,8 @@ impl Learner for Mlp {
                 for (range, label) in batch {
                     stop.check()?;
                     let example = (&inputs[range.clone()], *label);
-                    self.shape.add_gradient(&state.weights, example, &mut hidden, &mut gradient);
+                    self.shape
+                        .add_gradient(&state.weights, example, &mut hidden, &mut gradient);
                 }
                 state.step(&mut gradient, &self.settings);
             }
@@ -136,13 +154,19 @@ impl Learner for Mlp {
         let shape = self.shape;
         ensemble::tally(move |checkpoint| {
             let state = State::decode(checkpoint, shape.weight_count())?;
-            Ok(ensemble::member(state.rows, &serving::quantise(shape, &state.weights)))
+            Ok(ensemble::member(
+                state.rows,
+                &serving::quantise(shape, &state.weights),
+            ))
         })
     }
 
     fn check(&self, contribution: &Contribution) -> Result<(), Error> {
         ensemble::check_weights(contribution)?;
-        contribution.parts.iter().try_for_each(|part| serving::check(self.shape, part))
+        contribution
+            .parts
+            .iter()
+            .try_for_each(|part| serving::check(self.shape, part))
     }
 
     fn merger(&self) -> Box<dyn Merger> {
@@ -150,7 +174,11 @@ impl Learner for Mlp {
     }
 
     fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error> {
-        Ok(Arc::new(Ensemble::new(Arc::clone(&self.features), self.shape, parts)?))
+        Ok(Arc::new(Ensemble::new(
+            Arc::clone(&self.features),
+            self.shape,
+            parts,
+        )?))
     }
 }
 

@@ -1,6 +1,7 @@
 //! One hidden layer of rectified units, and the gradient of its log loss.
 //!
-//! Every sum here runs in the order written. The compiler vectorises across units, which changes no bit.
+//! Every sum here runs in the order written. The compiler vectorises across units, which changes no
+//! bit.
 
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::RngCore;
@@ -13,7 +14,8 @@ pub const BLOCK: usize = 16;
 /// One value for each unit of a block.
 pub type Lanes = [f32; BLOCK];
 
-/// An input that is not zero. Most labs are missing and so zero, and skipping them saves their work.
+/// An input that is not zero. Most labs are missing and so zero, and skipping them saves their
+/// work.
 #[derive(Clone, Copy)]
 pub struct Input {
     pub index: u32,
@@ -22,8 +24,8 @@ pub struct Input {
 
 /// Where each weight lies in a flat vector.
 ///
-/// A block is a row of [`Lanes`] for each input, then a row of biases, then a row of output weights.
-/// The output's bias comes after all the blocks.
+/// A block is a row of [`Lanes`] for each input, then a row of biases, then a row of output
+/// weights. The output's bias comes after all the blocks.
 #[derive(Clone, Copy)]
 pub struct Shape {
     pub inputs: usize,
@@ -43,13 +45,15 @@ impl Shape {
         weights.as_chunks_mut().0.chunks_exact_mut(self.inputs + 2)
     }
 
-    /// Small random hidden weights, and outputs that cancel, so that an untrained network is near the base rate.
+    /// Small random hidden weights, and outputs that cancel, so that an untrained network is near
+    /// the base rate.
     pub fn initial_weights(self, random: &mut ChaCha8Rng) -> Vec<f32> {
         let bound = (0.1 / self.inputs as f32).sqrt();
         let output = 1.0 / (self.width as f32).sqrt();
         let mut weights = vec![0.0; self.weight_count()];
         for block in self.blocks_mut(&mut weights) {
-            block[self.inputs + 1] = std::array::from_fn(|unit| if unit % 2 == 0 { output } else { -output });
+            block[self.inputs + 1] =
+                std::array::from_fn(|unit| if unit % 2 == 0 { output } else { -output });
             for weight in block[..self.inputs].as_flattened_mut() {
                 *weight = bound * (random.next_u32() as i32 as f32 / i32::MAX as f32);
             }
@@ -58,7 +62,8 @@ impl Shape {
         weights
     }
 
-    /// Adds one record's gradient to `gradient`. `hidden` is scratch space, one entry for each block.
+    /// Adds one record's gradient to `gradient`. `hidden` is scratch space, one entry for each
+    /// block.
     pub fn add_gradient(
         self,
         weights: &[f32],
@@ -66,7 +71,8 @@ impl Shape {
         hidden: &mut [Lanes],
         gradient: &mut [f32],
     ) {
-        let (biases, outputs, output_bias) = (self.inputs, self.inputs + 1, self.weight_count() - 1);
+        let (biases, outputs, output_bias) =
+            (self.inputs, self.inputs + 1, self.weight_count() - 1);
 
         let mut shares = [0.0; BLOCK];
         for (block, hidden) in self.blocks(weights).zip(&mut *hidden) {
@@ -77,15 +83,24 @@ impl Shape {
             *hidden = sums.map(rectify);
             shares = std::array::from_fn(|unit| shares[unit] + hidden[unit] * block[outputs][unit]);
         }
-        let logit = shares.iter().fold(weights[output_bias], |sum, share| sum + share);
+        let logit = shares
+            .iter()
+            .fold(weights[output_bias], |sum, share| sum + share);
         let error = sigmoid(logit) - f32::from(label);
 
         gradient[output_bias] += error;
-        for ((block, hidden), gradient) in self.blocks(weights).zip(&*hidden).zip(self.blocks_mut(gradient)) {
-            let blame: Lanes =
-                std::array::from_fn(
-                    |unit| if hidden[unit] > 0.0 { error * block[outputs][unit] } else { 0.0 },
-                );
+        for ((block, hidden), gradient) in self
+            .blocks(weights)
+            .zip(&*hidden)
+            .zip(self.blocks_mut(gradient))
+        {
+            let blame: Lanes = std::array::from_fn(|unit| {
+                if hidden[unit] > 0.0 {
+                    error * block[outputs][unit]
+                } else {
+                    0.0
+                }
+            });
             add_scaled(&mut gradient[outputs], hidden, error);
             add_scaled(&mut gradient[biases], &blame, 1.0);
             for input in inputs {
@@ -117,14 +132,32 @@ mod tests {
 
     #[test]
     fn the_gradient_matches_finite_differences() {
-        let shape = Shape { inputs: 3, width: 2 * BLOCK };
+        let shape = Shape {
+            inputs: 3,
+            width: 2 * BLOCK,
+        };
         let mut random = ChaCha8Rng::from_seed([1; 32]);
-        let weights: Vec<f32> =
-            (0..shape.weight_count()).map(|_| (random.next_u32() % 101) as f32 / 125.0 - 0.4).collect();
-        let inputs = [Input { index: 0, value: 1.37 }, Input { index: 2, value: -0.61 }];
+        let weights: Vec<f32> = (0..shape.weight_count())
+            .map(|_| (random.next_u32() % 101) as f32 / 125.0 - 0.4)
+            .collect();
+        let inputs = [
+            Input {
+                index: 0,
+                value: 1.37,
+            },
+            Input {
+                index: 2,
+                value: -0.61,
+            },
+        ];
         let gradient_at = |weights: &[f32]| {
             let mut gradient = vec![0.0; weights.len()];
-            shape.add_gradient(weights, (&inputs, true), &mut [[0.0; BLOCK]; 2], &mut gradient);
+            shape.add_gradient(
+                weights,
+                (&inputs, true),
+                &mut [[0.0; BLOCK]; 2],
+                &mut gradient,
+            );
             gradient
         };
         // The output bias's gradient is the risk less the label, which gives the loss away.
@@ -135,7 +168,10 @@ mod tests {
         };
         for (index, slope) in gradient_at(&weights).into_iter().enumerate() {
             let measured = (loss_with(index, 1e-3) - loss_with(index, -1e-3)) / 2e-3;
-            assert!((slope - measured).abs() < 2e-3, "weight {index}: {slope} against {measured}");
+            assert!(
+                (slope - measured).abs() < 2e-3,
+                "weight {index}: {slope} against {measured}"
+            );
         }
     }
 }

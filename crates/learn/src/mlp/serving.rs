@@ -1,8 +1,8 @@
 //! The served form of a network, and the ensemble of them.
 //!
-//! A prediction reads every weight of every shard, so its time is that of fetching them from memory.
-//! Hidden weights are therefore one byte each, and are read where they lie in their parts: a new version
-//! costs no decoding and no copy.
+//! A prediction reads every weight of every shard, so its time is that of fetching them from
+//! memory. Hidden weights are therefore one byte each, and are read where they lie in their parts:
+//! a new version costs no decoding and no copy.
 
 use std::sync::Arc;
 
@@ -25,20 +25,29 @@ pub const INPUTS_MAX: usize = (i32::MAX / (128 * (INPUT_LIMIT * INPUT_STEPS) as 
 /// A unit's weights are padded with zeros to a multiple of this, which [`dot`] takes at once.
 const STRIDE: usize = 16;
 
-/// Encodes three numbers for each unit (scale, bias, output weight), the output's bias, then each unit's bytes.
+/// Encodes three numbers for each unit (scale, bias, output weight), the output's bias, then each
+/// unit's bytes.
 pub fn quantise(shape: Shape, weights: &[f32]) -> Vec<u8> {
     let (mut numbers, mut bytes) = (Vec::new(), Vec::new());
     for block in shape.blocks(weights) {
         for unit in 0..BLOCK {
             let hidden = || block[..shape.inputs].iter().map(|lanes| lanes[unit]);
             let step = hidden().map(f32::abs).fold(1e-6, f32::max) / f32::from(i8::MAX);
-            numbers.extend([step / INPUT_STEPS, block[shape.inputs][unit], block[shape.inputs + 1][unit]]);
+            numbers.extend([
+                step / INPUT_STEPS,
+                block[shape.inputs][unit],
+                block[shape.inputs + 1][unit],
+            ]);
             bytes.extend(hidden().map(|weight| libm::roundf(weight / step) as i8 as u8));
             bytes.resize(bytes.len().next_multiple_of(STRIDE), 0);
         }
     }
     numbers.extend(weights.last());
-    numbers.into_iter().flat_map(f32::to_le_bytes).chain(bytes).collect()
+    numbers
+        .into_iter()
+        .flat_map(f32::to_le_bytes)
+        .chain(bytes)
+        .collect()
 }
 
 /// A view of what [`quantise`] made.
@@ -52,9 +61,15 @@ impl<'a> Member<'a> {
     fn read(shape: Shape, part: &'a Part) -> Result<Self, Error> {
         let (rows, model) = read_member(part)?;
         let (numbers, weights) = (model.split_at_checked(size_of::<f32>() * (3 * shape.width + 1)))
-            .filter(|(_, weights)| weights.len() == shape.width * shape.inputs.next_multiple_of(STRIDE))
+            .filter(|(_, weights)| {
+                weights.len() == shape.width * shape.inputs.next_multiple_of(STRIDE)
+            })
             .ok_or_else(|| Error::Malformed("network: not of this model spec's size".into()))?;
-        Ok(Self { rows, numbers: numbers.as_chunks().0, weights })
+        Ok(Self {
+            rows,
+            numbers: numbers.as_chunks().0,
+            weights,
+        })
     }
 
     fn risk(&self, inputs: &[i16]) -> f32 {
@@ -71,7 +86,12 @@ impl<'a> Member<'a> {
 /// Integer sums are exact, so the processor's own instructions give the same bits everywhere.
 fn dot(weights: &[u8], inputs: &[i16]) -> i32 {
     let mut sums = i32x8::ZERO;
-    for (weights, inputs) in weights.as_chunks::<STRIDE>().0.iter().zip(inputs.as_chunks::<STRIDE>().0) {
+    for (weights, inputs) in weights
+        .as_chunks::<STRIDE>()
+        .0
+        .iter()
+        .zip(inputs.as_chunks::<STRIDE>().0)
+    {
         let weights = i8x16::new(weights.map(u8::cast_signed));
         sums += i16x16::from_i8x16(weights).dot(i16x16::new(*inputs));
     }
@@ -81,7 +101,9 @@ fn dot(weights: &[u8], inputs: &[i16]) -> i32 {
 /// Refuses a part of the wrong size, or with a number that training could not have made.
 pub fn check(shape: Shape, part: &Part) -> Result<(), Error> {
     let numbers = Member::read(shape, part)?.numbers;
-    let sound = numbers.iter().all(|number| f32::from_le_bytes(*number).abs() <= WEIGHT_MAX);
+    let sound = numbers
+        .iter()
+        .all(|number| f32::from_le_bytes(*number).abs() <= WEIGHT_MAX);
     sound
         .then_some(())
         .ok_or_else(|| Error::Malformed("network: a weight is not finite or absurdly large".into()))
@@ -96,7 +118,11 @@ pub struct Ensemble {
 impl Ensemble {
     pub fn new(features: Arc<Features>, shape: Shape, parts: &[Part]) -> Result<Self, Error> {
         parts.iter().try_for_each(|part| check(shape, part))?;
-        Ok(Self { features, shape, parts: parts.to_vec() })
+        Ok(Self {
+            features,
+            shape,
+            parts: parts.to_vec(),
+        })
     }
 
     /// Scores records whose inputs lie one after another. Each member is fetched once for them all.
@@ -109,7 +135,8 @@ impl Ensemble {
         }
         let mut votes = vec![Vote::default(); fixed.len() / stride];
         for part in &self.parts {
-            let member = Member::read(self.shape, part).expect("checked when the ensemble was made");
+            let member =
+                Member::read(self.shape, part).expect("checked when the ensemble was made");
             for (vote, record) in votes.iter_mut().zip(fixed.chunks_exact(stride)) {
                 vote.add(member.rows, member.risk(record).into());
             }

@@ -23,7 +23,13 @@ pub struct State {
 impl State {
     pub fn new(weights: Vec<f32>) -> Self {
         let zeros = vec![0.0; weights.len()];
-        Self { rows: 0, steps: 0, momentum: zeros.clone(), variance: zeros, weights }
+        Self {
+            rows: 0,
+            steps: 0,
+            momentum: zeros.clone(),
+            variance: zeros,
+            weights,
+        }
     }
 
     /// One step of Adam, which also clears `gradient`.
@@ -47,7 +53,12 @@ impl State {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [FORMAT.as_slice(), &self.rows.to_le_bytes(), &self.steps.to_le_bytes()].concat();
+        let mut bytes = [
+            FORMAT.as_slice(),
+            &self.rows.to_le_bytes(),
+            &self.steps.to_le_bytes(),
+        ]
+        .concat();
         for vector in [&self.weights, &self.momentum, &self.variance] {
             bytes.extend(vector.iter().flat_map(|value| value.to_le_bytes()));
         }
@@ -61,7 +72,10 @@ impl State {
             let vector_bytes = weight_count * size_of::<f32>();
             let vector = |index: usize| {
                 let values = rest[index * vector_bytes..][..vector_bytes].as_chunks().0;
-                values.iter().map(|value| f32::from_le_bytes(*value)).collect()
+                values
+                    .iter()
+                    .map(|value| f32::from_le_bytes(*value))
+                    .collect()
             };
             (rest.len() == 3 * vector_bytes).then(|| Self {
                 rows: u64::from_le_bytes(*rows),
@@ -71,8 +85,9 @@ impl State {
                 variance: vector(2),
             })
         };
-        decode()
-            .ok_or_else(|| Error::Malformed("checkpoint: not format mlp1 of this model spec's size".into()))
+        decode().ok_or_else(|| {
+            Error::Malformed("checkpoint: not format mlp1 of this model spec's size".into())
+        })
     }
 }
 

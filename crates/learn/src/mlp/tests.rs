@@ -33,10 +33,15 @@ fn parts(mlp: &Mlp, shards: &[&[Vec<Row>]]) -> Vec<Part> {
 
 #[test]
 fn a_slice_that_would_take_years_can_be_stopped() {
-    let mlp = mlp(FEATURES, &SETTINGS.replace("epochs = 8", "epochs = 4000000000")).unwrap();
+    let mlp = mlp(
+        FEATURES,
+        &SETTINGS.replace("epochs = 8", "epochs = 4000000000"),
+    )
+    .unwrap();
     let (stop, stay) = (Stop::default(), stay(1));
     std::thread::scope(|scope| {
-        let training = scope.spawn(|| mlp.train_until(mlp.start([1; 32]).unwrap(), &[&stay], [2; 32], &stop));
+        let training =
+            scope.spawn(|| mlp.train_until(mlp.start([1; 32]).unwrap(), &[&stay], [2; 32], &stop));
         stop.request();
         assert!(matches!(training.join().unwrap(), Err(Error::Stopped)));
     });
@@ -47,10 +52,18 @@ fn golden_digests_pin_the_arithmetic() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let stays = [stay(1), stay(2), stay(3)];
     let model = mlp.model(&parts(&mlp, &[&stays, &stays[1..]])).unwrap();
-    let risks: Vec<u8> = model.risks(&stay(4)).into_iter().flat_map(f64::to_le_bytes).collect();
-    let digests =
-        [trained(&mlp, &stays), risks].map(|bytes| format!("{:?}", Digest::of("golden", &[&bytes])));
-    assert_eq!(digests, ["ed4b48d7", "6910d55d"], "if this change is meant, change CODE_VERSION too");
+    let risks: Vec<u8> = model
+        .risks(&stay(4))
+        .into_iter()
+        .flat_map(f64::to_le_bytes)
+        .collect();
+    let digests = [trained(&mlp, &stays), risks]
+        .map(|bytes| format!("{:?}", Digest::of("golden", &[&bytes])));
+    assert_eq!(
+        digests,
+        ["ed4b48d7", "6910d55d"],
+        "if this change is meant, change CODE_VERSION too"
+    );
 }
 
 #[test]
@@ -62,17 +75,27 @@ fn training_resumes_from_a_checkpoint_as_if_it_had_never_stopped() {
     for state in [&mut unbroken, &mut resumed] {
         state.step(&mut [-0.5, 1.0, 0.25], &settings);
     }
-    assert_eq!(resumed.weights, unbroken.weights, "the checkpoint lost some of the optimizer's state");
+    assert_eq!(
+        resumed.weights, unbroken.weights,
+        "the checkpoint lost some of the optimizer's state"
+    );
 }
 
 #[test]
 fn learns_a_signal_that_is_not_linear() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let stays: Vec<_> = (0..20).map(stay).collect();
-    let model = mlp.model(&parts(&mlp, &[&stays[..10], &stays[10..]])).unwrap();
+    let model = mlp
+        .model(&parts(&mlp, &[&stays[..10], &stays[10..]]))
+        .unwrap();
     let unseen = stay(99);
     let labels = unseen.iter().map(|row| row.label.unwrap());
-    assert!(metrics::areas(model.risks(&unseen).into_iter().zip(labels)).unwrap().auroc > 0.98);
+    assert!(
+        metrics::areas(model.risks(&unseen).into_iter().zip(labels))
+            .unwrap()
+            .auroc
+            > 0.98
+    );
 }
 
 #[test]
@@ -80,7 +103,9 @@ fn a_batch_has_the_bits_of_single_predictions() {
     let mlp = mlp(DEFAULT_FEATURES, DEFAULT_SETTINGS).unwrap();
     let model = mlp.model(&parts(&mlp, &[&[stay(1)], &[stay(2)]])).unwrap();
     let unseen = stay(3);
-    let singly: Vec<_> = (1..=unseen.len()).map(|hours| model.risk(&unseen[..hours])).collect();
+    let singly: Vec<_> = (1..=unseen.len())
+        .map(|hours| model.risk(&unseen[..hours]))
+        .collect();
     assert_eq!(model.risks(&unseen), singly);
 }
 
@@ -98,8 +123,15 @@ fn shards_weigh_as_their_rows_and_empty_ones_are_left_out() {
 fn absurd_records_give_a_probability() {
     let mlp = mlp(DEFAULT_FEATURES, &SETTINGS.replace("0.01", "0.1")).unwrap();
     let absurd = absurd_stay();
-    let model = mlp.model(&parts(&mlp, &[std::slice::from_ref(&absurd)])).unwrap();
-    assert!(model.risks(&absurd).iter().all(|risk| (0.0..=1.0).contains(risk)));
+    let model = mlp
+        .model(&parts(&mlp, &[std::slice::from_ref(&absurd)]))
+        .unwrap();
+    assert!(
+        model
+            .risks(&absurd)
+            .iter()
+            .all(|risk| (0.0..=1.0).contains(risk))
+    );
 }
 
 #[test]
@@ -107,21 +139,44 @@ fn a_contribution_that_training_could_not_have_made_is_refused() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let sound = parts(&mlp, &[&[stay(1)]])[0].bytes().to_vec();
     let accepts = |bytes: &[u8]| {
-        let shards = vec![ShardHead { slices: 1, checkpoint: Digest::default() }];
-        let manifest = Manifest { spec: Digest::default(), shards, rows_serving: 50, rows_held: 50 };
-        mlp.check(&Contribution { manifest, parts: vec![Part::new(bytes.to_vec())] }).is_ok()
+        let shards = vec![ShardHead {
+            slices: 1,
+            checkpoint: Digest::default(),
+        }];
+        let manifest = Manifest {
+            spec: Digest::default(),
+            shards,
+            rows_serving: 50,
+            rows_held: 50,
+        };
+        mlp.check(&Contribution {
+            manifest,
+            parts: vec![Part::new(bytes.to_vec())],
+        })
+        .is_ok()
     };
     let with = |at: usize, patch: [u8; 4]| [&sound[..at], &patch, &sound[at + 4..]].concat();
     assert!(accepts(&sound));
     assert!(!accepts(&sound[..sound.len() - 1]));
-    assert!(!accepts(&with(0, 51u32.to_le_bytes())), "more rows than the manifest");
+    assert!(
+        !accepts(&with(0, 51u32.to_le_bytes())),
+        "more rows than the manifest"
+    );
     assert!(!accepts(&with(8, f32::NAN.to_le_bytes())));
     assert!(!accepts(&with(12, 1e9f32.to_le_bytes())));
 }
 
 #[test]
 fn wrong_settings_are_refused() {
-    for (right, wrong) in [("32", "20"), ("= 8", "= 0"), ("0.01", "nan"), ("width", "depth")] {
-        assert!(mlp(FEATURES, &SETTINGS.replace(right, wrong)).is_err(), "{wrong}");
+    for (right, wrong) in [
+        ("32", "20"),
+        ("= 8", "= 0"),
+        ("0.01", "nan"),
+        ("width", "depth"),
+    ] {
+        assert!(
+            mlp(FEATURES, &SETTINGS.replace(right, wrong)).is_err(),
+            "{wrong}"
+        );
     }
 }

@@ -47,13 +47,27 @@ impl Ramp {
             found.ok_or_else(|| refusal(format!("the features file has no input {name:?}")))
         };
         let inputs = of.iter().map(find).collect::<Result<Vec<_>, _>>()?;
-        let scale = |end, input| if own_unit { features.scale(input, end) } else { end };
+        let scale = |end, input| {
+            if own_unit {
+                features.scale(input, end)
+            } else {
+                end
+            }
+        };
         let ends: [f32; 2] = span.map(|end| inputs.iter().map(|input| scale(end, *input)).sum());
         let slope = (onto[1] - onto[0]) / (ends[1] - ends[0]);
-        if !(ends[0] < ends[1] && slope.is_finite() && ends.iter().chain(&onto).all(|end| end.abs() < 1e6)) {
+        if !(ends[0] < ends[1]
+            && slope.is_finite()
+            && ends.iter().chain(&onto).all(|end| end.abs() < 1e6))
+        {
             return Err(refusal(format!("{span:?} is not a rising span of {of:?}")));
         }
-        Ok(Self { inputs, ends, slope, start: onto[0] })
+        Ok(Self {
+            inputs,
+            ends,
+            slope,
+            start: onto[0],
+        })
     }
 
     fn at(&self, inputs: &[f32]) -> f32 {
@@ -69,22 +83,37 @@ impl Basis {
         for bend in &settings.bend {
             for input in bend.inputs.chunks(1) {
                 for span in bend.knots.array_windows() {
-                    let mut ramp = Ramp::new(features, input, bend.own_unit, *span, [0.0, bend.height])?;
-                    // Terms that are zero for a normal value give least away, and stay clear of the limit.
+                    let mut ramp =
+                        Ramp::new(features, input, bend.own_unit, *span, [0.0, bend.height])?;
+                    // Terms that are zero for a normal value give least away, and stay clear of the
+                    // limit.
                     ramp.start -= ramp.at(&normal);
                     bends.push(ramp);
                 }
             }
         }
         let factors = settings.factor.values();
-        let factors =
-            factors.map(|factor| Ramp::new(features, &factor.of, factor.own_unit, factor.span, factor.onto));
+        let factors = factors.map(|factor| {
+            Ramp::new(
+                features,
+                &factor.of,
+                factor.own_unit,
+                factor.span,
+                factor.onto,
+            )
+        });
         let factors = factors.collect::<Result<Vec<_>, _>>()?;
         let width = 1 + features.width() + bends.len() + factors.len() * (factors.len() + 1) / 2;
         if width > TERMS_MAX {
-            return Err(refusal(format!("they make {width} terms, and the most is {TERMS_MAX}")));
+            return Err(refusal(format!(
+                "they make {width} terms, and the most is {TERMS_MAX}"
+            )));
         }
-        Ok(Self { bends, factors, width })
+        Ok(Self {
+            bends,
+            factors,
+            width,
+        })
     }
 
     /// How many terms an hour has.
@@ -97,7 +126,11 @@ impl Basis {
         terms.clear();
         terms.push(1.0);
         // Ever flatter away from normal, since least squares would let extreme values dominate.
-        terms.extend(inputs.iter().map(|input| 1.5 * input / (1.0 + input.abs() / 3.0)));
+        terms.extend(
+            inputs
+                .iter()
+                .map(|input| 1.5 * input / (1.0 + input.abs() / 3.0)),
+        );
         terms.extend(self.bends.iter().map(|ramp| ramp.at(inputs)));
         let factors: Vec<f32> = self.factors.iter().map(|ramp| ramp.at(inputs)).collect();
         for (number, factor) in factors.iter().enumerate() {

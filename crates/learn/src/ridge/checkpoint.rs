@@ -20,10 +20,14 @@ pub(super) fn empty(side: usize) -> Vec<u8> {
 /// The count of records, followed by the triangle.
 pub(super) fn sums(bytes: &[u8], side: usize) -> Result<&[Cell], Error> {
     if !bytes.starts_with(&FORMAT) {
-        return Err(Error::Malformed("checkpoint: its format is unknown to this release".into()));
+        return Err(Error::Malformed(
+            "checkpoint: its format is unknown to this release".into(),
+        ));
     }
     if bytes.len() != length(side) {
-        return Err(Error::Malformed("checkpoint: its size does not suit the model spec".into()));
+        return Err(Error::Malformed(
+            "checkpoint: its size does not suit the model spec".into(),
+        ));
     }
     Ok(&bytes.as_chunks().0[1..])
 }

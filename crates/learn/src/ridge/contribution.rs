@@ -1,7 +1,9 @@
-//! What a site tells the hubs: the sum of its checkpoints, blurred by noise and cut to 16 bits a cell.
+//! What a site tells the hubs: the sum of its checkpoints, blurred by noise and cut to 16 bits a
+//! cell.
 //!
-//! The bytes are a format tag (8), the count of records (8), the cells' binary exponent (1), then the
-//! triangle, all little-endian. docs/differencing.md says what the noise hides and what it does not.
+//! The bytes are a format tag (8), the count of records (8), the cells' binary exponent (1), then
+//! the triangle, all little-endian. docs/differencing.md says what the noise hides and what it does
+//! not.
 
 use std::sync::Arc;
 
@@ -32,7 +34,10 @@ pub(super) struct Sum {
 
 impl Sum {
     pub fn new(form: Arc<Form>) -> Self {
-        Self { sums: vec![0; 1 + triangle::cells(form.side())], form }
+        Self {
+            sums: vec![0; 1 + triangle::cells(form.side())],
+            form,
+        }
     }
 
     /// The exact sums, which must not leave the site.
@@ -41,7 +46,11 @@ impl Sum {
     }
 
     fn combine(&mut self, checkpoint: &[u8], with: impl Fn(i64, i64) -> i64) -> Result<(), Error> {
-        for (sum, cell) in self.sums.iter_mut().zip(checkpoint::sums(checkpoint, self.form.side())?) {
+        for (sum, cell) in self
+            .sums
+            .iter_mut()
+            .zip(checkpoint::sums(checkpoint, self.form.side())?)
+        {
             *sum = with(*sum, i64::from_le_bytes(*cell));
         }
         Ok(())
@@ -61,9 +70,13 @@ impl Tally for Sum {
         let (rows, cells) = (self.sums[0] as u64, self.triangle());
         let deviation = noise_deviation(&self.form, rows);
         // No cell of a sum of squares is further from zero than the largest on its diagonal.
-        let largest = (0..self.form.side()).map(|row| cells[triangle::diagonal(row)]).fold(0, i64::max);
+        let largest = (0..self.form.side())
+            .map(|row| cells[triangle::diagonal(row)])
+            .fold(0, i64::max);
         let reach = (largest as f64 + DRAW_REACH * deviation) as u64;
-        let exponent = (reach / (i16::MAX as u64 - 1) + 1).next_power_of_two().ilog2() as u8;
+        let exponent = (reach / (i16::MAX as u64 - 1) + 1)
+            .next_power_of_two()
+            .ilog2() as u8;
 
         let mut bytes = [&FORMAT[..], &rows.to_le_bytes(), &[exponent]].concat();
         bytes.reserve_exact(2 * cells.len());
@@ -73,8 +86,12 @@ impl Tally for Sum {
         for cells in cells.chunks(draws.len()) {
             stream.fill(draws.as_flattened_mut());
             bytes.extend(cells.iter().zip(&draws).flat_map(|(cell, draw)| {
-                let draw: i64 =
-                    draw.as_chunks().0.iter().map(|pair| i64::from(u16::from_le_bytes(*pair))).sum();
+                let draw: i64 = draw
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .map(|pair| i64::from(u16::from_le_bytes(*pair)))
+                    .sum();
                 let noise = ((draw - DRAW_MEAN) as f64 * gain) as i64;
                 ((cell.wrapping_add(noise + half_step) >> exponent) as i16).to_le_bytes()
             }));
@@ -83,7 +100,8 @@ impl Tally for Sum {
     }
 }
 
-/// Grows like the error of sampling, so its cost depends on a federation's records and not on its sites.
+/// Grows like the error of sampling, so its cost depends on a federation's records and not on its
+/// sites.
 fn noise_deviation(form: &Form, rows: u64) -> f64 {
     form.settings.noise * (rows as f64).sqrt() * f64::from(ONE * ONE)
 }
@@ -97,11 +115,15 @@ pub(super) struct Blurred<'a> {
 
 impl<'a> Blurred<'a> {
     pub fn read(form: &Form, parts: &'a [Part]) -> Result<Self, Error> {
-        let [part] = parts else { return Err(refusal("it must have one part")) };
+        let [part] = parts else {
+            return Err(refusal("it must have one part"));
+        };
         let rest = part.bytes().strip_prefix(&FORMAT);
         let rest = rest.ok_or_else(|| refusal("its format is unknown to this release"))?;
         let (rows, exponent, cells) = match rest.split_first_chunk() {
-            Some((rows, [exponent, cells @ ..])) if cells.len() == 2 * triangle::cells(form.side()) => {
+            Some((rows, [exponent, cells @ ..]))
+                if cells.len() == 2 * triangle::cells(form.side()) =>
+            {
                 (u64::from_le_bytes(*rows), *exponent, cells.as_chunks().0)
             }
             _ => return Err(refusal("its size does not suit the model spec")),
@@ -109,12 +131,18 @@ impl<'a> Blurred<'a> {
         if rows > ROWS_MAX || exponent > EXPONENT_MAX {
             return Err(refusal("it is absurdly large"));
         }
-        Ok(Self { rows, exponent, cells })
+        Ok(Self {
+            rows,
+            exponent,
+            cells,
+        })
     }
 
     /// The triangle.
     pub fn cells(&self) -> impl Iterator<Item = i64> {
-        self.cells.iter().map(|cell| i64::from(i16::from_le_bytes(*cell)) << self.exponent)
+        self.cells
+            .iter()
+            .map(|cell| i64::from(i16::from_le_bytes(*cell)) << self.exponent)
     }
 
     /// The variance of each cell's error, from noise and from rounding.
@@ -143,23 +171,37 @@ pub(super) fn check(form: &Form, contribution: &Contribution) -> Result<(), Erro
     let largest = cell(0).min(heaviest) + slack;
     let largest = largest * f64::from(TERM_LIMIT * TERM_LIMIT / (ONE * ONE)) + slack;
     if !(lightest - slack..=heaviest + slack).contains(&cell(0)) {
-        return Err(refusal("its total weight does not suit its count of records"));
+        return Err(refusal(
+            "its total weight does not suit its count of records",
+        ));
     }
     // An honest site uses the upper half of the 16 bits, unless its sums need no exponent at all.
     if blurred.exponent > 0 && largest < f64::from(i16::MAX / 4) {
         return Err(refusal("it is absurdly large"));
     }
 
-    let squares: Vec<f64> = (0..form.side()).map(|row| cell(triangle::diagonal(row))).collect();
-    if !squares.iter().all(|square| (-slack..=largest).contains(square)) {
+    let squares: Vec<f64> = (0..form.side())
+        .map(|row| cell(triangle::diagonal(row)))
+        .collect();
+    if !squares
+        .iter()
+        .all(|square| (-slack..=largest).contains(square))
+    {
         return Err(refusal("a sum of squares is negative or absurdly large"));
     }
     // Cauchy and Schwarz: a sum of products is bounded by the two sums of squares.
-    let roots: Vec<f64> = squares.iter().map(|square| (square + slack).sqrt()).collect();
+    let roots: Vec<f64> = squares
+        .iter()
+        .map(|square| (square + slack).sqrt())
+        .collect();
     for (row, root) in roots.iter().enumerate() {
         let pairs = triangle::row(row).zip(&roots);
-        if pairs.fold(false, |any, (index, other)| any | (cell(index).abs() > root * other + slack)) {
-            return Err(refusal("a sum of products is larger than its columns allow"));
+        if pairs.fold(false, |any, (index, other)| {
+            any | (cell(index).abs() > root * other + slack)
+        }) {
+            return Err(refusal(
+                "a sum of products is larger than its columns allow",
+            ));
         }
     }
     Ok(())

@@ -1,7 +1,8 @@
 //! Adds up the products of every two columns over many hours: nearly all the work of training.
 //!
-//! The columns are small integers, so no order of addition and no choice of instructions can change a
-//! bit. Hours are stored two to a word, because x86 multiplies and adds such pairs in one instruction.
+//! The columns are small integers, so no order of addition and no choice of instructions can change
+//! a bit. Hours are stored two to a word, because x86 multiplies and adds such pairs in one
+//! instruction.
 
 use super::basis::{TERM_LIMIT, whole};
 use super::checkpoint::Cell;
@@ -9,7 +10,8 @@ use super::triangle;
 
 /// With this many hours, a panel fits the first-level cache.
 const HOURS_MAX: usize = 256;
-const _: () = assert!(HOURS_MAX as f32 * TERM_LIMIT * TERM_LIMIT * (u8::MAX as f32) < i32::MAX as f32);
+const _: () =
+    assert!(HOURS_MAX as f32 * TERM_LIMIT * TERM_LIMIT * (u8::MAX as f32) < i32::MAX as f32);
 
 /// Columns are stored in panels of this many, which is also the width of a tile.
 const PANEL: usize = 32;
@@ -32,7 +34,13 @@ pub(super) struct Batch {
 impl Batch {
     /// A negative `weight` takes hours back out.
     pub fn new(kernel: Kernel, side: usize, weight: i32) -> Self {
-        Self { kernel, weight, side, hours: 0, panels: vec![Vec::new(); side.div_ceil(PANEL)] }
+        Self {
+            kernel,
+            weight,
+            side,
+            hours: 0,
+            panels: vec![Vec::new(); side.div_ceil(PANEL)],
+        }
     }
 
     /// Queues an hour's columns, and adds the batch to `cells` if that fills it.
@@ -102,17 +110,25 @@ impl Kernel {
             (is_x86_feature_detected!("avx2"), Instructions::Avx2),
             (true, Instructions::Portable),
         ];
-        candidates.into_iter().filter_map(|(present, instructions)| present.then_some(Self(instructions)))
+        candidates
+            .into_iter()
+            .filter_map(|(present, instructions)| present.then_some(Self(instructions)))
     }
 
     pub fn fastest() -> Self {
-        Self::available().next().unwrap_or(Self(Instructions::Portable))
+        Self::available()
+            .next()
+            .unwrap_or(Self(Instructions::Portable))
     }
 
-    #[allow(unsafe_code, reason = "the only way to call code built for instructions found at run time")]
+    #[allow(
+        unsafe_code,
+        reason = "the only way to call code built for instructions found at run time"
+    )]
     fn add(self, batch: &Batch, cells: &mut [Cell]) {
         match self.0 {
-            // SAFETY: only `available` makes this kernel, having found the features that the function enables.
+            // SAFETY: only `available` makes this kernel, having found the features that the
+            // function enables.
             #[cfg(target_arch = "x86_64")]
             Instructions::Vnni => unsafe { x86::add_with_vnni(batch, cells) },
             // SAFETY: as above.

@@ -11,15 +11,18 @@ use super::model::Fit;
 use super::{Form, triangle};
 use crate::{Error, Merger};
 
-/// Noise of deviation σ moves the eigenvalues of a matrix of side n by up to 2σ√n. The ridge grows by this many times that.
+/// Noise of deviation σ moves the eigenvalues of a matrix of side n by up to 2σ√n. The ridge grows
+/// by this many times that.
 const NOISE_MARGIN: f64 = 1.3;
-/// The weight of imagined hours of each kind, so that a few records or none still give a probability.
+/// The weight of imagined hours of each kind, so that a few records or none still give a
+/// probability.
 const IMAGINED_WEIGHT: f64 = 25.0;
 /// Honest contributions solve at once. For others the ridge is raised until they do.
 const ATTEMPTS: u32 = 16;
 const RIDGE_STEP: f64 = 8.0;
 
-/// Keeps the exact sum of the last contributions merged, so that a merge reads only those that changed.
+/// Keeps the exact sum of the last contributions merged, so that a merge reads only those that
+/// changed.
 pub(super) struct Solver {
     form: Arc<Form>,
     /// Each part in `sum`, and how many sites sent it.
@@ -29,13 +32,20 @@ pub(super) struct Solver {
 
 impl Solver {
     pub fn new(form: Arc<Form>) -> Self {
-        Self { summed: HashMap::new(), sum: vec![0; triangle::cells(form.side())], form }
+        Self {
+            summed: HashMap::new(),
+            sum: vec![0; triangle::cells(form.side())],
+            form,
+        }
     }
 
     /// Makes `sum` that of these contributions, which have all been read once.
     fn update(&mut self, contributions: &[Arc<Contribution>]) -> Result<(), Error> {
         let mut wanted = HashMap::new();
-        for part in contributions.iter().flat_map(|contribution| &contribution.parts) {
+        for part in contributions
+            .iter()
+            .flat_map(|contribution| &contribution.parts)
+        {
             wanted.entry(part.digest()).or_insert((part.clone(), 0)).1 += 1;
         }
         let mut changes = wanted.clone();
@@ -43,7 +53,11 @@ impl Solver {
             changes.entry(digest).or_insert((part, 0)).1 -= times;
         }
         for (part, times) in changes.into_values().filter(|(_, times)| *times != 0) {
-            for (sum, cell) in self.sum.iter_mut().zip(Blurred::read(&self.form, &[part])?.cells()) {
+            for (sum, cell) in self
+                .sum
+                .iter_mut()
+                .zip(Blurred::read(&self.form, &[part])?.cells())
+            {
                 *sum = sum.wrapping_add(cell.wrapping_mul(times));
             }
         }
@@ -72,21 +86,34 @@ pub(super) fn fit(form: &Form, sum: &[i64], noise_deviation: f64) -> Result<Fit,
 
     let weight = all(0).max(0.0) + 2.0 * IMAGINED_WEIGHT;
     let base = (septic(0).min(all(0)).max(0.0) + IMAGINED_WEIGHT) / weight;
-    let gradient: Vec<f64> = (0..width).map(|term| septic(term) - base * all(term)).collect();
+    let gradient: Vec<f64> = (0..width)
+        .map(|term| septic(term) - base * all(term))
+        .collect();
 
-    let mut ridge = form.settings.ridge + NOISE_MARGIN * 2.0 * noise_deviation / unit * (width as f64).sqrt();
+    let mut ridge =
+        form.settings.ridge + NOISE_MARGIN * 2.0 * noise_deviation / unit * (width as f64).sqrt();
     for _ in 0..ATTEMPTS {
         let mut matrix: Vec<f64> = curvature.iter().map(|cell| *cell as f64 / unit).collect();
         (0..width).for_each(|term| matrix[triangle::diagonal(term)] += ridge);
         if let Some(weights) = triangle::solve(form.arch, matrix, &gradient) {
             // wᵀHw, from (H + ridge)w = gradient.
-            let explained: f64 = weights.iter().zip(&gradient).map(|(w, g)| w * (g - ridge * w)).sum();
-            let fit = Fit { base, spread: (explained.max(0.0) / weight).sqrt(), weights };
+            let explained: f64 = weights
+                .iter()
+                .zip(&gradient)
+                .map(|(w, g)| w * (g - ridge * w))
+                .sum();
+            let fit = Fit {
+                base,
+                spread: (explained.max(0.0) / weight).sqrt(),
+                weights,
+            };
             if fit.is_sane() {
                 return Ok(fit);
             }
         }
         ridge *= RIDGE_STEP;
     }
-    Err(Error::Malformed("contributions: their sum has no solution".into()))
+    Err(Error::Malformed(
+        "contributions: their sum has no solution".into(),
+    ))
 }

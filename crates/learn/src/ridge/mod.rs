@@ -1,4 +1,5 @@
-//! The default learner, whose accuracy owes nothing to the layout and whose erasure is a subtraction.
+//! The default learner, whose accuracy owes nothing to the layout and whose erasure is a
+//! subtraction.
 //!
 //! An hour's inputs are expanded into a few hundred whole-numbered terms. The model is a weighted
 //! least-squares fit of the label on those terms, and all that such a fit needs of the records is
@@ -66,10 +67,16 @@ impl Form {
     /// Adds stays to a checkpoint, or with a `sign` of -1 takes them out.
     fn add(&self, checkpoint: &mut [u8], stays: &[&[Row]], sign: i32) -> Result<(), Error> {
         let (rows, cells) = checkpoint::open(checkpoint, self.side())?;
-        let added: i64 = stays.iter().map(|stay| i64::from(sign) * stay.len() as i64).sum();
+        let added: i64 = stays
+            .iter()
+            .map(|stay| i64::from(sign) * stay.len() as i64)
+            .sum();
         let total = u64::from_le_bytes(*rows).checked_add_signed(added);
-        *rows =
-            total.ok_or(Error::Malformed("checkpoint: it never held these records".into()))?.to_le_bytes();
+        *rows = total
+            .ok_or(Error::Malformed(
+                "checkpoint: it never held these records".into(),
+            ))?
+            .to_le_bytes();
 
         let weights = [1, i32::from(self.settings.septic_weight)];
         let mut batches = weights.map(|weight| Batch::new(self.kernel, self.side(), sign * weight));
@@ -96,7 +103,10 @@ pub(crate) struct Ridge {
 impl Ridge {
     pub(crate) fn new(spec: &ModelSpec) -> Result<Self, Error> {
         let identity = Digest::of("tamsin curvature 1", &[&spec.name().0]);
-        Ok(Self { identity, form: Arc::new(Form::new(spec)?) })
+        Ok(Self {
+            identity,
+            form: Arc::new(Form::new(spec)?),
+        })
     }
 }
 
@@ -142,7 +152,10 @@ impl Learner for Ridge {
     }
 
     fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error> {
-        Ok(Arc::new(Scorer { fit: Fit::read(&self.form, parts)?, form: self.form.clone() }))
+        Ok(Arc::new(Scorer {
+            fit: Fit::read(&self.form, parts)?,
+            form: self.form.clone(),
+        }))
     }
 }
 
@@ -163,13 +176,18 @@ impl Reversible for Ridge {
 /// with no shards and no noise.
 pub fn pooled(spec: &ModelSpec, stays: &[&[Row]]) -> Result<Arc<dyn Model>, Error> {
     let form = Arc::new(Form::new(spec)?);
-    let shares = stays.par_chunks(stays.len() / rayon::current_num_threads() + 1).map(|stays| {
-        let mut checkpoint = checkpoint::empty(form.side());
-        form.add(&mut checkpoint, stays, 1).map(|()| checkpoint)
-    });
+    let shares = stays
+        .par_chunks(stays.len() / rayon::current_num_threads() + 1)
+        .map(|stays| {
+            let mut checkpoint = checkpoint::empty(form.side());
+            form.add(&mut checkpoint, stays, 1).map(|()| checkpoint)
+        });
     let mut sum = contribution::Sum::new(form.clone());
     for checkpoint in shares.collect::<Result<Vec<_>, _>>()? {
         sum.insert(0, &checkpoint)?;
     }
-    Ok(Arc::new(Scorer { fit: merge::fit(&form, sum.triangle(), 0.0)?, form }))
+    Ok(Arc::new(Scorer {
+        fit: merge::fit(&form, sum.triangle(), 0.0)?,
+        form,
+    }))
 }

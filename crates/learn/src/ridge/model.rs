@@ -29,7 +29,11 @@ pub(super) struct Fit {
 
 impl Fit {
     pub fn is_sane(&self) -> bool {
-        let bounded = self.weights.iter().chain([&self.spread]).all(|number| number.abs() <= MAGNITUDE_MAX);
+        let bounded = self
+            .weights
+            .iter()
+            .chain([&self.spread])
+            .all(|number| number.abs() <= MAGNITUDE_MAX);
         bounded && self.base > 0.0 && self.base < 1.0
     }
 
@@ -37,15 +41,23 @@ impl Fit {
     pub fn write(&self) -> Part {
         let numbers = [&self.base, &self.spread].into_iter().chain(&self.weights);
         Part::new(
-            FORMAT.into_iter().chain(numbers.flat_map(|number| number.to_le_bytes())).collect::<Vec<_>>(),
+            FORMAT
+                .into_iter()
+                .chain(numbers.flat_map(|number| number.to_le_bytes()))
+                .collect::<Vec<_>>(),
         )
     }
 
     pub fn read(form: &Form, parts: &[Part]) -> Result<Self, Error> {
         let refusal = |why| Error::Malformed(format!("model: {why}"));
-        let [part] = parts else { return Err(refusal("it must have one part")) };
+        let [part] = parts else {
+            return Err(refusal("it must have one part"));
+        };
         let rest = part.bytes().strip_prefix(&FORMAT);
-        let fit = match rest.ok_or_else(|| refusal("its format is unknown to this release"))?.as_chunks() {
+        let fit = match rest
+            .ok_or_else(|| refusal("its format is unknown to this release"))?
+            .as_chunks()
+        {
             ([base, spread, weights @ ..], []) if weights.len() == form.basis.width() => Self {
                 base: f64::from_le_bytes(*base),
                 spread: f64::from_le_bytes(*spread),
@@ -53,7 +65,11 @@ impl Fit {
             },
             _ => return Err(refusal("its size does not suit the model spec")),
         };
-        if fit.is_sane() { Ok(fit) } else { Err(refusal("it is not finite, or absurdly large")) }
+        if fit.is_sane() {
+            Ok(fit)
+        } else {
+            Err(refusal("it is not finite, or absurdly large"))
+        }
     }
 }
 
@@ -64,10 +80,18 @@ pub(super) struct Scorer {
 
 impl Scorer {
     fn log_odds(&self, inputs: &[f32]) -> f64 {
-        let Fit { base, spread, ref weights } = self.fit;
+        let Fit {
+            base,
+            spread,
+            ref weights,
+        } = self.fit;
         let mut terms = Vec::with_capacity(weights.len());
         self.form.basis.expand(inputs, &mut terms);
-        let sum: f64 = terms.iter().zip(weights).map(|(term, weight)| f64::from(*term) * weight).sum();
+        let sum: f64 = terms
+            .iter()
+            .zip(weights)
+            .map(|(term, weight)| f64::from(*term) * weight)
+            .sum();
         let score = base + sum / f64::from(ONE);
 
         // The odds are score / (1 - score), but a linear score strays past 0 and 1. So each side is
@@ -76,8 +100,9 @@ impl Scorer {
             let distance = spread.max(SPREAD_MIN) * share;
             side.max(0.0) + distance * libm::log1p(libm::exp(-(side.abs() / distance).min(600.0)))
         };
-        let odds =
-            ease(score, base) / ease(1.0 - score, 1.0 - base) / f64::from(self.form.settings.septic_weight);
+        let odds = ease(score, base)
+            / ease(1.0 - score, 1.0 - base)
+            / f64::from(self.form.settings.septic_weight);
         libm::log(odds).clamp(-LOG_ODDS_MAX, LOG_ODDS_MAX)
     }
 
@@ -93,7 +118,9 @@ impl Model for Scorer {
 
     fn risks(&self, stay: &[Row]) -> Vec<f64> {
         let mut risks = Vec::with_capacity(stay.len());
-        self.form.features.each(stay, |_, inputs| risks.push(self.probability(inputs)));
+        self.form
+            .features
+            .each(stay, |_, inputs| risks.push(self.probability(inputs)));
         risks
     }
 
@@ -104,7 +131,10 @@ impl Model for Scorer {
         let signals = self.form.features.signals().map(|(name, summaries)| {
             let mut without = inputs.clone();
             without[summaries].fill(0.0);
-            Driver { measurement: name.into(), effect: log_odds - self.log_odds(&without) }
+            Driver {
+                measurement: name.into(),
+                effect: log_odds - self.log_odds(&without),
+            }
         });
         let mut drivers: Vec<_> = signals.filter(|driver| driver.effect != 0.0).collect();
         drivers.sort_by(|a, b| b.effect.abs().total_cmp(&a.effect.abs()));

@@ -17,7 +17,12 @@ const SETTINGS: &str = r#"
     factor.warmth = { of = ["Temp.last"], span = [-3, 3], onto = [-2, 2] }"#;
 
 fn spec(features: &str, settings: &str) -> ModelSpec {
-    ModelSpec { learner: "ridge".into(), seed: 0, features: features.into(), settings: settings.into() }
+    ModelSpec {
+        learner: "ridge".into(),
+        seed: 0,
+        features: features.into(),
+        settings: settings.into(),
+    }
 }
 
 fn small() -> Ridge {
@@ -37,11 +42,18 @@ fn borrowed(stays: &[Vec<Row>]) -> Vec<&[Row]> {
 }
 
 fn trained(learner: &Ridge, stays: &[Vec<Row>]) -> Vec<u8> {
-    learner.train(learner.start([0; 32]).unwrap(), &borrowed(stays), [0; 32]).unwrap()
+    learner
+        .train(learner.start([0; 32]).unwrap(), &borrowed(stays), [0; 32])
+        .unwrap()
 }
 
 fn contribution(rows: u64, parts: Vec<Part>) -> Contribution {
-    let manifest = Manifest { spec: Digest::default(), shards: vec![], rows_serving: rows, rows_held: rows };
+    let manifest = Manifest {
+        spec: Digest::default(),
+        shards: vec![],
+        rows_serving: rows,
+        rows_held: rows,
+    };
     Contribution { manifest, parts }
 }
 
@@ -57,7 +69,9 @@ fn site(learner: &Ridge, stays: &[Vec<Row>]) -> Arc<Contribution> {
 }
 
 fn merged(learner: &Ridge, sites: &[Arc<Contribution>]) -> Arc<dyn Model> {
-    learner.model(&learner.merger().merge(sites).unwrap()).unwrap()
+    learner
+        .model(&learner.merger().merge(sites).unwrap())
+        .unwrap()
 }
 
 /// Short digests of a checkpoint, a contribution, a model and its risks.
@@ -67,14 +81,21 @@ fn digests(learner: &Ridge) -> [String; 4] {
     let model = learner.merger().merge(&sites).unwrap();
     let risks = learner.model(&model).unwrap().risks(&stay(0));
     let risks: Vec<u8> = risks.into_iter().flat_map(f64::to_le_bytes).collect();
-    [&trained(learner, &stays)[..], sites[0].parts[0].bytes(), model[0].bytes(), &risks]
-        .map(|bytes| format!("{:?}", Digest::of("golden", &[bytes])))
+    [
+        &trained(learner, &stays)[..],
+        sites[0].parts[0].bytes(),
+        model[0].bytes(),
+        &risks,
+    ]
+    .map(|bytes| format!("{:?}", Digest::of("golden", &[bytes])))
 }
 
 #[test]
 fn golden_digests_pin_the_arithmetic() {
-    let golden =
-        [["3c12301f", "a5b65a25", "0d2768e8", "de9a3d0a"], ["84d1f1e0", "0406e099", "953b982b", "4ab847d4"]];
+    let golden = [
+        ["3c12301f", "a5b65a25", "0d2768e8", "de9a3d0a"],
+        ["84d1f1e0", "0406e099", "953b982b", "4ab847d4"],
+    ];
     assert_eq!(
         [digests(&small()), digests(&shipped())],
         golden,
@@ -99,18 +120,30 @@ fn every_instruction_set_gives_the_same_bits() {
 #[test]
 fn every_kernel_sums_exactly_at_the_largest_values() {
     let (side, weight, hours) = (75, -255, 1501);
-    let value = |hour: usize, column: usize| [127, -127, ((hour + column) % 128) as i64][column % 3];
+    let value =
+        |hour: usize, column: usize| [127, -127, ((hour + column) % 128) as i64][column % 3];
     for kernel in Kernel::available() {
         let mut cells = vec![[0; 8]; triangle::cells(side)];
         let mut batch = Batch::new(kernel, side, weight);
         for hour in 0..hours {
-            batch.push(&(0..side).map(|column| value(hour, column) as f32).collect::<Vec<_>>(), &mut cells);
+            batch.push(
+                &(0..side)
+                    .map(|column| value(hour, column) as f32)
+                    .collect::<Vec<_>>(),
+                &mut cells,
+            );
         }
         batch.flush(&mut cells);
         for row in 0..side {
             for (column, cell) in cells[triangle::row(row)].iter().enumerate() {
-                let sum: i64 = (0..hours).map(|hour| value(hour, row) * value(hour, column)).sum();
-                assert_eq!(i64::from_le_bytes(*cell), sum * i64::from(weight), "{kernel:?}");
+                let sum: i64 = (0..hours)
+                    .map(|hour| value(hour, row) * value(hour, column))
+                    .sum();
+                assert_eq!(
+                    i64::from_le_bytes(*cell),
+                    sum * i64::from(weight),
+                    "{kernel:?}"
+                );
             }
         }
     }
@@ -162,7 +195,10 @@ fn a_merge_owes_nothing_to_earlier_merges() {
     let mut merger = learner.merger();
     for chosen in [&[0, 1][..], &[0, 2], &[2, 2, 1], &[2], &[], &[0, 1, 2]] {
         let sites: Vec<_> = chosen.iter().map(|site| sites[*site].clone()).collect();
-        assert_eq!(merger.merge(&sites).unwrap(), learner.merger().merge(&sites).unwrap());
+        assert_eq!(
+            merger.merge(&sites).unwrap(),
+            learner.merger().merge(&sites).unwrap()
+        );
     }
 }
 
@@ -170,13 +206,24 @@ fn a_merge_owes_nothing_to_earlier_merges() {
 fn small_sites_learn_a_bent_signal_as_well_as_the_pool() {
     let (learner, all, unseen) = (small(), stays(0..60), stays(100..140));
     let sites: Vec<_> = all.chunks(2).map(|stays| site(&learner, stays)).collect();
-    for model in [merged(&learner, &sites), pooled(&spec(FEATURES, SETTINGS), &borrowed(&all)).unwrap()] {
+    for model in [
+        merged(&learner, &sites),
+        pooled(&spec(FEATURES, SETTINGS), &borrowed(&all)).unwrap(),
+    ] {
         let risks: Vec<f64> = unseen.iter().flat_map(|stay| model.risks(stay)).collect();
         let labels = || unseen.iter().flatten().map(|row| row.label == Some(true));
-        assert!(metrics::areas(risks.iter().copied().zip(labels())).unwrap().auroc > 0.99);
+        assert!(
+            metrics::areas(risks.iter().copied().zip(labels()))
+                .unwrap()
+                .auroc
+                > 0.99
+        );
         let predicted_over_observed =
             risks.iter().sum::<f64>() / labels().filter(|septic| *septic).count() as f64;
-        assert!((0.85..1.15).contains(&predicted_over_observed), "{predicted_over_observed}");
+        assert!(
+            (0.85..1.15).contains(&predicted_over_observed),
+            "{predicted_over_observed}"
+        );
     }
 }
 
@@ -195,14 +242,28 @@ fn the_first_driver_is_the_abnormal_measurement() {
     let mut feverish = stay(99);
     feverish[49].values[2] = 40.0;
     let drivers = model.drivers(&feverish);
-    assert_eq!(drivers.iter().map(|driver| &driver.measurement).collect::<Vec<_>>(), ["Temp", "HR"]);
+    assert_eq!(
+        drivers
+            .iter()
+            .map(|driver| &driver.measurement)
+            .collect::<Vec<_>>(),
+        ["Temp", "HR"]
+    );
     assert!(drivers[0].effect > 2.0);
 }
 
 #[test]
 fn any_federation_gives_a_probability() {
     let learner = shipped();
-    let labelled = |label| stay(1).into_iter().map(|row| Row { label: Some(label), ..row }).collect();
+    let labelled = |label| {
+        stay(1)
+            .into_iter()
+            .map(|row| Row {
+                label: Some(label),
+                ..row
+            })
+            .collect()
+    };
     let holdings = [
         vec![],
         vec![stay(1)[..1].to_vec()],
@@ -239,7 +300,8 @@ fn half_a_billion_records_do_not_overflow() {
 fn a_contribution_that_no_records_could_make_is_refused() {
     let learner = small();
     let sound = site(&learner, &stays(0..4)).parts[0].bytes().to_vec();
-    let patched = |at: usize, patch: &[u8]| [&sound[..at], patch, &sound[at + patch.len()..]].concat();
+    let patched =
+        |at: usize, patch: &[u8]| [&sound[..at], patch, &sound[at + patch.len()..]].concat();
     let cell = |index: usize, value: i16| patched(17 + 2 * index, &value.to_le_bytes());
     for (bytes, complaint) in [
         (patched(6, b"02"), "format is unknown"),
@@ -247,13 +309,18 @@ fn a_contribution_that_no_records_could_make_is_refused() {
         (patched(8, &[201]), "not its manifest's"),
         (patched(15, &[1]), "absurdly large"),
         (patched(16, &[30]), "total weight"),
-        ([&sound[..16], &[30], &vec![0; sound.len() - 17]].concat(), "absurdly large"),
+        (
+            [&sound[..16], &[30], &vec![0; sound.len() - 17]].concat(),
+            "absurdly large",
+        ),
         (patched(16, &[255]), "absurdly large"),
         (cell(0, 1), "total weight"),
         (cell(triangle::diagonal(3), -1000), "sum of squares"),
         (cell(1, i16::MIN), "sum of products"),
     ] {
-        let error = learner.check(&contribution(200, vec![Part::new(bytes)])).unwrap_err();
+        let error = learner
+            .check(&contribution(200, vec![Part::new(bytes)]))
+            .unwrap_err();
         assert!(error.to_string().contains(complaint), "{error}");
     }
 }
@@ -261,8 +328,16 @@ fn a_contribution_that_no_records_could_make_is_refused() {
 #[test]
 fn foreign_checkpoints_and_models_are_refused() {
     let learner = small();
-    assert!(learner.train(trained(&shipped(), &[]), &[], [0; 32]).is_err());
-    assert!(learner.update(trained(&learner, &[]), &[&stay(1)], &[]).is_err());
+    assert!(
+        learner
+            .train(trained(&shipped(), &[]), &[], [0; 32])
+            .is_err()
+    );
+    assert!(
+        learner
+            .update(trained(&learner, &[]), &[&stay(1)], &[])
+            .is_err()
+    );
     let mut fit = Fit::read(&learner.form, &learner.merger().merge(&[]).unwrap()).unwrap();
     assert!(shipped().model(&[fit.write()]).is_err());
     fit.weights[1] = f64::NAN;
@@ -276,7 +351,9 @@ fn mistakes_in_the_settings_are_named() {
         ("HR.rise", "HR.fall", "no input \"HR.fall\""),
         ("35, 37", "37, 35", "not a rising span"),
     ] {
-        let error = Ridge::new(&spec(FEATURES, &SETTINGS.replace(right, wrong))).err().unwrap();
+        let error = Ridge::new(&spec(FEATURES, &SETTINGS.replace(right, wrong)))
+            .err()
+            .unwrap();
         assert!(error.to_string().contains(complaint), "{error}");
     }
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use pulp::{Arch, Simd, WithSimd};
 
-/// Rows that are factorised side by side. Each has a vector lane to itself, so its sums are taken in
-/// the same order, and round alike, whatever the width of the processor's vectors.
+/// Rows that are factorised side by side. Each has a vector lane to itself, so its sums are taken
+/// in the same order, and round alike, whatever the width of the processor's vectors.
 const BAND: usize = 32;
 
 /// How many cells a triangle with this many rows has.
@@ -26,15 +26,25 @@ pub(super) const fn diagonal(row: usize) -> usize {
 /// Solves `matrix · x = right` by Cholesky's method, unless the matrix is not positive definite.
 pub(super) fn solve(arch: Arch, mut matrix: Vec<f64>, right: &[f64]) -> Option<Vec<f64>> {
     let side = right.len();
-    arch.dispatch(Factorise { matrix: &mut matrix, side })?;
+    arch.dispatch(Factorise {
+        matrix: &mut matrix,
+        side,
+    })?;
     let mut x = right.to_vec();
     for i in 0..side {
-        let known: f64 = x[..i].iter().zip(&matrix[row(i)]).map(|(x, cell)| x * cell).sum();
+        let known: f64 = x[..i]
+            .iter()
+            .zip(&matrix[row(i)])
+            .map(|(x, cell)| x * cell)
+            .sum();
         x[i] = (x[i] - known) / matrix[diagonal(i)];
     }
     for i in (0..side).rev() {
         let solved = x[i] / matrix[diagonal(i)];
-        x[..i].iter_mut().zip(&matrix[row(i)]).for_each(|(x, cell)| *x -= cell * solved);
+        x[..i]
+            .iter_mut()
+            .zip(&matrix[row(i)])
+            .for_each(|(x, cell)| *x -= cell * solved);
         x[i] = solved;
     }
     Some(x)

@@ -1,8 +1,8 @@
 //! A hub's own copy of the whole log, in append-only segment files.
 //!
 //! Opening reads only the newest segment, so it takes the same time for any length of log. Older
-//! entries are verified whenever they are read, and by the [scrub](crate::scrub). Damage never shortens
-//! the log: it is [mended](Archive::mend) in place.
+//! entries are verified whenever they are read, and by the [scrub](crate::scrub). Damage never
+//! shortens the log: it is [mended](Archive::mend) in place.
 
 mod mend;
 mod recover;
@@ -30,8 +30,8 @@ use seal::{End, Seal};
 pub(crate) use segment::sync;
 use segment::{FIRST_RECORD, Segment};
 
-/// A segment that has reached this size takes no more entries. All hubs must agree on it, or they could
-/// not mend each other's files.
+/// A segment that has reached this size takes no more entries. All hubs must agree on it, or they
+/// could not mend each other's files.
 const SEGMENT_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 /// A page takes no more entries once it has reached this size.
 const PAGE_BYTES: u64 = 4 << 20;
@@ -52,8 +52,14 @@ pub(crate) struct Tip {
 
 impl Tip {
     pub fn after(self, entry: &[u8]) -> Self {
-        let link = blake3::Hasher::new_keyed(&self.link).update(entry).finalize().into();
-        Self { length: self.length + 1, link }
+        let link = blake3::Hasher::new_keyed(&self.link)
+            .update(entry)
+            .finalize()
+            .into();
+        Self {
+            length: self.length + 1,
+            link,
+        }
     }
 }
 
@@ -79,7 +85,8 @@ pub(crate) struct Archive {
     dir: PathBuf,
     role: Role,
     seal: Mutex<Seal>,
-    /// The newest segment. Held for the whole of a write, so that readers need not wait for the disk.
+    /// The newest segment. Held for the whole of a write, so that readers need not wait for the
+    /// disk.
     writer: Mutex<File>,
     catalog: Mutex<Catalog>,
     _lock: File,
@@ -91,7 +98,8 @@ struct Catalog {
     cuts: u64,
     /// Oldest first; never empty.
     segments: Vec<Segment>,
-    /// The offsets of the newest segment's records, and of its end, as far as damage lets them be found.
+    /// The offsets of the newest segment's records, and of its end, as far as damage lets them be
+    /// found.
     newest: Vec<u64>,
     /// The same for some older segments, by their first log index.
     older: BTreeMap<u64, Vec<u64>>,
@@ -101,9 +109,17 @@ impl Archive {
     /// Opens the archive under `ledger_dir`, which stays locked until the archive is dropped.
     pub fn open(ledger_dir: &Path, role: Role) -> Result<Self, Error> {
         let dir = ledger_dir.join("archive");
-        let missing = dir.ancestors().take_while(|folder| !folder.exists()).count();
+        let missing = dir
+            .ancestors()
+            .take_while(|folder| !folder.exists())
+            .count();
         fs::create_dir_all(&dir).at(&dir)?;
-        for parent in fs::canonicalize(&dir).at(&dir)?.ancestors().skip(1).take(missing) {
+        for parent in fs::canonicalize(&dir)
+            .at(&dir)?
+            .ancestors()
+            .skip(1)
+            .take(missing)
+        {
             sync(parent)?;
         }
         let lock = lock(ledger_dir)?;
@@ -111,9 +127,22 @@ impl Archive {
         let (segments, end) = recover(&dir, role, seal.read())?;
         seal.write(end)?;
         sync(ledger_dir)?;
-        let mut catalog = Catalog { end, cuts: 0, segments, newest: Vec::new(), older: BTreeMap::new() };
+        let mut catalog = Catalog {
+            end,
+            cuts: 0,
+            segments,
+            newest: Vec::new(),
+            older: BTreeMap::new(),
+        };
         let writer = Mutex::new(catalog.reopen()?);
-        Ok(Self { dir, role, seal: Mutex::new(seal), writer, catalog: Mutex::new(catalog), _lock: lock })
+        Ok(Self {
+            dir,
+            role,
+            seal: Mutex::new(seal),
+            writer,
+            catalog: Mutex::new(catalog),
+            _lock: lock,
+        })
     }
 
     pub fn tip(&self) -> Tip {
@@ -132,7 +161,11 @@ impl Archive {
     /// Adds `entry` if the log ends at `after`, and says whether it did.
     pub fn append(&self, after: Tip, entry: &[u8]) -> Result<bool, Error> {
         let mut file = locked(&self.writer);
-        let End { tip, offset: mut end, .. } = locked(&self.catalog).end;
+        let End {
+            tip,
+            offset: mut end,
+            ..
+        } = locked(&self.catalog).end;
         if tip != after {
             return Ok(false);
         }
@@ -141,30 +174,46 @@ impl Archive {
             let segment = Segment::create(&self.dir, tip)?;
             (*file, end) = (segment.writer()?, FIRST_RECORD);
             let mut catalog = locked(&self.catalog);
-            (catalog.end, catalog.newest) = (End { tip, segment: segment.first, offset: end }, vec![end]);
+            (catalog.end, catalog.newest) = (
+                End {
+                    tip,
+                    segment: segment.first,
+                    offset: end,
+                },
+                vec![end],
+            );
             catalog.segments.push(segment);
         }
         let tip = tip.after(entry);
         let record = segment::record(entry, tip);
-        let written = file
-            .write_all_at(&record, end)
-            .and_then(|()| if self.role == Role::Original { file.sync_data() } else { Ok(()) });
+        let written = file.write_all_at(&record, end).and_then(|()| {
+            if self.role == Role::Original {
+                file.sync_data()
+            } else {
+                Ok(())
+            }
+        });
         if written.is_err() {
-            // A failed sync may leave the pages marked clean. The next attempt must write them anew.
+            // A failed sync may leave the pages marked clean. The next attempt must write them
+            // anew.
             file.set_len(end).at(&self.dir)?;
         }
         written.at(&self.dir)?;
         let mut catalog = locked(&self.catalog);
         let offset = end + record.len() as u64;
-        catalog.end = End { tip, offset, ..catalog.end };
+        catalog.end = End {
+            tip,
+            offset,
+            ..catalog.end
+        };
         if catalog.newest.last() == Some(&end) {
             catalog.newest.push(offset);
         }
         Ok(true)
     }
 
-    /// Makes the entries so far durable and seals them, without holding up appends. Only from then on is
-    /// their loss told from a crash in mid-write.
+    /// Makes the entries so far durable and seals them, without holding up appends. Only from then
+    /// on is their loss told from a crash in mid-write.
     pub fn sync(&self) -> Result<(), Error> {
         let mut seal = locked(&self.seal);
         let (file, end) = {
@@ -177,14 +226,17 @@ impl Archive {
         seal.write(end)
     }
 
-    /// Shortens the log to `length` entries, or to fewer if the last of those cannot be read. What is cut
-    /// is kept beside the archive, in case no other hub turns out to have it.
+    /// Shortens the log to `length` entries, or to fewer if the last of those cannot be read. What
+    /// is cut is kept beside the archive, in case no other hub turns out to have it.
     pub fn cut(&self, length: u64) -> Result<(), Error> {
         let (mut seal, mut file) = (locked(&self.seal), locked(&self.writer));
         let mut catalog = locked(&self.catalog);
         let end = catalog.readable_end(length)?;
-        let (kept, dropped): (Vec<_>, Vec<_>) =
-            catalog.segments.iter().cloned().partition(|segment| segment.first <= end.segment);
+        let (kept, dropped): (Vec<_>, Vec<_>) = catalog
+            .segments
+            .iter()
+            .cloned()
+            .partition(|segment| segment.first <= end.segment);
         file.sync_data().at(&self.dir)?;
         seal.write(end)?;
         catalog.cuts += 1;
@@ -202,11 +254,14 @@ impl Archive {
     /// The anchor of the newest entries.
     pub fn anchor(&self) -> Anchor {
         let catalog = locked(&self.catalog);
-        Anchor { tip: catalog.end.tip, cuts: catalog.cuts }
+        Anchor {
+            tip: catalog.end.tip,
+            cuts: catalog.cuts,
+        }
     }
 
-    /// Verifies the segment that ends at `anchor`. Returns the anchor of the one before and how many bytes
-    /// were read, or nothing if the anchor is void.
+    /// Verifies the segment that ends at `anchor`. Returns the anchor of the one before and how
+    /// many bytes were read, or nothing if the anchor is void.
     pub fn check(&self, anchor: Anchor) -> Result<Option<(Anchor, usize)>, Error> {
         let segment = locked(&self.catalog).holder(anchor.tip.length).clone();
         let bytes = segment.load()?;
@@ -221,7 +276,13 @@ impl Archive {
         }
         // An index made while the disk misread must not outlast the trouble.
         catalog.older.remove(&segment.first);
-        Ok(Some((Anchor { tip: start?, ..anchor }, bytes.len())))
+        Ok(Some((
+            Anchor {
+                tip: start?,
+                ..anchor
+            },
+            bytes.len(),
+        )))
     }
 
     /// The segment that should have the entry at `log_index`, unchecked.
@@ -230,24 +291,36 @@ impl Archive {
             return Err(Error::NotArchived { log_index });
         }
         let segment = locked(&self.catalog).holder(log_index).clone();
-        Ok(SegmentCopy { first: segment.first, bytes: segment.load()?.into() })
+        Ok(SegmentCopy {
+            first: segment.first,
+            bytes: segment.load()?.into(),
+        })
     }
 
-    /// Restores the segment that ends at `anchor`, and says whether `copies` and what is left of this hub's
-    /// own were enough. It writes only bytes that are proved to have been there, so a crash does no harm.
+    /// Restores the segment that ends at `anchor`, and says whether `copies` and what is left of
+    /// this hub's own were enough. It writes only bytes that are proved to have been there, so a
+    /// crash does no harm.
     pub fn mend(&self, anchor: Anchor, mut copies: Vec<SegmentCopy>) -> Result<bool, Error> {
         copies.push(self.copy(anchor.tip.length)?);
-        let Some(whole) = mend::piece_together(&copies, anchor.tip) else { return Ok(false) };
+        let Some(whole) = mend::piece_together(&copies, anchor.tip) else {
+            return Ok(false);
+        };
         let (segment, mut file) = (Segment::at(&self.dir, whole.first), locked(&self.writer));
         if locked(&self.catalog).cuts != anchor.cuts {
             return Ok(false);
         }
         fs::create_dir_all(&self.dir).at(&self.dir)?;
         let mended = segment.writer()?;
-        mended.write_all_at(&whole.bytes, 0).and_then(|()| mended.sync_data()).at(&segment.path)?;
+        mended
+            .write_all_at(&whole.bytes, 0)
+            .and_then(|()| mended.sync_data())
+            .at(&segment.path)?;
         sync(&self.dir)?;
         let mut catalog = locked(&self.catalog);
-        if let Err(place) = catalog.segments.binary_search_by_key(&whole.first, |segment| segment.first) {
+        if let Err(place) = catalog
+            .segments
+            .binary_search_by_key(&whole.first, |segment| segment.first)
+        {
             catalog.segments.insert(place, segment);
         }
         *file = catalog.reopen()?;
@@ -268,7 +341,11 @@ impl Archive {
         if from > to {
             return Ok(Vec::new());
         }
-        Ok(self.records(from, to)?.into_iter().map(|(entry, _)| entry).collect())
+        Ok(self
+            .records(from, to)?
+            .into_iter()
+            .map(|(entry, _)| entry)
+            .collect())
     }
 
     /// At least the first of the entries `from..=to`, each with the tip that it led to.
@@ -290,21 +367,34 @@ impl Catalog {
 
     /// The segment that has entry `log_index`, or a neighbour if that file is gone.
     fn holder(&self, log_index: u64) -> &Segment {
-        &self.segments[self.segments.partition_point(|segment| segment.first <= log_index).saturating_sub(1)]
+        &self.segments[self
+            .segments
+            .partition_point(|segment| segment.first <= log_index)
+            .saturating_sub(1)]
     }
 
     /// The end of the last sound entry among the first `length`.
     fn readable_end(&mut self, length: u64) -> Result<End, Error> {
         for log_index in (1..=length.min(self.end.tip.length)).rev() {
-            let end = self.locate(log_index, log_index).and_then(|(segment, offsets)| {
-                let tip = segment.read(log_index, &offsets)?[0].1;
-                Ok(End { tip, segment: segment.first, offset: offsets[1] })
-            });
+            let end = self
+                .locate(log_index, log_index)
+                .and_then(|(segment, offsets)| {
+                    let tip = segment.read(log_index, &offsets)?[0].1;
+                    Ok(End {
+                        tip,
+                        segment: segment.first,
+                        offset: offsets[1],
+                    })
+                });
             if !matches!(end, Err(Error::Damaged { .. })) {
                 return end;
             }
         }
-        Ok(End { tip: Tip::default(), segment: 1, offset: FIRST_RECORD })
+        Ok(End {
+            tip: Tip::default(),
+            segment: 1,
+            offset: FIRST_RECORD,
+        })
     }
 
     /// The segment that has entry `from`, and the bounds of a page of its records up to `to`.
@@ -312,8 +402,12 @@ impl Catalog {
         if !(1..=self.end.tip.length).contains(&from) {
             return Err(Error::NotArchived { log_index: from });
         }
-        let later = self.segments.partition_point(|segment| segment.first <= from);
-        let Some(segment) = self.segments[..later].last() else { return Err(self.segments[0].damaged(from)) };
+        let later = self
+            .segments
+            .partition_point(|segment| segment.first <= from);
+        let Some(segment) = self.segments[..later].last() else {
+            return Err(self.segments[0].damaged(from));
+        };
         let index = if later == self.segments.len() {
             &self.newest
         } else {
@@ -325,10 +419,15 @@ impl Catalog {
             }
             &self.older[&segment.first]
         };
-        let offsets = index.get((from - segment.first) as usize..).unwrap_or_default();
+        let offsets = index
+            .get((from - segment.first) as usize..)
+            .unwrap_or_default();
         let fitting = offsets.partition_point(|offset| offset - offsets[0] < PAGE_BYTES);
         let count = fitting.min((to - from + 1) as usize);
-        Ok((segment.clone(), offsets.iter().take(count + 1).copied().collect()))
+        Ok((
+            segment.clone(),
+            offsets.iter().take(count + 1).copied().collect(),
+        ))
     }
 }
 

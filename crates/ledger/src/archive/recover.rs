@@ -9,9 +9,14 @@ use crate::Error;
 
 /// The segments, oldest first, and the log's end, which is in the last of them.
 ///
-/// The log is never taken to end before its seal, whatever has become of the entries there: a replica
-/// mends them, and an original refuses to open. What a crash left after the last good record is cut off.
-pub(super) fn recover(dir: &Path, role: Role, seal: Option<End>) -> Result<(Vec<Segment>, End), Error> {
+/// The log is never taken to end before its seal, whatever has become of the entries there: a
+/// replica mends them, and an original refuses to open. What a crash left after the last good
+/// record is cut off.
+pub(super) fn recover(
+    dir: &Path,
+    role: Role,
+    seal: Option<End>,
+) -> Result<(Vec<Segment>, End), Error> {
     let mut segments = Segment::list(dir)?;
     if let Some(End { segment, .. }) = seal
         && segments.last().is_none_or(|newest| newest.first < segment)
@@ -27,7 +32,11 @@ pub(super) fn recover(dir: &Path, role: Role, seal: Option<End>) -> Result<(Vec<
         let sealed = seal.filter(|seal| seal.segment == newest.first);
         let mut end = match (newest.start(&bytes), sealed) {
             (Ok(_) | Err(Error::Damaged { .. }), Some(sealed)) => sealed,
-            (Ok(tip), None) => End { tip, segment: newest.first, offset: FIRST_RECORD },
+            (Ok(tip), None) => End {
+                tip,
+                segment: newest.first,
+                offset: FIRST_RECORD,
+            },
             (Err(Error::Damaged { .. }), None) if role == Role::Replica => {
                 newest.set_aside()?;
                 segments.pop();
@@ -37,7 +46,11 @@ pub(super) fn recover(dir: &Path, role: Role, seal: Option<End>) -> Result<(Vec<
         };
         let rest = |end: End| bytes.get(end.offset as usize..).unwrap_or_default();
         while let Some((entry, tip)) = segment::parse_record(rest(end), end.tip) {
-            end = End { tip, offset: end.offset + segment::record_bytes(entry.len()) as u64, ..end };
+            end = End {
+                tip,
+                offset: end.offset + segment::record_bytes(entry.len()) as u64,
+                ..end
+            };
         }
         if role == Role::Original {
             newest.verify(&bytes, end.tip)?;

@@ -1,8 +1,8 @@
 //! A note, kept apart from the log, of how far the log has been synced.
 //!
-//! A log cannot say by itself whether a bad end is a write that a crash cut short or an entry that has
-//! rotted since, nor that its end has gone missing. The seal can: all up to it was once whole on disk, and
-//! nothing after it was ever promised to be.
+//! A log cannot say by itself whether a bad end is a write that a crash cut short or an entry that
+//! has rotted since, nor that its end has gone missing. The seal can: all up to it was once whole
+//! on disk, and nothing after it was ever promised to be.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -35,8 +35,17 @@ pub(super) struct Seal {
 impl Seal {
     pub fn open(ledger_dir: &Path) -> Result<Self, Error> {
         let path = ledger_dir.join("archive.seal");
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        Ok(Self { file: file.at(&path)?, path, written: None })
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&path);
+        Ok(Self {
+            file: file.at(&path)?,
+            path,
+            written: None,
+        })
     }
 
     /// Nothing if the file is new, or both copies are damaged.
@@ -48,13 +57,17 @@ impl Seal {
         })
     }
 
-    /// Call only once the log is synced up to `end`. It writes in place, so a full disk does not stop it.
+    /// Call only once the log is synced up to `end`. It writes in place, so a full disk does not
+    /// stop it.
     pub fn write(&mut self, end: End) -> Result<(), Error> {
         if self.written.take() != Some(end) {
             let mut block = checked::encode(&end);
             block.insert(0, block.len() as u8);
             block.resize(BLOCK_BYTES, 0);
-            self.file.write_all_at(&block.repeat(2), 0).and_then(|()| self.file.sync_data()).at(&self.path)?;
+            self.file
+                .write_all_at(&block.repeat(2), 0)
+                .and_then(|()| self.file.sync_data())
+                .at(&self.path)?;
         }
         self.written = Some(end);
         Ok(())

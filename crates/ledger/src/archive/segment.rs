@@ -5,8 +5,9 @@
 //! record  = log index:u64  length:u32  !length:u32  entry  link
 //! ```
 //!
-//! Numbers are little-endian. A record's link is both its checksum and its place in the hash chain, and
-//! the link that it builds on is always the 32 bytes before it, so one read fetches and verifies an entry.
+//! Numbers are little-endian. A record's link is both its checksum and its place in the hash chain,
+//! and the link that it builds on is always the 32 bytes before it, so one read fetches and
+//! verifies an entry.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -40,7 +41,9 @@ impl Segment {
         let mut segments = Vec::new();
         for file in fs::read_dir(dir).at(dir)? {
             let path = file.at(dir)?.path();
-            let first = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".log")?.parse().ok());
+            let first = path
+                .file_name()
+                .and_then(|name| name.to_str()?.strip_suffix(".log")?.parse().ok());
             segments.extend(first.map(|first| Self { first, path }));
         }
         segments.sort_by_key(|segment| segment.first);
@@ -49,7 +52,10 @@ impl Segment {
 
     /// The segment that starts at `first`, whether or not its file exists.
     pub fn at(dir: &Path, first: u64) -> Self {
-        Self { first, path: dir.join(format!("{first:020}.log")) }
+        Self {
+            first,
+            path: dir.join(format!("{first:020}.log")),
+        }
     }
 
     /// Durably creates the empty segment that follows `tip`. It appears whole or not at all.
@@ -64,10 +70,16 @@ impl Segment {
 
     /// Opens the file for writing, and makes an empty one if it is gone.
     pub fn writer(&self) -> Result<File, Error> {
-        File::options().write(true).create(true).truncate(false).open(&self.path).at(&self.path)
+        File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&self.path)
+            .at(&self.path)
     }
 
-    /// The file as the disk has it: empty if it is gone, and with zeros for blocks that cannot be read.
+    /// The file as the disk has it: empty if it is gone, and with zeros for blocks that cannot be
+    /// read.
     pub fn load(&self) -> Result<Vec<u8>, Error> {
         let file = match File::open(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
@@ -77,7 +89,10 @@ impl Segment {
         _ = fadvise(&file, 0, None, Advice::DontNeed);
         let mut bytes = vec![0; file.metadata().at(&self.path)?.len() as usize];
         if file.read_exact_at(&mut bytes, 0).is_err() {
-            for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+            for (block, offset) in bytes
+                .chunks_mut(BLOCK_BYTES)
+                .zip((0..).step_by(BLOCK_BYTES))
+            {
                 _ = file.read_exact_at(block, offset);
             }
         }
@@ -89,10 +104,15 @@ impl Segment {
         let start = self.start(bytes)?;
         let (mut tip, mut rest) = (start, &bytes[FIRST_RECORD as usize..]);
         while tip.length < end.length {
-            let (entry, next) = parse_record(rest, tip).ok_or_else(|| self.damaged(tip.length + 1))?;
+            let (entry, next) =
+                parse_record(rest, tip).ok_or_else(|| self.damaged(tip.length + 1))?;
             (rest, tip) = (&rest[record_bytes(entry.len())..], next);
         }
-        if tip == end { Ok(start) } else { Err(self.damaged(end.length)) }
+        if tip == end {
+            Ok(start)
+        } else {
+            Err(self.damaged(end.length))
+        }
     }
 
     /// Where each record starts, and then where the last one ends, going by the headers alone.
@@ -102,27 +122,41 @@ impl Segment {
         let mut offsets = vec![offset];
         let mut header = [0; HEADER_BYTES];
         for log_index in self.first.. {
-            let length = file.read_exact(&mut header).ok().and_then(|()| entry_length(&header, log_index));
+            let length = file
+                .read_exact(&mut header)
+                .ok()
+                .and_then(|()| entry_length(&header, log_index));
             let Some(length) = length else { break };
-            file.seek_relative((length + LINK_BYTES) as i64).at(&self.path)?;
+            file.seek_relative((length + LINK_BYTES) as i64)
+                .at(&self.path)?;
             offset += record_bytes(length) as u64;
             offsets.push(offset);
         }
         Ok(offsets)
     }
 
-    /// Reads and verifies the consecutive records that `offsets` delimit, of which the first is at `from`.
+    /// Reads and verifies the consecutive records that `offsets` delimit, of which the first is at
+    /// `from`.
     pub fn read(&self, from: u64, offsets: &[u64]) -> Result<Vec<(Bytes, Tip)>, Error> {
-        let [start, .., end] = *offsets else { return Err(self.damaged(from)) };
+        let [start, .., end] = *offsets else {
+            return Err(self.damaged(from));
+        };
         let mut bytes = vec![0; (end - start) as usize + LINK_BYTES];
         let file = self.reader(from)?;
-        file.read_exact_at(&mut bytes, start - LINK_BYTES as u64).map_err(|_| self.damaged(from))?;
+        file.read_exact_at(&mut bytes, start - LINK_BYTES as u64)
+            .map_err(|_| self.damaged(from))?;
         let bytes = Bytes::from(bytes);
-        let (link, mut rest) = bytes.split_first_chunk().ok_or_else(|| self.damaged(from))?;
-        let mut tip = Tip { length: from - 1, link: *link };
+        let (link, mut rest) = bytes
+            .split_first_chunk()
+            .ok_or_else(|| self.damaged(from))?;
+        let mut tip = Tip {
+            length: from - 1,
+            link: *link,
+        };
         let mut entries = Vec::new();
         while !rest.is_empty() {
-            let (entry, next) = parse_record(rest, tip).ok_or_else(|| self.damaged(tip.length + 1))?;
+            let (entry, next) =
+                parse_record(rest, tip).ok_or_else(|| self.damaged(tip.length + 1))?;
             entries.push((bytes.slice_ref(entry), next));
             (rest, tip) = (&rest[record_bytes(entry.len())..], next);
         }
@@ -139,23 +173,33 @@ impl Segment {
 
     /// Durably makes the file end at `offset`. Whatever lay beyond is first saved beside it.
     pub fn end_at(&self, offset: u64) -> Result<(), Error> {
-        let (file, dir) = (self.writer()?, self.path.parent().expect("a segment is in a folder"));
+        let (file, dir) = (
+            self.writer()?,
+            self.path.parent().expect("a segment is in a folder"),
+        );
         if file.metadata().at(&self.path)?.len() > offset {
             let aside = self.unused_name(offset);
             let saved = fs::write(&aside, &self.load()?[offset as usize..]);
             // On a full disk, every further attempt would leave another useless piece.
-            saved.inspect_err(|_| _ = fs::remove_file(&aside)).at(&aside)?;
+            saved
+                .inspect_err(|_| _ = fs::remove_file(&aside))
+                .at(&aside)?;
             sync(&aside)?;
             tracing::warn!(kept = %aside.display(), "cutting the end off this hub's archive");
         }
         sync(dir)?;
-        file.set_len(offset).and_then(|()| file.sync_data()).at(&self.path)
+        file.set_len(offset)
+            .and_then(|()| file.sync_data())
+            .at(&self.path)
     }
 
     /// A name for the bytes from `offset` on, which no earlier cut has taken.
     fn unused_name(&self, offset: u64) -> PathBuf {
-        let mut names = (1..u64::MAX).map(|n| self.path.with_extension(format!("from-{offset}.{n}.cut")));
-        names.find(|name| !name.exists()).expect("a folder is finite")
+        let mut names =
+            (1..u64::MAX).map(|n| self.path.with_extension(format!("from-{offset}.{n}.cut")));
+        names
+            .find(|name| !name.exists())
+            .expect("a folder is finite")
     }
 
     fn reader(&self, log_index: u64) -> Result<File, Error> {
@@ -166,16 +210,23 @@ impl Segment {
     }
 
     pub fn damaged(&self, log_index: u64) -> Error {
-        Error::Damaged { path: self.path.clone(), log_index }
+        Error::Damaged {
+            path: self.path.clone(),
+            log_index,
+        }
     }
 
     /// The tip of the log before this segment.
     pub fn start(&self, bytes: &[u8]) -> Result<Tip, Error> {
         match (parse_header(bytes, *MAGIC), start_link(bytes)) {
-            (Some(FORMAT), Some(link)) => Ok(Tip { length: self.first - 1, link }),
-            (Some(found), Some(_)) => {
-                Err(Error::UnknownFormat { what: self.path.display().to_string(), found })
-            }
+            (Some(FORMAT), Some(link)) => Ok(Tip {
+                length: self.first - 1,
+                link,
+            }),
+            (Some(found), Some(_)) => Err(Error::UnknownFormat {
+                what: self.path.display().to_string(),
+                found,
+            }),
             _ => Err(self.damaged(self.first)),
         }
     }
@@ -197,7 +248,12 @@ pub(super) fn start_link(segment: &[u8]) -> Option<Link> {
 
 /// The record for the entry that led to `tip`.
 pub(super) fn record(entry: &[u8], tip: Tip) -> Vec<u8> {
-    [&header(tip.length.to_le_bytes(), entry.len() as u32), entry, &tip.link].concat()
+    [
+        &header(tip.length.to_le_bytes(), entry.len() as u32),
+        entry,
+        &tip.link,
+    ]
+    .concat()
 }
 
 pub(super) fn record_bytes(entry_bytes: usize) -> usize {

@@ -5,7 +5,9 @@ use tempfile::TempDir;
 use super::*;
 
 fn entry(log_index: u64) -> Vec<u8> {
-    format!("entry {log_index};").repeat(log_index as usize % 7 + 1).into_bytes()
+    format!("entry {log_index};")
+        .repeat(log_index as usize % 7 + 1)
+        .into_bytes()
 }
 
 /// A closed archive of `length` entries, and its newest segment.
@@ -33,7 +35,10 @@ fn entries_survive_reopening_across_segments() {
     let (dir, _) = written(200);
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
     assert!(Segment::list(&archive.dir).unwrap().len() > 3);
-    assert_eq!(read_all(&archive).unwrap(), (1..=200).map(entry).collect::<Vec<_>>());
+    assert_eq!(
+        read_all(&archive).unwrap(),
+        (1..=200).map(entry).collect::<Vec<_>>()
+    );
     assert!((1..=200).all(|log_index| archive.entry(log_index).unwrap() == entry(log_index)));
 }
 
@@ -50,8 +55,13 @@ fn torn(whole: &[u8], start: usize) -> impl Iterator<Item = Vec<u8>> {
 
 /// The contents of all that has been cut from the archive with this segment.
 fn kept(segment: &Path) -> Vec<Vec<u8>> {
-    let files = fs::read_dir(segment.parent().unwrap()).unwrap().map(|file| file.unwrap().path());
-    files.filter(|path| path.extension().unwrap() == "cut").map(|path| fs::read(path).unwrap()).collect()
+    let files = fs::read_dir(segment.parent().unwrap())
+        .unwrap()
+        .map(|file| file.unwrap().path());
+    files
+        .filter(|path| path.extension().unwrap() == "cut")
+        .map(|path| fs::read(path).unwrap())
+        .collect()
 }
 
 /// Scrubs `archive`, mending it from `peers`. Says whether it is sound in the end.
@@ -59,7 +69,10 @@ fn scrub(archive: &Archive, peers: &[&Archive]) -> bool {
     let mut anchor = archive.anchor();
     while anchor.tip.length > 0 {
         if archive.check(anchor).is_err() {
-            let copies = peers.iter().map(|peer| peer.copy(anchor.tip.length).unwrap()).collect();
+            let copies = peers
+                .iter()
+                .map(|peer| peer.copy(anchor.tip.length).unwrap())
+                .collect();
             if !archive.mend(anchor, copies).unwrap() {
                 return false;
             }
@@ -82,7 +95,10 @@ fn flip(path: &Path, at: usize) {
 #[test]
 fn a_write_cut_short_at_any_byte_is_dropped() {
     let (dir, path) = written(2);
-    let (whole, seal) = (fs::read(written(3).1).unwrap(), dir.path().join("archive.seal"));
+    let (whole, seal) = (
+        fs::read(written(3).1).unwrap(),
+        dir.path().join("archive.seal"),
+    );
     let (start, sealed) = (fs::read(&path).unwrap().len(), fs::read(&seal).unwrap());
     for bytes in torn(&whole, start) {
         fs::write(&path, &bytes).unwrap();
@@ -97,7 +113,12 @@ fn a_write_cut_short_at_any_byte_is_dropped() {
 #[test]
 fn an_acknowledged_entry_is_never_taken_for_a_write_cut_short() {
     let (dir, path) = written(3);
-    let refuses = || matches!(Archive::open(dir.path(), Role::Original), Err(Error::Damaged { .. }));
+    let refuses = || {
+        matches!(
+            Archive::open(dir.path(), Role::Original),
+            Err(Error::Damaged { .. })
+        )
+    };
     for bytes in torn(&fs::read(&path).unwrap(), 0) {
         fs::write(&path, &bytes).unwrap();
         assert!(refuses());
@@ -112,12 +133,21 @@ fn a_damaged_seal_costs_nothing_and_hides_nothing() {
     let (dir, path) = written(3);
     let seal = dir.path().join("archive.seal");
     fs::remove_file(&seal).unwrap();
-    assert_eq!(Archive::open(dir.path(), Role::Original).unwrap().tip().length, 3);
+    assert_eq!(
+        Archive::open(dir.path(), Role::Original)
+            .unwrap()
+            .tip()
+            .length,
+        3
+    );
     flip(&path, 70);
     flip(&seal, 5);
     assert_eq!(replica(&dir).tip().length, 3);
     fs::remove_file(&seal).unwrap();
-    assert!(matches!(Archive::open(dir.path(), Role::Original), Err(Error::Damaged { .. })));
+    assert!(matches!(
+        Archive::open(dir.path(), Role::Original),
+        Err(Error::Damaged { .. })
+    ));
 }
 
 #[test]
@@ -129,9 +159,15 @@ fn a_flipped_bit_in_any_byte_is_mended_while_the_log_grows() {
         flip(&path, at);
         let archive = replica(&dir);
         assert!(archive.append(archive.tip(), &entry(4)).unwrap());
-        assert!(archive.check(archive.anchor()).is_err() && scrub(&archive, &[&peer]), "flipped byte {at}");
+        assert!(
+            archive.check(archive.anchor()).is_err() && scrub(&archive, &[&peer]),
+            "flipped byte {at}"
+        );
         assert_eq!(fs::read(&path).unwrap(), whole);
-        assert_eq!(read_all(&archive).unwrap(), (1..=4).map(entry).collect::<Vec<_>>());
+        assert_eq!(
+            read_all(&archive).unwrap(),
+            (1..=4).map(entry).collect::<Vec<_>>()
+        );
     }
 }
 
@@ -141,7 +177,11 @@ fn any_segments_that_are_gone_are_mended() {
     let peer = replica(&peer);
     for lost in 1..1u32 << Segment::list(&peer.dir).unwrap().len() {
         let (dir, newest) = written(200);
-        for (segment, bit) in Segment::list(newest.parent().unwrap()).unwrap().iter().zip(0..) {
+        for (segment, bit) in Segment::list(newest.parent().unwrap())
+            .unwrap()
+            .iter()
+            .zip(0..)
+        {
             if lost >> bit & 1 == 1 {
                 fs::remove_file(&segment.path).unwrap();
             }
@@ -149,19 +189,30 @@ fn any_segments_that_are_gone_are_mended() {
         let archive = replica(&dir);
         assert!(scrub(&archive, &[&peer]));
         assert!(archive.append(archive.tip(), &entry(201)).unwrap());
-        assert_eq!(read_all(&archive).unwrap(), (1..=201).map(entry).collect::<Vec<_>>());
+        assert_eq!(
+            read_all(&archive).unwrap(),
+            (1..=201).map(entry).collect::<Vec<_>>()
+        );
     }
 }
 
 #[test]
 fn one_entry_damaged_in_every_copy_is_mended_unless_in_the_same_place() {
-    for (places, curable) in [([65, 66, 67], true), ([65, 65, 120], true), ([65, 65, 65], false)] {
+    for (places, curable) in [
+        ([65, 66, 67], true),
+        ([65, 65, 120], true),
+        ([65, 65, 65], false),
+    ] {
         let hubs = places.map(|at| {
             let (dir, path) = written(3);
             flip(&path, at);
             (replica(&dir), dir)
         });
-        assert_eq!(scrub(&hubs[0].0, &[&hubs[1].0, &hubs[2].0]), curable, "{places:?}");
+        assert_eq!(
+            scrub(&hubs[0].0, &[&hubs[1].0, &hubs[2].0]),
+            curable,
+            "{places:?}"
+        );
         assert_eq!(hubs[0].0.tip().length, 3);
     }
 }
@@ -182,9 +233,15 @@ fn a_copy_from_another_history_is_never_taken() {
 fn every_cut_keeps_its_own_copy() {
     let (dir, path) = written(200);
     let archive = replica(&dir);
-    [199, 197, 100, 99, 0].into_iter().for_each(|length| archive.cut(length).unwrap());
+    [199, 197, 100, 99, 0]
+        .into_iter()
+        .for_each(|length| archive.cut(length).unwrap());
     let kept = kept(&path).concat();
-    assert!((1..=200).map(entry).all(|entry| kept.windows(entry.len()).any(|window| window == entry)));
+    assert!(
+        (1..=200)
+            .map(entry)
+            .all(|entry| kept.windows(entry.len()).any(|window| window == entry))
+    );
 }
 
 #[test]
@@ -196,7 +253,10 @@ fn a_flipped_bit_in_any_byte_is_reported() {
         bytes[at] ^= 0x10;
         fs::write(&path, bytes).unwrap();
         let opened = Archive::open(dir.path(), Role::Original);
-        assert!(matches!(opened, Err(Error::Damaged { .. })), "flipped byte {at}");
+        assert!(
+            matches!(opened, Err(Error::Damaged { .. })),
+            "flipped byte {at}"
+        );
     }
 }
 
@@ -204,17 +264,30 @@ fn a_flipped_bit_in_any_byte_is_reported() {
 fn opening_leaves_old_segments_unread_and_reading_finds_their_damage() {
     let (dir, newest) = written(200);
     let oldest = &Segment::list(newest.parent().unwrap()).unwrap()[0];
-    File::options().write(true).open(&oldest.path).unwrap().write_all_at(b"?", 70).unwrap();
+    File::options()
+        .write(true)
+        .open(&oldest.path)
+        .unwrap()
+        .write_all_at(b"?", 70)
+        .unwrap();
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
     assert_eq!(archive.entry(2).unwrap(), entry(2));
-    assert!(matches!(read_all(&archive), Err(Error::Damaged { log_index: 1, .. })));
+    assert!(matches!(
+        read_all(&archive),
+        Err(Error::Damaged { log_index: 1, .. })
+    ));
 }
 
 #[test]
 fn an_unknown_format_is_refused() {
     let (dir, path) = written(1);
     let format = [2u32.to_le_bytes(), (!2u32).to_le_bytes()].concat();
-    File::options().write(true).open(path).unwrap().write_all_at(&format, 8).unwrap();
+    File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .write_all_at(&format, 8)
+        .unwrap();
     let opened = Archive::open(dir.path(), Role::Original);
     assert!(matches!(opened, Err(Error::UnknownFormat { found: 2, .. })));
 }
@@ -223,7 +296,10 @@ fn an_unknown_format_is_refused() {
 fn a_folder_is_opened_by_one_at_a_time() {
     let (dir, _) = written(0);
     let _first = Archive::open(dir.path(), Role::Original).unwrap();
-    assert!(matches!(Archive::open(dir.path(), Role::Original), Err(Error::Locked(_))));
+    assert!(matches!(
+        Archive::open(dir.path(), Role::Original),
+        Err(Error::Locked(_))
+    ));
 }
 
 #[test]
@@ -248,6 +324,9 @@ fn an_entry_that_cannot_be_synced_is_not_appended() {
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
     // This file takes every write and fails every sync.
     *locked(&archive.writer) = File::options().write(true).open("/dev/null").unwrap();
-    assert!(archive.append(archive.tip(), &entry(2)).is_err(), "appended without a sync");
+    assert!(
+        archive.append(archive.tip(), &entry(2)).is_err(),
+        "appended without a sync"
+    );
     assert_eq!(archive.tip().length, 1);
 }

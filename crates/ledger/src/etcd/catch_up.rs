@@ -1,7 +1,8 @@
 //! Bringing an archive into line with etcd, whatever state it is in.
 //!
 //! Entries that etcd has trimmed come from a peer's archive, a page at a time, through etcd itself:
-//! hubs need no other way to reach each other. They count only once the chain reaches a tip in etcd.
+//! hubs need no other way to reach each other. They count only once the chain reaches a tip in
+//! etcd.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -47,7 +48,11 @@ impl CatchUp {
             abandon(replica, target.length).await?;
         }
         if replica.archive.tip().length < target.length {
-            let pulled = if survey.head.is_some() { replica.pull().await? } else { Pulled::Trimmed };
+            let pulled = if survey.head.is_some() {
+                replica.pull().await?
+            } else {
+                Pulled::Trimmed
+            };
             match pulled {
                 Pulled::Progress => self.asking = None,
                 Pulled::Diverged => self.back_off(replica).await?,
@@ -68,17 +73,27 @@ impl CatchUp {
 
     /// Answers the peers that want entries from this hub, and says whether there are any.
     pub async fn serve(&mut self, replica: &Replica, survey: &Survey) -> Result<bool, Error> {
-        // Before the ledger is founded nothing can be verified, and the longest archive is the truth.
-        let length =
-            if survey.head.is_some() { replica.view().verified } else { replica.archive.tip().length };
+        // Before the ledger is founded nothing can be verified, and the longest archive is the
+        // truth.
+        let length = if survey.head.is_some() {
+            replica.view().verified
+        } else {
+            replica.archive.tip().length
+        };
         let mut any = false;
         for (&hub, (mark, _)) in &survey.marks {
-            let Some(want) = mark.want.filter(|want| want.from_hub == replica.hub) else { continue };
+            let Some(want) = mark.want.filter(|want| want.from_hub == replica.hub) else {
+                continue;
+            };
             if want.after.length >= length || self.answered.insert(hub, want) == Some(want) {
                 continue;
             }
             let page = if replica.tip_at(want.after.length).await? == want.after {
-                Some(replica.on_disk(move |archive| archive.page(want.after.length + 1, length)).await?)
+                Some(
+                    replica
+                        .on_disk(move |archive| archive.page(want.after.length + 1, length))
+                        .await?,
+                )
             } else {
                 None
             };
@@ -92,7 +107,9 @@ impl CatchUp {
     async fn fetch(&mut self, replica: &Replica, survey: &mut Survey) -> Result<(), Error> {
         let tip = replica.archive.tip();
         match survey.relay.take().filter(|relay| relay.after == tip) {
-            Some(Relay { page: Some(page), .. }) => {
+            Some(Relay {
+                page: Some(page), ..
+            }) => {
                 let entries = replica.store.open(page).await;
                 replica.store.clear_relay(replica.hub).await?;
                 replica.extend(tip, entries?).await?;
@@ -104,37 +121,65 @@ impl CatchUp {
             None => match self.asking {
                 Some((_, since)) if since.elapsed() < RELAY_PATIENCE => return Ok(()),
                 Some(_) => self.silences += 1,
-                None => tracing::info!(after = tip.length, "fetching ledger entries from another hub"),
+                None => tracing::info!(
+                    after = tip.length,
+                    "fetching ledger entries from another hub"
+                ),
             },
         }
         let after = replica.archive.tip();
-        let longest = survey.marks.values().map(|(mark, _)| mark.tip).max().filter(|_| survey.head.is_none());
-        let has_more = |mark: &Mark| longest.map_or(mark.safe > after.length, |longest| mark.tip == longest);
+        let longest = survey
+            .marks
+            .values()
+            .map(|(mark, _)| mark.tip)
+            .max()
+            .filter(|_| survey.head.is_none());
+        let has_more =
+            |mark: &Mark| longest.map_or(mark.safe > after.length, |longest| mark.tip == longest);
         let peers: Vec<u8> = peers(replica, survey, has_more).collect();
         self.attempts += 1;
-        self.asking = self
-            .silences
-            .checked_rem(peers.len())
-            .map(|turn| (Want { from_hub: peers[turn], after, attempt: self.attempts }, Instant::now()));
+        self.asking = self.silences.checked_rem(peers.len()).map(|turn| {
+            (
+                Want {
+                    from_hub: peers[turn],
+                    after,
+                    attempt: self.attempts,
+                },
+                Instant::now(),
+            )
+        });
         Ok(())
     }
 
     /// Drops entries from the end of an archive that has left the ledger's history somewhere.
     async fn back_off(&mut self, replica: &Replica) -> Result<(), Error> {
         self.step_back = self.step_back.saturating_mul(2).max(1);
-        abandon(replica, replica.archive.tip().length.saturating_sub(self.step_back)).await
+        abandon(
+            replica,
+            replica.archive.tip().length.saturating_sub(self.step_back),
+        )
+        .await
     }
 }
 
 /// The other hubs whose marks pass `test`.
-fn peers(replica: &Replica, survey: &Survey, test: impl Fn(&Mark) -> bool) -> impl Iterator<Item = u8> {
+fn peers(
+    replica: &Replica,
+    survey: &Survey,
+    test: impl Fn(&Mark) -> bool,
+) -> impl Iterator<Item = u8> {
     let passing = survey.marks.iter().filter(move |(_, (mark, _))| test(mark));
-    passing.map(|(&hub, _)| hub).filter(|&hub| hub != replica.hub)
+    passing
+        .map(|(&hub, _)| hub)
+        .filter(|&hub| hub != replica.hub)
 }
 
 /// Drops the entries after `length`, which the ledger does not have.
 async fn abandon(replica: &Replica, length: u64) -> Result<(), Error> {
-    tracing::warn!(length, "this hub's archive goes beyond or against the ledger; setting its end aside");
+    tracing::warn!(
+        length,
+        "this hub's archive goes beyond or against the ledger; setting its end aside"
+    );
     {
         let mut view = replica.view();
         view.rewound |= view.handed_out > length;

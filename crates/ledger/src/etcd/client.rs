@@ -13,8 +13,9 @@ use super::wire::Call;
 use crate::Error;
 use crate::settings::Pem;
 
-/// How long one attempt has to itself. etcd drops a write that it forwarded to a dead leader without
-/// a word, so waiting for an error would stall appends for far longer than the election does.
+/// How long one attempt has to itself. etcd drops a write that it forwarded to a dead leader
+/// without a word, so waiting for an error would stall appends for far longer than the election
+/// does.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// The pause once every member has refused outright.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -42,9 +43,14 @@ impl Client {
         };
         let channels: Arc<[Channel]> = urls.into_iter().map(connect).collect::<Result<_, _>>()?;
         if channels.is_empty() {
-            return Err(Error::Settings("the ledger's settings must name an etcd endpoint".into()));
+            return Err(Error::Settings(
+                "the ledger's settings must name an etcd endpoint".into(),
+            ));
         }
-        Ok(Self { channels, preferred: Arc::default() })
+        Ok(Self {
+            channels,
+            preferred: Arc::default(),
+        })
     }
 
     pub fn prefer(&self, member: usize) {
@@ -52,41 +58,70 @@ impl Client {
     }
 
     /// Asks one member, once.
-    pub async fn ask<C: Call>(&self, member: usize, request: C, limit: Duration) -> Result<C::Reply, Error> {
+    pub async fn ask<C: Call>(
+        &self,
+        member: usize,
+        request: C,
+        limit: Duration,
+    ) -> Result<C::Reply, Error> {
         let mut grpc = tonic::client::Grpc::new(self.channels[member].clone())
             .max_decoding_message_size(REPLY_BYTES_MAX);
         let call = async {
             grpc.ready().await.map_err(|error| error.to_string())?;
-            let (method, codec) = (PathAndQuery::from_static(C::METHOD), tonic_prost::ProstCodec::default());
-            let reply = grpc.unary(tonic::Request::new(request), method, codec).await;
-            reply.map(tonic::Response::into_inner).map_err(|status| status.message().to_owned())
+            let (method, codec) = (
+                PathAndQuery::from_static(C::METHOD),
+                tonic_prost::ProstCodec::default(),
+            );
+            let reply = grpc
+                .unary(tonic::Request::new(request), method, codec)
+                .await;
+            reply
+                .map(tonic::Response::into_inner)
+                .map_err(|status| status.message().to_owned())
         };
-        let reply = timeout(limit, call).await.unwrap_or_else(|_| Err("no answer in time".into()));
+        let reply = timeout(limit, call)
+            .await
+            .unwrap_or_else(|_| Err("no answer in time".into()));
         reply.map_err(|why| Error::Unavailable(format!("etcd member {}: {why}", member + 1)))
     }
 
     /// Asks the member that last answered, once.
     pub async fn ask_preferred<C: Call>(&self, request: C) -> Result<C::Reply, Error> {
-        self.ask(self.preferred.load(Ordering::Relaxed), request, GIVE_UP_AFTER).await
+        self.ask(
+            self.preferred.load(Ordering::Relaxed),
+            request,
+            GIVE_UP_AFTER,
+        )
+        .await
     }
 
-    /// Asks one member after another, without abandoning the earlier attempts, until any succeeds. The
-    /// request may therefore take effect several times, even after this returns.
+    /// Asks one member after another, without abandoning the earlier attempts, until any succeeds.
+    /// The request may therefore take effect several times, even after this returns.
     pub async fn call<C: Call>(&self, request: C) -> Result<C::Reply, Error> {
         self.hedge(request, HEDGE_AFTER, GIVE_UP_AFTER).await
     }
 
     /// Like [`call`](Self::call), for megabytes, where early repeats would only add to the delay.
     pub async fn call_patiently<C: Call>(&self, request: C) -> Result<C::Reply, Error> {
-        self.hedge(request, 6 * HEDGE_AFTER, 6 * GIVE_UP_AFTER).await
+        self.hedge(request, 6 * HEDGE_AFTER, 6 * GIVE_UP_AFTER)
+            .await
     }
 
-    async fn hedge<C: Call>(&self, request: C, gap: Duration, limit: Duration) -> Result<C::Reply, Error> {
+    async fn hedge<C: Call>(
+        &self,
+        request: C,
+        gap: Duration,
+        limit: Duration,
+    ) -> Result<C::Reply, Error> {
         let (first, members) = (self.preferred.load(Ordering::Relaxed), self.channels.len());
         let deadline = Instant::now() + limit;
         let mut attempts = JoinSet::new();
         for attempt in 1.. {
-            let (client, request, member) = (self.clone(), request.clone(), (first + attempt - 1) % members);
+            let (client, request, member) = (
+                self.clone(),
+                request.clone(),
+                (first + attempt - 1) % members,
+            );
             attempts.spawn(async move { (member, client.ask(member, request, limit).await) });
             let mut next = Instant::now() + gap;
             loop {
@@ -107,7 +142,9 @@ impl Client {
                 break;
             }
         }
-        Err(Error::Unavailable("no quorum of etcd members answered".into()))
+        Err(Error::Unavailable(
+            "no quorum of etcd members answered".into(),
+        ))
     }
 }
 
@@ -118,7 +155,11 @@ fn channel(url: &str, pem: Option<&Pem>) -> Result<Channel, tonic::transport::Er
         .http2_keep_alive_interval(Duration::from_secs(6))
         .keep_alive_timeout(GIVE_UP_AFTER);
     if let Some(pem) = pem {
-        let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+        let host = endpoint
+            .uri()
+            .host()
+            .unwrap_or_default()
+            .trim_matches(['[', ']']);
         let tls = ClientTlsConfig::new()
             .domain_name(host)
             .ca_certificate(Certificate::from_pem(&pem.ca))

@@ -1,7 +1,7 @@
 //! Borrowing the other hubs' copies of a damaged segment, through etcd.
 //!
-//! A lender sends its file as it is, damaged or not, and whatever state its own archive is in. So no
-//! repair ever waits for another, and hubs that are all damaged mend each other.
+//! A lender sends its file as it is, damaged or not, and whatever state its own archive is in. So
+//! no repair ever waits for another, and hubs that are all damaged mend each other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,18 +20,25 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 impl Mender for Replica {
     async fn mend(&self, anchor: Anchor) -> Result<(), Error> {
         self.store
-            .ask_loan(Loan { borrower: self.hub, log_index: anchor.tip.length, nonce: nonce() })
+            .ask_loan(Loan {
+                borrower: self.hub,
+                log_index: anchor.tip.length,
+                nonce: nonce(),
+            })
             .await?;
         let mut copies = BTreeMap::new();
         loop {
             sleep(LOOK_EVERY).await;
-            let Ok(offers) = self.store.lent(self.hub).await else { continue };
+            let Ok(offers) = self.store.lent(self.hub).await else {
+                continue;
+            };
             for (lender, parcel) in offers {
                 if !copies.contains_key(&lender)
                     && let Ok(copy) = self.store.open(parcel).await
                 {
                     copies.insert(lender, copy);
-                    let (archive, copies) = (self.archive.clone(), copies.values().cloned().collect());
+                    let (archive, copies) =
+                        (self.archive.clone(), copies.values().cloned().collect());
                     if blocking(move || archive.mend(anchor, copies)).await? {
                         return Ok(());
                     }

@@ -1,8 +1,8 @@
 //! The ledger of several hubs. etcd decides each next entry and holds the recent ones; the hubs'
 //! archives hold them all.
 //!
-//! An archive may be empty, old, or from a history that the other hubs have abandoned. So an entry is
-//! handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd.
+//! An archive may be empty, old, or from a history that the other hubs have abandoned. So an entry
+//! is handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd.
 
 mod catch_up;
 pub(crate) mod client;
@@ -31,7 +31,8 @@ use store::{Head, Store, Swap};
 
 pub(crate) struct Etcd {
     replica: Arc<Replica>,
-    /// Upkeep, the scrub, the lender, and the member's supervisor if there is one. Dropping the set stops them.
+    /// Upkeep, the scrub, the lender, and the member's supervisor if there is one. Dropping the set
+    /// stops them.
     workers: JoinSet<()>,
 }
 
@@ -81,12 +82,29 @@ impl Etcd {
     }
 
     pub(crate) async fn external(dir: PathBuf, external: External) -> Result<Self, Error> {
-        let External { hub, hubs, endpoints, tls } = external;
+        let External {
+            hub,
+            hubs,
+            endpoints,
+            tls,
+        } = external;
         let client = Client::new(endpoints, tls.as_ref().map(Tls::read).transpose()?.as_ref())?;
-        Ok(Self::start(hub, hubs, client, open_archive(dir, hub, hubs).await?, None))
+        Ok(Self::start(
+            hub,
+            hubs,
+            client,
+            open_archive(dir, hub, hubs).await?,
+            None,
+        ))
     }
 
-    fn start(hub: u8, hubs: u8, client: Client, archive: Archive, member: Option<Arc<Signals>>) -> Self {
+    fn start(
+        hub: u8,
+        hubs: u8,
+        client: Client,
+        archive: Archive,
+        member: Option<Arc<Signals>>,
+    ) -> Self {
         let (store, archive) = (Store(client), Arc::new(archive));
         let replica = Arc::new(Replica {
             hub,
@@ -101,7 +119,12 @@ impl Etcd {
         workers.spawn(upkeep::run(replica.clone()));
         workers.spawn(loan::lend(replica.clone()));
         let scrubbed = replica.clone();
-        workers.spawn(async move { scrubbed.scrub.run(scrubbed.archive.clone(), &*scrubbed).await });
+        workers.spawn(async move {
+            scrubbed
+                .scrub
+                .run(scrubbed.archive.clone(), &*scrubbed)
+                .await
+        });
         Self { replica, workers }
     }
 }
@@ -119,7 +142,9 @@ async fn open_archive(dir: PathBuf, hub: u8, hubs: u8) -> Result<Archive, Error>
 impl Ledger for Etcd {
     async fn append(&self, log_index: u64, entry: Bytes) -> Result<Outcome, Error> {
         check_size(&entry)?;
-        let Some(length) = log_index.checked_sub(1) else { return Ok(Outcome::Overtaken) };
+        let Some(length) = log_index.checked_sub(1) else {
+            return Ok(Outcome::Overtaken);
+        };
         self.replica.write(length, Some(entry)).await
     }
 
@@ -133,8 +158,14 @@ impl Ledger for Etcd {
             return Err(catching_up());
         }
         let (length, heartbeat) = (replica.verified()?, replica.view().heartbeat);
-        let entries = replica.on_disk(move |archive| archive.page(from, length)).await?;
-        Ok(Page { entries, length, heartbeat })
+        let entries = replica
+            .on_disk(move |archive| archive.page(from, length))
+            .await?;
+        Ok(Page {
+            entries,
+            length,
+            heartbeat,
+        })
     }
 
     fn archived(&self, log_index: u64) -> Result<Bytes, Error> {
@@ -161,7 +192,10 @@ impl Replica {
             self.pull().await?;
         }
         // Where the archive falls short, a swap that cannot succeed still reads the true head.
-        let from = self.verified_tip(length).await?.unwrap_or(Tip { length, link: [0xff; 32] });
+        let from = self.verified_tip(length).await?.unwrap_or(Tip {
+            length,
+            link: [0xff; 32],
+        });
         let to = entry.as_ref().map_or(from, |entry| from.after(entry));
         let head = match self.store.swap(from, to, entry.clone()).await? {
             Swap::Done(head) => {
@@ -177,8 +211,14 @@ impl Replica {
         self.pull().await?;
         match (entry, head.tip.length > length && self.verified()? > length) {
             (Some(entry), true) => {
-                let same = self.on_disk(move |archive| archive.holds(length + 1, &entry)).await?;
-                Ok(if same { Outcome::Written } else { Outcome::Overtaken })
+                let same = self
+                    .on_disk(move |archive| archive.holds(length + 1, &entry))
+                    .await?;
+                Ok(if same {
+                    Outcome::Written
+                } else {
+                    Outcome::Overtaken
+                })
             }
             _ => Err(catching_up()),
         }
@@ -204,7 +244,10 @@ impl Replica {
         let head = head.ok_or_else(catching_up)?;
         self.view().heartbeat = head.heartbeat;
         let (mut tip, mut entries) = (from, Vec::new());
-        if head.tip.length > from.length && recent.first().is_none_or(|(to, _)| to.length != from.length + 1)
+        if head.tip.length > from.length
+            && recent
+                .first()
+                .is_none_or(|(to, _)| to.length != from.length + 1)
         {
             return Ok(Pulled::Trimmed);
         }
@@ -244,7 +287,8 @@ impl Replica {
 
     /// Says whether the archive passes through `tip`, which etcd vouches for, and if so notes it.
     async fn verify(&self, tip: Tip) -> Result<bool, Error> {
-        let matches = tip.length <= self.archive.tip().length && self.tip_at(tip.length).await? == tip;
+        let matches =
+            tip.length <= self.archive.tip().length && self.tip_at(tip.length).await? == tip;
         if matches {
             let mut view = self.view();
             view.verified = view.verified.max(tip.length);
@@ -277,7 +321,11 @@ impl Replica {
     }
 
     async fn verified_tip(&self, length: u64) -> Result<Option<Tip>, Error> {
-        if length > self.verified()? { Ok(None) } else { self.tip_at(length).await.map(Some) }
+        if length > self.verified()? {
+            Ok(None)
+        } else {
+            self.tip_at(length).await.map(Some)
+        }
     }
 
     async fn tip_at(&self, length: u64) -> Result<Tip, Error> {

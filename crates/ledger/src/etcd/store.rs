@@ -116,9 +116,19 @@ impl Store {
             success.push(Op::put(entry_key(to.length), encode(&(to, parcel))));
         }
         let compare = vec![Compare::equal(head_key(), encode(&from))];
-        let reply = self.0.call(Txn { compare, success, failure: vec![Op::get(head_key())] }).await?;
+        let reply = self
+            .0
+            .call(Txn {
+                compare,
+                success,
+                failure: vec![Op::get(head_key())],
+            })
+            .await?;
         Ok(if reply.succeeded {
-            Swap::Done(Head { tip: to, heartbeat: reply.header.revision as u64 })
+            Swap::Done(Head {
+                tip: to,
+                heartbeat: reply.header.revision as u64,
+            })
         } else {
             Swap::Refused(head(reply.found(0))?)
         })
@@ -127,18 +137,28 @@ impl Store {
     /// Creates the head, unless there is one.
     pub async fn found(&self, tip: Tip) -> Result<(), Error> {
         let create = Txn::of([Op::put(head_key(), encode(&tip))]);
-        self.0.call(Txn { compare: vec![Compare::absent(head_key())], ..create }).await.map(drop)
+        self.0
+            .call(Txn {
+                compare: vec![Compare::absent(head_key())],
+                ..create
+            })
+            .await
+            .map(drop)
     }
 
-    /// The head and some of the entries from log index `from` on, possibly stale. Damaged ones are left out.
+    /// The head and some of the entries from log index `from` on, possibly stale. Damaged ones are
+    /// left out.
     pub async fn recent(&self, from: u64) -> Result<(Option<Head>, Vec<(Tip, Parcel)>), Error> {
         let entries = entry_key(from)..entry_key(from + ENTRIES_PER_READ);
-        let reply = self.0.call(Txn::of([Op::get(head_key()), Op::range(entries)])).await?;
+        let reply = self
+            .0
+            .call(Txn::of([Op::get(head_key()), Op::range(entries)]))
+            .await?;
         Ok((head(reply.found(0))?, sound(reply.found(1))))
     }
 
-    /// Publishes this hub's mark and reads the rest. One transaction does both, because etcd 3.4 can
-    /// answer even a linearizable read from the past after a pause, but never a write.
+    /// Publishes this hub's mark and reads the rest. One transaction does both, because etcd 3.4
+    /// can answer even a linearizable read from the past after a pause, but never a write.
     pub async fn survey(&self, hub: u8, mark: Mark) -> Result<Survey, Error> {
         let ops = [
             Op::put(format!("tamsin/mark/{hub}"), encode(&mark)),
@@ -149,42 +169,76 @@ impl Store {
         let reply = self.0.call(Txn::of(ops)).await?;
         let mut marks = BTreeMap::new();
         for found in reply.found(2) {
-            if let Some(hub) = found.key.rsplit('/').next().and_then(|hub| hub.parse().ok())
+            if let Some(hub) = found
+                .key
+                .rsplit('/')
+                .next()
+                .and_then(|hub| hub.parse().ok())
                 && let Ok(mark) = decode(found)
             {
                 marks.insert(hub, (mark, found.mod_revision));
             }
         }
         let relay = sound(reply.found(3)).pop();
-        Ok(Survey { head: head(reply.found(1))?, marks, relay, revision: reply.header.revision })
+        Ok(Survey {
+            head: head(reply.found(1))?,
+            marks,
+            relay,
+            revision: reply.header.revision,
+        })
     }
 
-    pub async fn send_relay(&self, hub: u8, after: Tip, page: Option<Vec<Bytes>>) -> Result<(), Error> {
+    pub async fn send_relay(
+        &self,
+        hub: u8,
+        after: Tip,
+        page: Option<Vec<Bytes>>,
+    ) -> Result<(), Error> {
         let page = match page {
             Some(entries) => Some(self.wrap(relay_key(hub), encode(&entries)).await?),
             None => None,
         };
-        self.0.call(Txn::of([Op::put(relay_key(hub), encode(&Relay { after, page }))])).await.map(drop)
+        self.0
+            .call(Txn::of([Op::put(
+                relay_key(hub),
+                encode(&Relay { after, page }),
+            )]))
+            .await
+            .map(drop)
     }
 
     /// The page in a relay, or the copy in a loan.
     pub async fn open<T: DeserializeOwned>(&self, parcel: Parcel) -> Result<T, Error> {
-        decode(&KeyValue { key: "a parcel".into(), value: self.unwrap(parcel).await?, mod_revision: 0 })
+        decode(&KeyValue {
+            key: "a parcel".into(),
+            value: self.unwrap(parcel).await?,
+            mod_revision: 0,
+        })
     }
 
     pub async fn clear_relay(&self, hub: u8) -> Result<(), Error> {
-        self.0.call(Txn::of([Op::delete(under(&relay_key(hub)))])).await.map(drop)
+        self.0
+            .call(Txn::of([Op::delete(under(&relay_key(hub)))]))
+            .await
+            .map(drop)
     }
 
     pub async fn ask_loan(&self, loan: Loan) -> Result<(), Error> {
-        let ops =
-            [Op::delete(under(&lent_key(loan.borrower))), Op::put(loan_key(loan.borrower), encode(&loan))];
+        let ops = [
+            Op::delete(under(&lent_key(loan.borrower))),
+            Op::put(loan_key(loan.borrower), encode(&loan)),
+        ];
         self.0.call(Txn::of(ops)).await.map(drop)
     }
 
     /// The loans that are asked for, possibly stale.
     pub async fn loans(&self) -> Result<Vec<Loan>, Error> {
-        Ok(sound(self.0.call(Txn::of([Op::range(under("tamsin/loan/"))])).await?.found(0)))
+        Ok(sound(
+            self.0
+                .call(Txn::of([Op::range(under("tamsin/loan/"))]))
+                .await?
+                .found(0),
+        ))
     }
 
     /// Answers a loan. If it has ended meanwhile, nothing is left behind.
@@ -194,7 +248,10 @@ impl Store {
         let parcel = self.wrap(parts.clone(), encode(copy)).await?;
         let answer = Txn {
             compare: vec![Compare::equal(loan_key(loan.borrower), encode(&loan))],
-            success: vec![Op::put(format!("{lent}copy/{lender}"), encode(&(lender, parcel)))],
+            success: vec![Op::put(
+                format!("{lent}copy/{lender}"),
+                encode(&(lender, parcel)),
+            )],
             failure: vec![Op::delete(under(&parts))],
         };
         self.0.call_patiently(answer).await.map(drop)
@@ -203,7 +260,9 @@ impl Store {
     /// The answers so far to a hub's loan, each with its lender.
     pub async fn lent(&self, borrower: u8) -> Result<Vec<(u8, Parcel)>, Error> {
         let copies = Op::range(under(&format!("{}copy/", lent_key(borrower))));
-        Ok(sound(self.0.call_patiently(Txn::of([copies])).await?.found(0)))
+        Ok(sound(
+            self.0.call_patiently(Txn::of([copies])).await?.found(0),
+        ))
     }
 
     pub async fn end_loan(&self, borrower: u8) -> Result<(), Error> {
@@ -230,11 +289,16 @@ impl Store {
         let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
         let mut puts = tokio::task::JoinSet::new();
         for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
-            let (client, put) =
-                (self.0.clone(), Op::put(format!("{prefix}{number:04}"), bytes.slice_ref(part)));
+            let (client, put) = (
+                self.0.clone(),
+                Op::put(format!("{prefix}{number:04}"), bytes.slice_ref(part)),
+            );
             puts.spawn(async move { client.call_patiently(Txn::of([put])).await });
         }
-        puts.join_all().await.into_iter().try_for_each(|put| put.map(drop))?;
+        puts.join_all()
+            .await
+            .into_iter()
+            .try_for_each(|put| put.map(drop))?;
         Ok(Parcel::Parts(prefix))
     }
 
@@ -243,8 +307,16 @@ impl Store {
             Parcel::Inline(bytes) => return Ok(bytes),
             Parcel::Parts(prefix) => prefix,
         };
-        let reply = self.0.call_patiently(Txn::of([Op::range(under(&prefix))])).await?;
-        let bytes = reply.found(0).iter().map(|part| &part.value[..]).collect::<Vec<_>>().concat();
+        let reply = self
+            .0
+            .call_patiently(Txn::of([Op::range(under(&prefix))]))
+            .await?;
+        let bytes = reply
+            .found(0)
+            .iter()
+            .map(|part| &part.value[..])
+            .collect::<Vec<_>>()
+            .concat();
         if !prefix.ends_with(&format!("{}/", blake3::hash(&bytes))) {
             return Err(Error::Unavailable(format!("{prefix} is not whole in etcd")));
         }
@@ -284,12 +356,19 @@ pub(crate) fn under(prefix: &str) -> Range<String> {
 fn head(found: &[KeyValue]) -> Result<Option<Head>, Error> {
     found
         .first()
-        .map(|found| Ok(Head { tip: decode(found)?, heartbeat: found.mod_revision as u64 }))
+        .map(|found| {
+            Ok(Head {
+                tip: decode(found)?,
+                heartbeat: found.mod_revision as u64,
+            })
+        })
         .transpose()
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    let body: Bytes = postcard::to_extend(value, Vec::new()).expect("these types always serialize").into();
+    let body: Bytes = postcard::to_extend(value, Vec::new())
+        .expect("these types always serialize")
+        .into();
     checked::encode(&(FORMAT, body)).into()
 }
 
@@ -297,7 +376,10 @@ fn decode<T: DeserializeOwned>(found: &KeyValue) -> Result<T, Error> {
     let damaged = || Error::Unavailable(format!("{} is damaged in etcd", found.key));
     let (format, body): (u8, Bytes) = checked::decode(&found.value).ok_or_else(damaged)?;
     if format != FORMAT {
-        return Err(Error::UnknownFormat { what: format!("{} in etcd", found.key), found: format.into() });
+        return Err(Error::UnknownFormat {
+            what: format!("{} in etcd", found.key),
+            found: format.into(),
+        });
     }
     postcard::from_bytes(&body).map_err(|_| damaged())
 }
@@ -308,5 +390,8 @@ pub(crate) fn is_damaged(found: &KeyValue) -> bool {
 
 /// The values that are not damaged.
 pub(crate) fn sound<T: DeserializeOwned>(found: &[KeyValue]) -> Vec<T> {
-    found.iter().filter_map(|found| decode(found).ok()).collect()
+    found
+        .iter()
+        .filter_map(|found| decode(found).ok())
+        .collect()
 }

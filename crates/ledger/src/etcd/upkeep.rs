@@ -1,5 +1,5 @@
-//! The worker that keeps a hub's archive current and durable, tells the other hubs so, and keeps etcd
-//! small.
+//! The worker that keeps a hub's archive current and durable, tells the other hubs so, and keeps
+//! etcd small.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,7 +28,8 @@ struct Upkeep {
     synced: Tip,
     /// Whether the archive reached the head in the last round.
     level: bool,
-    /// The revision of each hub's mark, and when it was last seen to change while the hub was voting.
+    /// The revision of each hub's mark, and when it was last seen to change while the hub was
+    /// voting.
     heard: BTreeMap<u8, (i64, Option<Instant>)>,
     served_at: Option<Instant>,
     trimmed_at: Instant,
@@ -53,16 +54,23 @@ pub(super) async fn run(replica: Arc<Replica>) {
         upkeep.replica.view().voting = upkeep.voters().count() as u32;
         let busy = !upkeep.level || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
         if let Err(error) = &round {
-            // A hub that cannot write its archive is falling behind, whatever the last good round found.
+            // A hub that cannot write its archive is falling behind, whatever the last good round
+            // found.
             upkeep.level &= !matches!(error, Error::Io { .. });
             if complained_at.elapsed() > COMPLAIN_EVERY {
                 tracing::warn!(%error, "cannot keep up with the ledger");
                 complained_at = Instant::now();
             }
-            // A lone member still knows what was committed, and the archive may soon be the only copy.
+            // A lone member still knows what was committed, and the archive may soon be the only
+            // copy.
             let _ = upkeep.replica.pull().await;
         }
-        tokio::time::sleep(if round.is_ok() && busy { BUSY_ROUND } else { ROUND }).await;
+        tokio::time::sleep(if round.is_ok() && busy {
+            BUSY_ROUND
+        } else {
+            ROUND
+        })
+        .await;
     }
 }
 
@@ -79,7 +87,10 @@ impl Upkeep {
         }
         match survey.head {
             Some(head) => {
-                self.level = self.catch_up.step(replica, mark.tip, head.tip, &mut survey).await?;
+                self.level = self
+                    .catch_up
+                    .step(replica, mark.tip, head.tip, &mut survey)
+                    .await?;
                 if self.level && replica.verify(head.tip).await? {
                     replica.view().caught_up = true;
                 }
@@ -96,24 +107,41 @@ impl Upkeep {
             replica.on_disk(Archive::sync).await?;
             self.synced = tip;
         }
-        let votes = replica.member.as_ref().is_none_or(|member| member.is_voting());
+        let votes = replica
+            .member
+            .as_ref()
+            .is_none_or(|member| member.is_voting());
         let safe = replica.view().verified.min(tip.length);
-        Ok(Mark { tip, safe, voting: votes && self.level, want: self.catch_up.want() })
+        Ok(Mark {
+            tip,
+            safe,
+            voting: votes && self.level,
+            want: self.catch_up.want(),
+        })
     }
 
-    /// Starts the ledger in an etcd that has none, from the longest of *all* the hubs' archives. At the
-    /// first start they are all empty; after a loss of etcd, an absent hub might be the one with the most.
+    /// Starts the ledger in an etcd that has none, from the longest of *all* the hubs' archives. At
+    /// the first start they are all empty; after a loss of etcd, an absent hub might be the one
+    /// with the most.
     async fn found(&mut self, before: Tip, mut survey: Survey) -> Result<(), Error> {
         let replica = &*self.replica.clone();
         let marks: Vec<Mark> = self.marks(&survey).flatten().collect();
-        let longest = marks.iter().map(|mark| mark.tip).max().unwrap_or(before).max(before);
+        let longest = marks
+            .iter()
+            .map(|mark| mark.tip)
+            .max()
+            .unwrap_or(before)
+            .max(before);
         if marks.len() < replica.hubs.into() {
             let (here, hubs) = (marks.len(), replica.hubs);
             return Err(Error::Unavailable(format!(
                 "founding it takes all {hubs} hubs, and {here} are here"
             )));
         }
-        self.level = self.catch_up.step(replica, before, longest, &mut survey).await?;
+        self.level = self
+            .catch_up
+            .step(replica, before, longest, &mut survey)
+            .await?;
         if marks.iter().all(|mark| mark.voting && mark.tip == longest) {
             tracing::info!(length = longest.length, "founding the ledger in etcd");
             replica.store.found(longest).await?;
@@ -126,14 +154,20 @@ impl Upkeep {
         for (&hub, &(mark, revision)) in &survey.marks {
             let heard = self.heard.entry(hub).or_insert((revision, None));
             if heard.0 != revision {
-                *heard = (revision, (mark.voting && survey.head.is_some()).then(Instant::now));
+                *heard = (
+                    revision,
+                    (mark.voting && survey.head.is_some()).then(Instant::now),
+                );
             }
         }
     }
 
     fn voters(&self) -> impl Iterator<Item = u8> {
         let recent = |at: Instant| at.elapsed() < SILENCE;
-        self.heard.iter().filter(move |(_, (_, at))| at.is_some_and(recent)).map(|(&hub, _)| hub)
+        self.heard
+            .iter()
+            .filter(move |(_, (_, at))| at.is_some_and(recent))
+            .map(|(&hub, _)| hub)
     }
 
     fn marks(&self, survey: &Survey) -> impl Iterator<Item = Option<Mark>> {
@@ -146,13 +180,19 @@ impl Upkeep {
             return Ok(());
         }
         self.trimmed_at = Instant::now();
-        let mut safe: Vec<u64> = self.marks(survey).map(|mark| mark.map_or(0, |mark| mark.safe)).collect();
+        let mut safe: Vec<u64> = self
+            .marks(survey)
+            .map(|mark| mark.map_or(0, |mark| mark.safe))
+            .collect();
         safe.sort_unstable();
         let (on_all, on_majority) = (safe[0], safe[safe.len() - majority(safe.len())]);
         self.safe_history.push_back(on_majority);
         let long_on_majority = self.safe_history.pop_front().unwrap_or(0).min(on_majority);
         if self.voters().next() == Some(self.replica.hub) {
-            self.replica.store.trim(on_all.max(long_on_majority)).await?;
+            self.replica
+                .store
+                .trim(on_all.max(long_on_majority))
+                .await?;
             self.replica.store.compact(survey.revision).await?;
         }
         Ok(())

@@ -138,26 +138,43 @@ pub(crate) enum Request {
 impl Compare {
     pub fn absent(key: String) -> Self {
         const VERSION: i32 = 0;
-        Self { target: VERSION, key, version: Some(0), value: None }
+        Self {
+            target: VERSION,
+            key,
+            version: Some(0),
+            value: None,
+        }
     }
 
     pub fn equal(key: String, value: Bytes) -> Self {
         const VALUE: i32 = 3;
-        Self { target: VALUE, key, version: None, value: Some(value) }
+        Self {
+            target: VALUE,
+            key,
+            version: None,
+            value: Some(value),
+        }
     }
 }
 
 impl Op {
-    /// Reads the keys in `keys`. It is up to date in a transaction that also writes; otherwise it is
-    /// answered by one member alone, and may be stale.
+    /// Reads the keys in `keys`. It is up to date in a transaction that also writes; otherwise it
+    /// is answered by one member alone, and may be stale.
     pub fn range(keys: std::ops::Range<String>) -> Self {
         Self::range_at(keys, 0)
     }
 
     /// The same as of a `revision`, of which 0 is the latest.
     pub fn range_at(keys: std::ops::Range<String>, revision: i64) -> Self {
-        let range = Range { key: keys.start, range_end: keys.end, revision, serializable: true };
-        Self { request: Some(Request::Range(range)) }
+        let range = Range {
+            key: keys.start,
+            range_end: keys.end,
+            revision,
+            serializable: true,
+        };
+        Self {
+            request: Some(Request::Range(range)),
+        }
     }
 
     pub fn get(key: String) -> Self {
@@ -165,23 +182,36 @@ impl Op {
     }
 
     pub fn put(key: String, value: Bytes) -> Self {
-        Self { request: Some(Request::Put(Put { key, value })) }
+        Self {
+            request: Some(Request::Put(Put { key, value })),
+        }
     }
 
     pub fn delete(keys: std::ops::Range<String>) -> Self {
-        Self { request: Some(Request::DeleteRange(DeleteRange { key: keys.start, range_end: keys.end })) }
+        Self {
+            request: Some(Request::DeleteRange(DeleteRange {
+                key: keys.start,
+                range_end: keys.end,
+            })),
+        }
     }
 }
 
 impl Txn {
     pub fn of(ops: impl Into<Vec<Op>>) -> Self {
-        Self { success: ops.into(), ..Self::default() }
+        Self {
+            success: ops.into(),
+            ..Self::default()
+        }
     }
 }
 
 impl TxnReply {
     /// What operation number `op` read.
     pub fn found(&self, op: usize) -> &[KeyValue] {
-        self.responses.get(op).and_then(|reply| reply.range.as_ref()).map_or(&[], |range| &range.kvs)
+        self.responses
+            .get(op)
+            .and_then(|reply| reply.range.as_ref())
+            .map_or(&[], |range| &range.kvs)
     }
 }

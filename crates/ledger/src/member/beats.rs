@@ -1,9 +1,9 @@
 //! Telling, from what the other hubs remember, that this hub's disk was rolled back.
 //!
-//! A snapshot of a whole disk brings the [stamp](crate::stamp) back as it was, so nothing on this hub
-//! can tell. But a voting member counts beats, one a second: it saves each in its stamp and only then
-//! publishes it, and every hub saves the highest beat that it has heard of every other. A hub that hears
-//! of a later beat of its own than its disk has must have forgotten something.
+//! A snapshot of a whole disk brings the [stamp](crate::stamp) back as it was, so nothing on this
+//! hub can tell. But a voting member counts beats, one a second: it saves each in its stamp and
+//! only then publishes it, and every hub saves the highest beat that it has heard of every other. A
+//! hub that hears of a later beat of its own than its disk has must have forgotten something.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -49,11 +49,20 @@ pub(super) struct Beats {
 
 impl Beats {
     pub fn new(own: usize, latest: Vec<u64>) -> Self {
-        Self { saved: latest[own], heard: [own].into(), own, latest }
+        Self {
+            saved: latest[own],
+            heard: [own].into(),
+            own,
+            latest,
+        }
     }
 
     pub fn word(&self) -> Word {
-        Word { from: self.own, stamped: self.is_stamped(), latest: self.latest.clone() }
+        Word {
+            from: self.own,
+            stamped: self.is_stamped(),
+            latest: self.latest.clone(),
+        }
     }
 
     pub fn hear(&mut self, word: Word) {
@@ -61,7 +70,10 @@ impl Beats {
         if word.stamped {
             self.heard.insert(word.from);
         }
-        word.latest.into_iter().enumerate().for_each(|(hub, beat)| self.note(hub, beat));
+        word.latest
+            .into_iter()
+            .enumerate()
+            .for_each(|(hub, beat)| self.note(hub, beat));
     }
 
     /// Whether the member has a stamp, and so could be started again.
@@ -82,8 +94,8 @@ impl Beats {
 }
 
 impl Supervisor {
-    /// Holds a member back until the other hubs have said what they remember of it. Fails with a reason
-    /// to give it up.
+    /// Holds a member back until the other hubs have said what they remember of it. Fails with a
+    /// reason to give it up.
     pub(super) async fn consult(&self) -> Result<(), &'static str> {
         tokio::select! {
             verdict = self.await_quorum() => verdict?,
@@ -92,8 +104,8 @@ impl Supervisor {
         locked(&self.beats).check()
     }
 
-    /// If the others can commit a write without this member, they have all that it ever acknowledged, and
-    /// etcd has its last beat.
+    /// If the others can commit a write without this member, they have all that it ever
+    /// acknowledged, and etcd has its last beat.
     async fn await_quorum(&self) -> Result<(), &'static str> {
         loop {
             let seen = self.lobby.look(&self.settings.members).await;
@@ -109,8 +121,8 @@ impl Supervisor {
         }
     }
 
-    /// With no quorum, the hubs tell each other directly. Waiting for a majority costs nothing, since the
-    /// member could do nothing without one.
+    /// With no quorum, the hubs tell each other directly. Waiting for a majority costs nothing,
+    /// since the member could do nothing without one.
     async fn await_words(&self) {
         let (hubs, mut majority_at) = (self.settings.members.len(), None);
         loop {
@@ -118,8 +130,8 @@ impl Supervisor {
                 let beats = locked(&self.beats);
                 (beats.heard.len(), beats.check().is_err())
             };
-            let waited =
-                heard >= majority(hubs) && majority_at.get_or_insert_with(Instant::now).elapsed() > GRACE;
+            let waited = heard >= majority(hubs)
+                && majority_at.get_or_insert_with(Instant::now).elapsed() > GRACE;
             if behind || heard == hubs || waited {
                 return;
             }
@@ -127,7 +139,8 @@ impl Supervisor {
         }
     }
 
-    /// While this hub's member is not voting, keeps offering its word to any hub that is about to resume.
+    /// While this hub's member is not voting, keeps offering its word to any hub that is about to
+    /// resume.
     pub(super) async fn spread_word(&self) -> Infallible {
         // One task for each, so that a hub that does not answer keeps no other waiting.
         let mut tasks = JoinSet::new();
@@ -150,8 +163,8 @@ impl Supervisor {
     pub(super) async fn keep_beating(&self) -> &'static str {
         loop {
             let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
-            // Only a voter that has a leader takes a write. Once it has applied one, all that it had
-            // committed before is in its write-ahead log.
+            // Only a voter that has a leader takes a write. Once it has applied one, all that it
+            // had committed before is in its write-ahead log.
             let (Ok(status), Ok(())) = (status, self.read_beats(self.own).await) else {
                 sleep(LOOK_EVERY).await;
                 continue;
@@ -172,7 +185,9 @@ impl Supervisor {
         let read = Txn::of([probe, Op::range(under("tamsin/beat/"))]);
         let reply = self.client.ask(via, read, ASK_LIMIT).await?;
         let mut beats = locked(&self.beats);
-        sound(reply.found(1)).into_iter().for_each(|(hub, beat)| beats.note(hub, beat));
+        sound(reply.found(1))
+            .into_iter()
+            .for_each(|(hub, beat)| beats.note(hub, beat));
         Ok(())
     }
 
@@ -180,15 +195,26 @@ impl Supervisor {
         let (dir, mut latest) = (self.dir.clone(), locked(&self.beats).latest.clone());
         latest[self.own] += 1;
         let beat = latest[self.own];
-        blocking(move || stamp::renew(&dir, Stamp { beats: latest, raft_index })).await?;
+        blocking(move || {
+            stamp::renew(
+                &dir,
+                Stamp {
+                    beats: latest,
+                    raft_index,
+                },
+            )
+        })
+        .await?;
         {
             let mut beats = locked(&self.beats);
             beats.saved = beat;
             beats.note(self.own, beat);
         }
         // If this fails, so does the member's voting, and then the beat travels by word.
-        let publish =
-            Txn::of([Op::put(format!("tamsin/beat/{}", self.settings.hub), encode(&(self.own, beat)))]);
+        let publish = Txn::of([Op::put(
+            format!("tamsin/beat/{}", self.settings.hub),
+            encode(&(self.own, beat)),
+        )]);
         _ = self.client.ask(self.own, publish, ASK_LIMIT).await;
         Ok(())
     }

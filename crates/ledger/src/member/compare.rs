@@ -1,8 +1,8 @@
 //! Checking a member's database against the others'.
 //!
-//! Raft makes the members agree on the writes, but each applies them to its own database, which has no
-//! checksums. After rot there, one member can grant an append that the others refuse, and etcd goes on
-//! without noticing.
+//! Raft makes the members agree on the writes, but each applies them to its own database, which has
+//! no checksums. After rot there, one member can grant an append that the others refuse, and etcd
+//! goes on without noticing.
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const ASKS_MAX: usize = 5;
 
 impl Supervisor {
-    /// Has this hub use its own member for as long as that is found sound. Returns only with a reason to
-    /// give it up.
+    /// Has this hub use its own member for as long as that is found sound. Returns only with a
+    /// reason to give it up.
     pub(super) async fn keep_comparing(&self) -> &'static str {
         loop {
             match self.compare().await {
@@ -34,13 +34,21 @@ impl Supervisor {
         }
     }
 
-    /// Makes a write, and has the others say what their databases held at its revision. Says whether a
-    /// majority is known to agree with this member.
+    /// Makes a write, and has the others say what their databases held at its revision. Says
+    /// whether a majority is known to agree with this member.
     async fn compare(&self) -> Result<bool, &'static str> {
-        let (key, hubs) = (format!("tamsin/compare/{}", self.settings.hub), self.settings.members.len());
-        let write =
-            Txn::of([Op::put(key.clone(), encode(&nonce())), Op::get(key.clone()), Op::get(head_key())]);
-        let Ok(own) = self.client.ask(self.own, write, ASK_LIMIT).await else { return Ok(false) };
+        let (key, hubs) = (
+            format!("tamsin/compare/{}", self.settings.hub),
+            self.settings.members.len(),
+        );
+        let write = Txn::of([
+            Op::put(key.clone(), encode(&nonce())),
+            Op::get(key.clone()),
+            Op::get(head_key()),
+        ]);
+        let Ok(own) = self.client.ask(self.own, write, ASK_LIMIT).await else {
+            return Ok(false);
+        };
         if own.found(2).iter().any(is_damaged) {
             return Err("its database is damaged");
         }
@@ -52,10 +60,14 @@ impl Supervisor {
                 let written = own.found(1).first()?;
                 for _ in 0..ASKS_MAX {
                     match ask(Op::get(key.clone())).await?.found(0) {
-                        // Revisions part ways, for good, at the first write that came out differently.
-                        [found] if found.value == written.value && found != written => return Some(false),
+                        // Revisions part ways, for good, at the first write that came out
+                        // differently.
+                        [found] if found.value == written.value && found != written => {
+                            return Some(false);
+                        }
                         [found] if found == written => {
-                            let head = Op::range_at(head_key()..String::new(), written.mod_revision);
+                            let head =
+                                Op::range_at(head_key()..String::new(), written.mod_revision);
                             return Some(ask(head).await?.found(0) == own.found(2));
                         }
                         _ => sleep(LOOK_EVERY).await,

@@ -1,9 +1,9 @@
 //! How hubs speak while their members are not running.
 //!
-//! Silence cannot mean "I have no data": the hub may just be cut off. So such a hub listens on the client
-//! port that its member is not using, and completes TLS handshakes for a protocol name that etcd never
-//! offers. From a hub that has no member, the handshake is the whole message. One that is about to resume
-//! its member goes on to trade [words](Word) with the caller.
+//! Silence cannot mean "I have no data": the hub may just be cut off. So such a hub listens on the
+//! client port that its member is not using, and completes TLS handshakes for a protocol name that
+//! etcd never offers. From a hub that has no member, the handshake is the whole message. One that
+//! is about to resume its member goes on to trade [words](Word) with the caller.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -55,15 +55,20 @@ impl Lobby {
     }
 
     fn configure(pem: &Pem, beats: Arc<Mutex<Beats>>) -> Result<Self, Box<dyn std::error::Error>> {
-        let chain = CertificateDer::pem_slice_iter(&pem.certificate).collect::<Result<Vec<_>, _>>()?;
+        let chain =
+            CertificateDer::pem_slice_iter(&pem.certificate).collect::<Result<Vec<_>, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(&pem.key)?;
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem.ca).flatten());
-        #[allow(deprecated, reason = "the provider that replaces ring needs cmake to build")]
+        #[allow(
+            deprecated,
+            reason = "the provider that replaces ring needs cmake to build"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         // A caller's word can make this hub give up its member, so only hubs may call.
         let callers =
-            WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone()).build()?;
+            WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone())
+                .build()?;
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(callers)
@@ -72,12 +77,22 @@ impl Lobby {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        client.alpn_protocols = [WAITING, RESUMING, b"http/1.1", b"h2"].map(<[u8]>::to_vec).into();
-        Ok(Self { server: server.into(), connector: Arc::new(client).into(), beats })
+        client.alpn_protocols = [WAITING, RESUMING, b"http/1.1", b"h2"]
+            .map(<[u8]>::to_vec)
+            .into();
+        Ok(Self {
+            server: server.into(),
+            connector: Arc::new(client).into(),
+            beats,
+        })
     }
 
     /// Tells everyone who connects that this hub is resuming, or else waiting, until dropped.
-    pub async fn announce(&self, listener: TcpListener, presence: Presence) -> std::convert::Infallible {
+    pub async fn announce(
+        &self,
+        listener: TcpListener,
+        presence: Presence,
+    ) -> std::convert::Infallible {
         let resuming = presence == Presence::Resuming;
         let mut server = ServerConfig::clone(&self.server);
         server.alpn_protocols = vec![if resuming { RESUMING } else { WAITING }.to_vec()];
@@ -86,7 +101,11 @@ impl Lobby {
             let (lobby, handshake) = (self.clone(), acceptor.accept(stream));
             timeout(HANDSHAKE_LIMIT, async move {
                 let stream = handshake.await?;
-                if resuming { lobby.trade(stream).await } else { Ok(()) }
+                if resuming {
+                    lobby.trade(stream).await
+                } else {
+                    Ok(())
+                }
             })
         };
         loop {
@@ -117,7 +136,9 @@ impl Lobby {
     /// Looks at one hub, and trades words with it if it is resuming.
     pub async fn knock(&self, address: &Address) -> Presence {
         let knock = async {
-            let stream = TcpStream::connect((address.host.as_str(), address.client_port)).await.ok()?;
+            let stream = TcpStream::connect((address.host.as_str(), address.client_port))
+                .await
+                .ok()?;
             let name = ServerName::try_from(address.host.clone()).ok()?;
             let stream = self.connector.connect(name, stream).await.ok()?;
             match stream.get_ref().1.alpn_protocol() {
@@ -126,13 +147,20 @@ impl Lobby {
                 _ => Some(Presence::Serving),
             }
         };
-        timeout(HANDSHAKE_LIMIT, knock).await.ok().flatten().unwrap_or(Presence::Silent)
+        timeout(HANDSHAKE_LIMIT, knock)
+            .await
+            .ok()
+            .flatten()
+            .unwrap_or(Presence::Silent)
     }
 
     /// Each side speaks before it listens, so a hub that has heard another has also told it.
     async fn trade(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        let said = postcard::to_extend(&locked(&self.beats).word(), Vec::new()).map_err(io::Error::other)?;
-        stream.write_all(&[&(said.len() as u16).to_be_bytes()[..], &said].concat()).await?;
+        let said = postcard::to_extend(&locked(&self.beats).word(), Vec::new())
+            .map_err(io::Error::other)?;
+        stream
+            .write_all(&[&(said.len() as u16).to_be_bytes()[..], &said].concat())
+            .await?;
         stream.flush().await?;
         let mut heard = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut heard).await?;

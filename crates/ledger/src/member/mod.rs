@@ -9,8 +9,8 @@
 //! | none, a copy, or bad   | have none                             | it waits in the lobby                |
 //! | none, a copy, or bad   | are *all* waiting in the lobby        | hub 1 starts a new cluster, which the others join |
 //!
-//! The last line is both the first start and the recovery from a lost majority. They need not be told
-//! apart, because a new cluster takes the ledger over from the longest archive.
+//! The last line is both the first start and the recovery from a lost majority. They need not be
+//! told apart, because a new cluster takes the ledger over from the longest archive.
 
 mod beats;
 mod compare;
@@ -45,7 +45,8 @@ use process::{Bootstrap, Exit, Process, Program, listen_ip};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(2);
-/// A member that stays out of a working quorum for this long is stuck, or belongs to an older cluster.
+/// A member that stays out of a working quorum for this long is stuck, or belongs to an older
+/// cluster.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
 const CLAIM_LEAD_EVERY: Duration = Duration::from_secs(3);
 /// A member that fails this often in a row without ever voting has data that etcd cannot use.
@@ -135,10 +136,13 @@ impl Supervisor {
     /// One life of the member.
     async fn run_member(&self, failures: &mut u32) -> Result<(), Error> {
         let hubs = self.settings.members.len();
-        // Until it has been compared with the others, this hub's own member is the last to be asked.
+        // Until it has been compared with the others, this hub's own member is the last to be
+        // asked.
         self.client.prefer((self.own + 1) % hubs);
         let stamp = stamp::read(&self.dir).filter(|stamp| stamp.beats.len() == hubs);
-        let beats = stamp.as_ref().map_or(vec![0; hubs], |stamp| stamp.beats.clone());
+        let beats = stamp
+            .as_ref()
+            .map_or(vec![0; hubs], |stamp| stamp.beats.clone());
         *locked(&self.beats) = Beats::new(self.own, beats);
         let bootstrap = match stamp {
             None => self.enrol().await?,
@@ -148,7 +152,8 @@ impl Supervisor {
             },
         };
         self.check_ports().await?;
-        let mut process = Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;
+        let mut process =
+            Process::spawn(self.program.command(&self.settings, &self.dir, &bootstrap)).await?;
         let ending = tokio::select! {
             exit = process.exited() => Ok(exit),
             reason = self.watch() => Err(reason),
@@ -158,7 +163,11 @@ impl Supervisor {
             never = self.spread_word() => match never {},
         };
         drop(process);
-        *failures = if self.signals.voting.swap(false, Ordering::Relaxed) { 0 } else { *failures + 1 };
+        *failures = if self.signals.voting.swap(false, Ordering::Relaxed) {
+            0
+        } else {
+            *failures + 1
+        };
         let reason = match ending {
             Ok(exit) => self.judge(exit, failures).await,
             Err(reason) => Some(reason),
@@ -186,13 +195,19 @@ impl Supervisor {
             never = self.spread_word() => match never {},
             verdict = self.consult() => verdict,
         };
-        Ok(verdict.map(|()| Bootstrap { members: self.name(self.own), new_token: None, learner: None }))
+        Ok(verdict.map(|()| Bootstrap {
+            members: self.name(self.own),
+            new_token: None,
+            learner: None,
+        }))
     }
 
     /// Waits in the lobby until a member without data may start.
     async fn enrol(&self) -> Result<Bootstrap, Error> {
         self.on_disk(stamp::revoke).await?;
-        tracing::info!("this hub has no etcd member yet: waiting for a quorum to join, or for all the hubs");
+        tracing::info!(
+            "this hub has no etcd member yet: waiting for a quorum to join, or for all the hubs"
+        );
         let listener = self.bind(self.address().client_port).await?;
         let bootstrap = tokio::select! {
             never = self.lobby.announce(listener, Presence::Waiting) => match never {},
@@ -224,31 +239,61 @@ impl Supervisor {
     }
 
     /// Replaces this hub's old member, if the cluster has one, with a learner.
-    async fn join(&self, Quorum { via, members }: Quorum, seen: &[Presence]) -> Result<Bootstrap, Error> {
+    async fn join(
+        &self,
+        Quorum { via, members }: Quorum,
+        seen: &[Presence],
+    ) -> Result<Bootstrap, Error> {
         let peer_urls = vec![self.address().peer_url()];
         if let Some(old) = members.iter().find(|member| member.peer_urls == peer_urls) {
-            // With one voter out, a quorum of the rest is still a majority of the hubs; with two it is not.
+            // With one voter out, a quorum of the rest is still a majority of the hubs; with two it
+            // is not.
             let voters = members.iter().filter(|member| !member.is_learner).count();
             let has_turn = voters == seen.len() && !seen[..self.own].contains(&Presence::Waiting);
             if !old.is_learner && !has_turn {
-                return Err(Error::Unavailable("another hub is being replaced first".into()));
+                return Err(Error::Unavailable(
+                    "another hub is being replaced first".into(),
+                ));
             }
-            self.client.ask(via, MemberRemove { id: old.id }, ASK_LIMIT).await?;
+            self.client
+                .ask(via, MemberRemove { id: old.id }, ASK_LIMIT)
+                .await?;
         }
-        let added = self.client.ask(via, MemberAdd { peer_urls, is_learner: true }, ASK_LIMIT).await?;
+        let added = self
+            .client
+            .ask(
+                via,
+                MemberAdd {
+                    peer_urls,
+                    is_learner: true,
+                },
+                ASK_LIMIT,
+            )
+            .await?;
         tracing::info!("joining the etcd cluster as a learner");
         let listed = |index: &usize| {
-            added.members.iter().any(|member| member.peer_urls == [self.settings.members[*index].peer_url()])
+            added
+                .members
+                .iter()
+                .any(|member| member.peer_urls == [self.settings.members[*index].peer_url()])
         };
-        let members =
-            (0..seen.len()).filter(listed).map(|index| self.name(index)).collect::<Vec<_>>().join(",");
-        Ok(Bootstrap { members, new_token: None, learner: Some(added.member.id) })
+        let members = (0..seen.len())
+            .filter(listed)
+            .map(|index| self.name(index))
+            .collect::<Vec<_>>()
+            .join(",");
+        Ok(Bootstrap {
+            members,
+            new_token: None,
+            learner: Some(added.member.id),
+        })
     }
 
     /// Asks for a learner's promotion, which etcd refuses until it has caught up.
     ///
-    /// This does not wait for the learner to answer clients. One that catches up from a snapshot can miss its
-    /// own announcement and stay mute for six seconds, in which the loss of another hub would stop all writes.
+    /// This does not wait for the learner to answer clients. One that catches up from a snapshot
+    /// can miss its own announcement and stay mute for six seconds, in which the loss of another
+    /// hub would stop all writes.
     async fn promote(&self, learner: Option<u64>) -> Infallible {
         while let Some(id) = learner.filter(|_| !locked(&self.beats).is_stamped()) {
             sleep(LOOK_EVERY).await;
@@ -267,18 +312,26 @@ impl Supervisor {
             let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
             let status = status.ok().filter(|status| status.leader != 0);
             let voting = status.as_ref().is_some_and(|status| !status.is_learner);
-            // The stamp comes before the signal: a member that the ledger counts on must be able to resume.
+            // The stamp comes before the signal: a member that the ledger counts on must be able to
+            // resume.
             let can_resume = locked(&self.beats).is_stamped();
-            self.signals.voting.store(voting && can_resume, Ordering::Relaxed);
+            self.signals
+                .voting
+                .store(voting && can_resume, Ordering::Relaxed);
             let Some(status) = status else {
                 let seen = self.lobby.look(&self.settings.members).await;
                 if self.is_majority(&seen, Presence::Waiting) {
                     return MAJORITY_LOST;
                 }
-                // A voter's data is precious while the others have no quorum, however long that lasts.
+                // A voter's data is precious while the others have no quorum, however long that
+                // lasts.
                 let excused = can_resume && self.quorum(&seen).await.is_none();
                 // Time for which the whole hub was paused is not the member's fault.
-                stuck = if excused { Duration::ZERO } else { stuck + start.elapsed().min(ASK_LIMIT) };
+                stuck = if excused {
+                    Duration::ZERO
+                } else {
+                    stuck + start.elapsed().min(ASK_LIMIT)
+                };
                 if stuck > STUCK_AFTER {
                     return "it does not find the cluster's leader";
                 }
@@ -286,7 +339,8 @@ impl Supervisor {
             };
             stuck = Duration::ZERO;
             let id = status.header.member_id;
-            // With etcd's leader on the hub that writes, an append crosses the network once, not twice.
+            // With etcd's leader on the hub that writes, an append crosses the network once, not
+            // twice.
             let writing = self.signals.writing.swap(false, Ordering::Relaxed);
             if writing && voting && status.leader != id && claimed_at.elapsed() > CLAIM_LEAD_EVERY {
                 self.ask_any_peer(MoveLeader { target_id: id }).await;
@@ -301,30 +355,43 @@ impl Supervisor {
             tracing::warn!("this hub's etcd member was killed; starting it again");
             return None;
         }
-        tracing::warn!("this hub's etcd member stopped, saying:\n{}", exit.last_words);
+        tracing::warn!(
+            "this hub's etcd member stopped, saying:\n{}",
+            exit.last_words
+        );
         sleep(RETRY_AFTER).await;
         if exit.last_words.contains("no space left on device") {
             // Its data is sound, and may hold entries that no archive has had room for.
             *failures = 0;
             None
-        } else if exit.last_words.contains("Was the raft log corrupted, truncated, or lost?") {
+        } else if exit
+            .last_words
+            .contains("Was the raft log corrupted, truncated, or lost?")
+        {
             Some("it has forgotten entries that it acknowledged")
         } else if *failures >= FAILURES_MAX {
             Some("it keeps failing")
         } else {
             let seen = self.lobby.look(&self.settings.members).await;
-            self.quorum(&seen).await.map(|_| "it failed, and the others can replace it")
+            self.quorum(&seen)
+                .await
+                .map(|_| "it failed, and the others can replace it")
         }
     }
 
     async fn quorum(&self, seen: &[Presence]) -> Option<Quorum> {
-        for via in (0..seen.len()).filter(|&hub| hub != self.own && seen[hub] == Presence::Serving) {
+        for via in (0..seen.len()).filter(|&hub| hub != self.own && seen[hub] == Presence::Serving)
+        {
             let write = Txn::of([Op::put("tamsin/probe".into(), Bytes::new())]);
-            // A member lists the cluster as it knows it, which is current once it has applied the write.
+            // A member lists the cluster as it knows it, which is current once it has applied the
+            // write.
             if self.client.ask(via, write, ASK_LIMIT).await.is_ok()
                 && let Ok(list) = self.client.ask(via, MemberList {}, ASK_LIMIT).await
             {
-                return Some(Quorum { via, members: list.members });
+                return Some(Quorum {
+                    via,
+                    members: list.members,
+                });
             }
         }
         None
@@ -370,7 +437,11 @@ impl Supervisor {
 
     /// A member as etcd's `--initial-cluster` lists it.
     fn name(&self, index: usize) -> String {
-        format!("hub-{}={}", index + 1, self.settings.members[index].peer_url())
+        format!(
+            "hub-{}={}",
+            index + 1,
+            self.settings.members[index].peer_url()
+        )
     }
 }
 

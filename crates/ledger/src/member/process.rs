@@ -16,8 +16,8 @@ use crate::error::At;
 use crate::settings::url;
 use crate::{Address, Error, Member, blocking};
 
-/// A follower calls an election after one to two of these without a heartbeat. Pre-vote means that it
-/// succeeds only if a majority has missed the leader too.
+/// A follower calls an election after one to two of these without a heartbeat. Pre-vote means that
+/// it succeeds only if a majority has missed the leader too.
 const ELECTION_TIMEOUT_MS: u32 = 700;
 const LINES_KEPT: usize = 60;
 
@@ -59,9 +59,13 @@ impl Program {
         })
         .await?;
         let help = String::from_utf8_lossy(&[help.stdout, help.stderr].concat()).into_owned();
-        let [new, old] =
-            ["--peer-skip-client-san-verification", "--experimental-peer-skip-client-san-verification"];
-        Ok(Self { skip_san_flag: if help.contains(new) { new } else { old } })
+        let [new, old] = [
+            "--peer-skip-client-san-verification",
+            "--experimental-peer-skip-client-san-verification",
+        ];
+        Ok(Self {
+            skip_san_flag: if help.contains(new) { new } else { old },
+        })
     }
 
     pub fn command(&self, settings: &Member, dir: &Path, bootstrap: &Bootstrap) -> Command {
@@ -69,15 +73,22 @@ impl Program {
         let listen = listen_ip(own).to_string();
         let mut command = Command::new(&settings.program);
         // etcd refuses to start if a variable and a flag set the same thing.
-        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"ETCD_"))
+        for (name, _) in
+            std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"ETCD_"))
         {
             command.env_remove(name);
         }
         command
             .arg(format!("--name=hub-{}", settings.hub))
             .args(["--data-dir".as_ref(), dir.as_os_str()])
-            .arg(format!("--listen-client-urls={}", url(&listen, own.client_port)))
-            .arg(format!("--listen-peer-urls={}", url(&listen, own.peer_port)))
+            .arg(format!(
+                "--listen-client-urls={}",
+                url(&listen, own.client_port)
+            ))
+            .arg(format!(
+                "--listen-peer-urls={}",
+                url(&listen, own.peer_port)
+            ))
             .arg(format!("--advertise-client-urls={}", own.client_url()))
             .arg(format!("--initial-advertise-peer-urls={}", own.peer_url()))
             .arg(format!("--initial-cluster={}", bootstrap.members))
@@ -87,20 +98,29 @@ impl Program {
             ))
             .arg(format!("--election-timeout={ELECTION_TIMEOUT_MS}"))
             .arg(format!("--heartbeat-interval={}", ELECTION_TIMEOUT_MS / 10))
-            .args(["--pre-vote=true", "--logger=zap", "--log-level=warn", "--enable-grpc-gateway=false"])
+            .args([
+                "--pre-vote=true",
+                "--logger=zap",
+                "--log-level=warn",
+                "--enable-grpc-gateway=false",
+            ])
             // The default keeps 100,000 requests in memory.
             .arg("--snapshot-count=2000")
             .arg(format!("--quota-backend-bytes={}", 8u64 << 30))
-            // The supervisor makes its own checks; etcd's would refuse for 5 s after any reconnection.
+            // The supervisor makes its own checks; etcd's would refuse for 5 s after any
+            // reconnection.
             .arg("--strict-reconfig-check=false")
-            // The authority signs only for hubs, and a hub may dial out from an address not in its name.
+            // The authority signs only for hubs, and a hub may dial out from an address not in its
+            // name.
             .arg(self.skip_san_flag);
         for side in ["--", "--peer-"] {
             let tls = &settings.tls;
             command.arg(format!("{side}client-cert-auth"));
-            for (flag, path) in
-                [("trusted-ca-file", &tls.ca), ("cert-file", &tls.certificate), ("key-file", &tls.key)]
-            {
+            for (flag, path) in [
+                ("trusted-ca-file", &tls.ca),
+                ("cert-file", &tls.certificate),
+                ("key-file", &tls.key),
+            ] {
                 command.arg(format!("{side}{flag}")).arg(path);
             }
         }
@@ -110,7 +130,11 @@ impl Program {
 
 /// etcd binds only to IP addresses.
 pub(super) fn listen_ip(address: &Address) -> IpAddr {
-    let named = if address.host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+    let named = if address.host == "localhost" {
+        Ipv4Addr::LOCALHOST
+    } else {
+        Ipv4Addr::UNSPECIFIED
+    };
     address.host.parse().unwrap_or(named.into())
 }
 
@@ -123,35 +147,52 @@ pub(super) struct Process {
 impl Process {
     pub async fn spawn(mut command: Command) -> Result<Self, Error> {
         let program = Path::new(command.get_program()).to_owned();
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
+        command
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped());
         die_with_this_process(&mut command);
         let (started, start) = oneshot::channel();
         // The death signal comes when the *thread* that spawned the child ends, so the child gets a
         // thread of its own that lasts as long as it does.
-        let thread = std::thread::Builder::new().name("etcd-member".into()).spawn(move || {
-            let mut child = match command.spawn() {
-                Ok(child) => child,
-                Err(error) => return drop(started.send(Err(error))),
-            };
-            let log = child.stderr.take().expect("stderr was piped");
-            let (child, (exited, exit)) = (Arc::new(Mutex::new(child)), oneshot::channel());
-            drop(started.send(Ok(Self { child: child.clone(), exit })));
-            let last_words = follow(log);
-            let killed = locked(&child).wait().is_ok_and(|status| status.signal().is_some());
-            drop(exited.send(Exit { killed, last_words }));
-        });
+        let thread = std::thread::Builder::new()
+            .name("etcd-member".into())
+            .spawn(move || {
+                let mut child = match command.spawn() {
+                    Ok(child) => child,
+                    Err(error) => return drop(started.send(Err(error))),
+                };
+                let log = child.stderr.take().expect("stderr was piped");
+                let (child, (exited, exit)) = (Arc::new(Mutex::new(child)), oneshot::channel());
+                drop(started.send(Ok(Self {
+                    child: child.clone(),
+                    exit,
+                })));
+                let last_words = follow(log);
+                let killed = locked(&child)
+                    .wait()
+                    .is_ok_and(|status| status.signal().is_some());
+                drop(exited.send(Exit { killed, last_words }));
+            });
         thread.at(&program)?;
-        start.await.unwrap_or_else(|gone| Err(io::Error::other(gone))).at(&program)
+        start
+            .await
+            .unwrap_or_else(|gone| Err(io::Error::other(gone)))
+            .at(&program)
     }
 
     pub async fn exited(&mut self) -> Exit {
-        (&mut self.exit).await.unwrap_or(Exit { killed: true, last_words: String::new() })
+        (&mut self.exit).await.unwrap_or(Exit {
+            killed: true,
+            last_words: String::new(),
+        })
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        // Waiting frees its ports and folder for whoever comes next. Both calls are harmless after an exit.
+        // Waiting frees its ports and folder for whoever comes next. Both calls are harmless after
+        // an exit.
         let mut child = locked(&self.child);
         let _ = child.kill().and_then(|()| child.wait());
     }
@@ -171,14 +212,22 @@ fn follow(log: impl io::Read) -> String {
     Vec::from(lines).join("\n")
 }
 
-#[allow(unsafe_code, reason = "only the child can ask for its own death signal")]
+#[allow(
+    unsafe_code,
+    reason = "only the child can ask for its own death signal"
+)]
 fn die_with_this_process(command: &mut Command) {
     let parent = getpid();
     let request = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         // The hub may have died between the fork and the request.
-        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        if getppid() == Some(parent) {
+            Ok(())
+        } else {
+            Err(io::ErrorKind::Interrupted.into())
+        }
     };
-    // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
+    // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor
+    // locks.
     unsafe { command.pre_exec(request) };
 }

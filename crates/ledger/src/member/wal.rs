@@ -1,7 +1,8 @@
 //! How far a member's write-ahead log reaches.
 //!
-//! etcd takes some damage in its newest log file, such as a changed length or a zeroed sector, for a write
-//! that a crash cut short. It drops all that follows and goes on voting. Other damage it refuses by itself.
+//! etcd takes some damage in its newest log file, such as a changed length or a zeroed sector, for
+//! a write that a crash cut short. It drops all that follows and goes on voting. Other damage it
+//! refuses by itself.
 //!
 //! ```text
 //! file  = frame*  zeros          named SEQUENCE-INDEX.wal, in hexadecimal, after its first entry
@@ -33,13 +34,23 @@ struct Entry {
 
 /// The Raft index of the last entry that the member in `dir` can get to, if its log can be read.
 pub(super) fn reach(dir: &Path) -> Option<u64> {
-    let files = fs::read_dir(dir.join("member/wal")).ok()?.flatten().map(|file| file.path());
-    let newest = files.filter(|path| path.extension().is_some_and(|extension| extension == "wal")).max()?;
+    let files = fs::read_dir(dir.join("member/wal"))
+        .ok()?
+        .flatten()
+        .map(|file| file.path());
+    let newest = files
+        .filter(|path| path.extension().is_some_and(|extension| extension == "wal"))
+        .max()?;
     let first = u64::from_str_radix(newest.file_stem()?.to_str()?.split_once('-')?.1, 16).ok()?;
-    let (mut rest, mut reach) = (Bytes::from(fs::read(&newest).ok()?), first.saturating_sub(1));
+    let (mut rest, mut reach) = (
+        Bytes::from(fs::read(&newest).ok()?),
+        first.saturating_sub(1),
+    );
     while let Some(record) = next_record(&mut rest) {
         if record.kind == ENTRY {
-            let Ok(entry) = Entry::decode(record.data) else { break };
+            let Ok(entry) = Entry::decode(record.data) else {
+                break;
+            };
             reach = entry.index;
         }
     }

@@ -38,7 +38,10 @@ async fn contract(mut hubs: Hubs) {
 async fn starts_empty(hubs: &Hubs) {
     let page = answered(async || hubs.get(0).read(1).await).await;
     assert_eq!((page.length, page.entries.len()), (0, 0));
-    assert!(matches!(hubs.get(0).archived(1), Err(Error::NotArchived { log_index: 1 })));
+    assert!(matches!(
+        hubs.get(0).archived(1),
+        Err(Error::NotArchived { log_index: 1 })
+    ));
 }
 
 async fn keeps_entries_of_any_size_in_order(hubs: &Hubs, log: &mut Vec<Bytes>) {
@@ -48,11 +51,21 @@ async fn keeps_entries_of_any_size_in_order(hubs: &Hubs, log: &mut Vec<Bytes>) {
     hubs.expect_everywhere(log).await;
     for hub in hubs.all() {
         assert!(
-            log.iter().zip(1..).all(|(entry, log_index)| hubs.get(hub).archived(log_index).unwrap() == entry)
+            log.iter().zip(1..).all(|(entry, log_index)| hubs
+                .get(hub)
+                .archived(log_index)
+                .unwrap()
+                == entry)
         );
     }
-    assert!(hubs.get(0).read(1).await.unwrap().entries.len() < log.len(), "a page is bounded");
-    let too_large = hubs.get(0).append(log.len() as u64 + 1, vec![0; ENTRY_BYTES_MAX + 1].into()).await;
+    assert!(
+        hubs.get(0).read(1).await.unwrap().entries.len() < log.len(),
+        "a page is bounded"
+    );
+    let too_large = hubs
+        .get(0)
+        .append(log.len() as u64 + 1, vec![0; ENTRY_BYTES_MAX + 1].into())
+        .await;
     assert!(matches!(too_large, Err(Error::TooLarge { .. })));
 }
 
@@ -63,10 +76,17 @@ async fn appends_only_at_the_end_and_knows_a_repeat(hubs: &Hubs, log: &[Bytes]) 
             answered(async || hubs.get(hub).append(log_index, entry.clone()).await).await
         };
         for log_index in [0, 1, length, length + 2] {
-            assert_eq!(append(log_index, &"other".into()).await, Outcome::Overtaken, "log index {log_index}");
+            assert_eq!(
+                append(log_index, &"other".into()).await,
+                Outcome::Overtaken,
+                "log index {log_index}"
+            );
         }
         for log_index in [1, length] {
-            assert_eq!(append(log_index, &log[log_index as usize - 1]).await, Outcome::Written);
+            assert_eq!(
+                append(log_index, &log[log_index as usize - 1]).await,
+                Outcome::Written
+            );
         }
     }
 }
@@ -74,13 +94,23 @@ async fn appends_only_at_the_end_and_knows_a_repeat(hubs: &Hubs, log: &[Bytes]) 
 async fn touches_only_the_true_length(hubs: &Hubs, log: &[Bytes]) {
     let (length, watcher) = (log.len() as u64, hubs.get(hubs.all().end - 1));
     let before = answered(async || watcher.read(length + 1).await).await;
-    for (claimed, outcome) in
-        [(length - 1, Outcome::Overtaken), (length + 1, Outcome::Overtaken), (length, Outcome::Written)]
-    {
-        assert_eq!(answered(async || hubs.get(0).touch(claimed).await).await, outcome);
+    for (claimed, outcome) in [
+        (length - 1, Outcome::Overtaken),
+        (length + 1, Outcome::Overtaken),
+        (length, Outcome::Written),
+    ] {
+        assert_eq!(
+            answered(async || hubs.get(0).touch(claimed).await).await,
+            outcome
+        );
     }
-    let changed =
-        async || watcher.read(length + 1).await.ok().filter(|page| page.heartbeat != before.heartbeat);
+    let changed = async || {
+        watcher
+            .read(length + 1)
+            .await
+            .ok()
+            .filter(|page| page.heartbeat != before.heartbeat)
+    };
     assert_eq!(until("the heartbeat changes", changed).await.length, length);
 }
 
@@ -101,5 +131,8 @@ async fn gives_each_log_index_to_one_writer(hubs: &Hubs, log: &mut Vec<Bytes>) {
 }
 
 async fn locks_its_folder(hubs: &Hubs) {
-    assert!(matches!(tamsin_ledger::open(hubs.settings(0)).await, Err(Error::Locked(_))));
+    assert!(matches!(
+        tamsin_ledger::open(hubs.settings(0)).await,
+        Err(Error::Locked(_))
+    ));
 }

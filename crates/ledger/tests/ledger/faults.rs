@@ -1,5 +1,5 @@
-//! What a replicated ledger survives. `Hubs::expect` fails on any entry that should not be there, so each
-//! of these also checks that nothing wrong is handed out on the way.
+//! What a replicated ledger survives. `Hubs::expect` fails on any entry that should not be there,
+//! so each of these also checks that nothing wrong is handed out on the way.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -28,8 +28,15 @@ async fn any_one_hub_can_be_lost() {
         hubs.stop(lost).await;
         let (survivor, start) = ((lost + 1) % 3, Instant::now());
         grow(&hubs, survivor, &mut log, "after", 1).await;
-        assert!(start.elapsed() < Duration::from_secs(5), "stalled for {:?}", start.elapsed());
-        until("the loss is noticed", async || (hubs.get(survivor).voting() == 2).then_some(())).await;
+        assert!(
+            start.elapsed() < Duration::from_secs(5),
+            "stalled for {:?}",
+            start.elapsed()
+        );
+        until("the loss is noticed", async || {
+            (hubs.get(survivor).voting() == 2).then_some(())
+        })
+        .await;
         hubs.start_all().await;
     }
     hubs.expect_everywhere(&log).await;
@@ -42,7 +49,10 @@ async fn a_member_that_is_frozen_is_bypassed_and_one_that_dies_is_restarted() {
     hubs.signal_member(0, Signal::STOP);
     grow(&hubs, 0, &mut log, "frozen", 5).await;
     hubs.signal_member(0, Signal::KILL);
-    until("another member runs", async || hubs.member(0).filter(|&pid| Some(pid) != first)).await;
+    until("another member runs", async || {
+        hubs.member(0).filter(|&pid| Some(pid) != first)
+    })
+    .await;
     hubs.signal_member(1, Signal::STOP);
     grow(&hubs, 0, &mut log, "needs the restarted member", 5).await;
     hubs.expect_everywhere(&log).await;
@@ -65,7 +75,10 @@ async fn two_wiped_hubs_of_five_fetch_what_etcd_has_trimmed() {
     hubs.append(0, 0, &log).await;
     grow(&hubs, 0, &mut log, "old", 50).await;
     hubs.expect_everywhere(&log).await;
-    until("etcd is trimmed", async || (hubs.entries_in_etcd() == 0).then_some(())).await;
+    until("etcd is trimmed", async || {
+        (hubs.entries_in_etcd() == 0).then_some(())
+    })
+    .await;
     for hub in [0, 3] {
         hubs.stop(hub).await;
         fs::remove_dir_all(hubs.folder(hub)).unwrap();
@@ -84,7 +97,10 @@ async fn etcd_is_trimmed_while_a_hub_is_down() {
     hubs.stop(2).await;
     grow(&hubs, 0, &mut log, "missed", 100).await;
     assert_eq!(hubs.entries_in_etcd(), 100);
-    until("etcd is trimmed", async || (hubs.entries_in_etcd() == 0).then_some(())).await;
+    until("etcd is trimmed", async || {
+        (hubs.entries_in_etcd() == 0).then_some(())
+    })
+    .await;
     hubs.start_all().await;
     hubs.expect(2, &log).await;
 }
@@ -147,7 +163,8 @@ async fn an_archive_from_an_abandoned_history_is_never_handed_out() {
         hubs.stop_all().await;
         hubs.stop_external();
         back_up(&hubs.folder(0));
-        hubs.all().for_each(|hub| fs::remove_dir_all(hubs.folder(hub)).unwrap());
+        hubs.all()
+            .for_each(|hub| fs::remove_dir_all(hubs.folder(hub)).unwrap());
         fs::remove_dir_all(hubs.external_folder()).unwrap();
         hubs.start_external();
         hubs.start_all().await;
@@ -183,9 +200,22 @@ async fn a_rollback_under_a_running_hub_is_reported() {
 async fn a_damaged_entry_is_fetched_again() {
     let (hubs, mut log) = (Hubs::with_external(3).await, Vec::new());
     grow(&hubs, 0, &mut log, "entry", 20).await;
-    let segment = fs::read_dir(hubs.folder(0).join("archive")).unwrap().next().unwrap().unwrap().path();
-    File::options().write(true).open(segment).unwrap().write_all_at(b"?", 66).unwrap();
-    assert!(matches!(hubs.get(0).archived(1), Err(Error::Damaged { log_index: 1, .. })));
+    let segment = fs::read_dir(hubs.folder(0).join("archive"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    File::options()
+        .write(true)
+        .open(segment)
+        .unwrap()
+        .write_all_at(b"?", 66)
+        .unwrap();
+    assert!(matches!(
+        hubs.get(0).archived(1),
+        Err(Error::Damaged { log_index: 1, .. })
+    ));
     hubs.expect(0, &log).await;
 }
 
@@ -197,9 +227,11 @@ async fn members_that_find_their_disks_full_are_kept_and_resume() {
     hubs.stop_all().await;
     let [program, full, failures] =
         ["sh", "full", "failures"].map(|extension| hubs.folder(0).with_extension(extension));
-    let fail = format!("echo >> {failures:?}; echo 'failed to save: no space left on device' >&2; exit 1");
-    let script =
-        format!("#!/bin/sh\nif [ $1 != --help -a -e {full:?} ]; then {fail}; fi\nexec etcd \"$@\"\n");
+    let fail =
+        format!("echo >> {failures:?}; echo 'failed to save: no space left on device' >&2; exit 1");
+    let script = format!(
+        "#!/bin/sh\nif [ $1 != --help -a -e {full:?} ]; then {fail}; fi\nexec etcd \"$@\"\n"
+    );
     fs::write(&program, script).unwrap();
     fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
     fs::write(&full, "").unwrap();
@@ -207,10 +239,16 @@ async fn members_that_find_their_disks_full_are_kept_and_resume() {
     for hub in hubs.all() {
         hubs.start(hub).await;
     }
-    until("they have failed 30 times", async || (failures.metadata().ok()?.len() >= 30).then_some(())).await;
+    until("they have failed 30 times", async || {
+        (failures.metadata().ok()?.len() >= 30).then_some(())
+    })
+    .await;
     fs::remove_file(&full).unwrap();
     hubs.start_all().await;
-    assert!(hubs.all().all(|hub| !hubs.folder(hub).join("etcd.replaced").exists()));
+    assert!(
+        hubs.all()
+            .all(|hub| !hubs.folder(hub).join("etcd.replaced").exists())
+    );
     grow(&hubs, 0, &mut log, "after", 1).await;
 }
 
@@ -218,8 +256,14 @@ async fn members_that_find_their_disks_full_are_kept_and_resume() {
 async fn a_missing_etcd_is_explained() {
     let hubs = Hubs::unstarted_members(3);
     let mut settings = hubs.settings(0);
-    let Backend::Member(member) = &mut settings.backend else { unreachable!() };
+    let Backend::Member(member) = &mut settings.backend else {
+        unreachable!()
+    };
     member.program = "no-such-etcd".into();
-    let error = tamsin_ledger::open(settings).await.err().unwrap().to_string();
+    let error = tamsin_ledger::open(settings)
+        .await
+        .err()
+        .unwrap()
+        .to_string();
     assert!(error.contains("apt-get install etcd-server"), "{error}");
 }

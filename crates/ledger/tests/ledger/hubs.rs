@@ -40,7 +40,12 @@ impl Hubs {
                 peer_port: ports[1],
             };
             let members = ports.chunks(2).map(address).collect();
-            Backend::Member(Member { hub, members, program: "etcd".into(), tls: tls(dir) })
+            Backend::Member(Member {
+                hub,
+                members,
+                program: "etcd".into(),
+                tls: tls(dir),
+            })
         })
     }
 
@@ -48,7 +53,12 @@ impl Hubs {
     pub async fn with_external(hubs: u8) -> Self {
         let mut set = Self::new(hubs, |hub, _, ports| {
             let endpoints = vec![format!("http://127.0.0.1:{}", ports[0])];
-            Backend::External(External { hub, hubs, endpoints, tls: None })
+            Backend::External(External {
+                hub,
+                hubs,
+                endpoints,
+                tls: None,
+            })
         });
         set.start_external();
         set.started().await
@@ -56,10 +66,24 @@ impl Hubs {
 
     fn new(count: u8, backend: impl Fn(u8, &Path, &[u16]) -> Backend) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_env("TAMSIN_LOG");
-        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::reserve(2 * usize::from(count)));
-        let backends = (1..=count).map(|hub| backend(hub, dir.path(), &ports.numbers)).collect();
-        Self { ledgers: vec![None; count.into()], backends, external: None, ports, dir }
+        let _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_test_writer()
+            .try_init();
+        let (dir, ports) = (
+            tempfile::tempdir().unwrap(),
+            Ports::reserve(2 * usize::from(count)),
+        );
+        let backends = (1..=count)
+            .map(|hub| backend(hub, dir.path(), &ports.numbers))
+            .collect();
+        Self {
+            ledgers: vec![None; count.into()],
+            backends,
+            external: None,
+            ports,
+            dir,
+        }
     }
 
     async fn started(mut self) -> Self {
@@ -80,13 +104,18 @@ impl Hubs {
     }
 
     pub fn settings(&self, hub: usize) -> Settings {
-        Settings { dir: self.folder(hub), backend: self.backends[hub].clone() }
+        Settings {
+            dir: self.folder(hub),
+            backend: self.backends[hub].clone(),
+        }
     }
 
     /// Has the hubs run another program as their members, from their next start.
     pub fn use_program(&mut self, program: &Path) {
         for backend in &mut self.backends {
-            let Backend::Member(member) = backend else { panic!("these hubs run no members") };
+            let Backend::Member(member) = backend else {
+                panic!("these hubs run no members")
+            };
             member.program = program.into();
         }
     }
@@ -103,14 +132,20 @@ impl Hubs {
             }
         }
         let whole = |hub| self.get(hub).voting() as usize == self.ledgers.len();
-        until("every hub votes", async || self.all().all(whole).then_some(())).await;
+        until("every hub votes", async || {
+            self.all().all(whole).then_some(())
+        })
+        .await;
     }
 
     /// Stops a hub as a crash would: its member gets SIGKILL.
     pub async fn stop(&mut self, hub: usize) {
         self.ledgers[hub] = None;
         let unlocked = || File::open(self.folder(hub)).unwrap().try_lock().is_ok();
-        until("the hub stops", async || (unlocked() && self.member(hub).is_none()).then_some(())).await;
+        until("the hub stops", async || {
+            (unlocked() && self.member(hub).is_none()).then_some(())
+        })
+        .await;
     }
 
     pub async fn stop_all(&mut self) {
@@ -122,11 +157,16 @@ impl Hubs {
     /// The process of a hub's etcd member, known by its folder.
     pub fn member(&self, hub: usize) -> Option<Pid> {
         let folder = self.folder(hub).join("etcd");
-        fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
-            let arguments = fs::read_to_string(process.path().join("cmdline")).ok()?;
-            arguments.split('\0').find(|&argument| Path::new(argument) == folder)?;
-            Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
-        })
+        fs::read_dir("/proc")
+            .unwrap()
+            .flatten()
+            .find_map(|process| {
+                let arguments = fs::read_to_string(process.path().join("cmdline")).ok()?;
+                arguments
+                    .split('\0')
+                    .find(|&argument| Path::new(argument) == folder)?;
+                Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
+            })
     }
 
     pub fn signal_member(&self, hub: usize, signal: Signal) {
@@ -135,21 +175,53 @@ impl Hubs {
 
     /// How many entries the first hub's member holds, according to etcd's own client.
     pub fn entries_in_etcd(&self) -> usize {
-        let Tls { ca, certificate, key } = tls(self.dir.path());
+        let Tls {
+            ca,
+            certificate,
+            key,
+        } = tls(self.dir.path());
         let mut get = Command::new("etcdctl");
-        get.arg(format!("--endpoints=https://127.0.0.1:{}", self.ports.numbers[0]));
-        get.arg("--cacert").arg(ca).arg("--cert").arg(certificate).arg("--key").arg(key);
-        let listed = get.args(["get", "--prefix", "--keys-only", "tamsin/entry/"]).output().unwrap();
-        assert!(listed.status.success(), "{}", String::from_utf8_lossy(&listed.stderr));
-        String::from_utf8_lossy(&listed.stdout).split_whitespace().count()
+        get.arg(format!(
+            "--endpoints=https://127.0.0.1:{}",
+            self.ports.numbers[0]
+        ));
+        get.arg("--cacert")
+            .arg(ca)
+            .arg("--cert")
+            .arg(certificate)
+            .arg("--key")
+            .arg(key);
+        let listed = get
+            .args(["get", "--prefix", "--keys-only", "tamsin/entry/"])
+            .output()
+            .unwrap();
+        assert!(
+            listed.status.success(),
+            "{}",
+            String::from_utf8_lossy(&listed.stderr)
+        );
+        String::from_utf8_lossy(&listed.stdout)
+            .split_whitespace()
+            .count()
     }
 
     pub fn start_external(&mut self) {
-        let [client, peer] = [0, 1].map(|port| format!("http://127.0.0.1:{}", self.ports.numbers[port]));
+        let [client, peer] =
+            [0, 1].map(|port| format!("http://127.0.0.1:{}", self.ports.numbers[port]));
         let mut etcd = Command::new("etcd");
-        etcd.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
-        etcd.args(["--listen-peer-urls", &peer, "--data-dir"]).arg(self.external_folder());
-        self.external = Some(etcd.stderr(Stdio::null()).spawn().expect("etcd is installed by scripts/test"));
+        etcd.args([
+            "--listen-client-urls",
+            &client,
+            "--advertise-client-urls",
+            &client,
+        ]);
+        etcd.args(["--listen-peer-urls", &peer, "--data-dir"])
+            .arg(self.external_folder());
+        self.external = Some(
+            etcd.stderr(Stdio::null())
+                .spawn()
+                .expect("etcd is installed by scripts/test"),
+        );
     }
 
     pub fn stop_external(&mut self) {
@@ -165,7 +237,8 @@ impl Hubs {
     /// Appends the entries after the first `length` through one hub.
     pub async fn append(&self, hub: usize, length: usize, entries: &[Bytes]) {
         for (entry, log_index) in entries.iter().zip(length as u64 + 1..) {
-            let outcome = answered(async || self.get(hub).append(log_index, entry.clone()).await).await;
+            let outcome =
+                answered(async || self.get(hub).append(log_index, entry.clone()).await).await;
             assert_eq!(outcome, Outcome::Written, "entry {log_index}");
         }
     }
@@ -175,8 +248,15 @@ impl Hubs {
         let mut read = 0;
         until("the hub has the whole log", async || {
             let page = self.get(hub).read(read as u64 + 1).await.ok()?;
-            assert!(page.length <= log.len() as u64, "hub {hub} has {} entries", page.length);
-            assert!(log[read..].starts_with(&page.entries), "hub {hub} has other entries after {read}");
+            assert!(
+                page.length <= log.len() as u64,
+                "hub {hub} has {} entries",
+                page.length
+            );
+            assert!(
+                log[read..].starts_with(&page.entries),
+                "hub {hub} has other entries after {read}"
+            );
             read += page.entries.len();
             (read == log.len()).then_some(())
         })
@@ -209,14 +289,19 @@ pub async fn stays_unavailable(hubs: &Hubs, hub: usize, length: usize) {
     while start.elapsed() < Duration::from_secs(5) {
         let touch = hubs.get(hub).touch(length as u64).await;
         assert!(matches!(touch, Err(Error::Unavailable(_))), "{touch:?}");
-        assert!(matches!(hubs.get(hub).read(1).await, Err(Error::Unavailable(_))));
+        assert!(matches!(
+            hubs.get(hub).read(1).await,
+            Err(Error::Unavailable(_))
+        ));
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 
 /// `count` entries that no other `label` has.
 pub fn entries(label: &str, count: usize) -> Vec<Bytes> {
-    (0..count).map(|number| format!("{label} {number}").into()).collect()
+    (0..count)
+        .map(|number| format!("{label} {number}").into())
+        .collect()
 }
 
 pub fn large_entry(bytes: usize) -> Bytes {
@@ -263,14 +348,23 @@ pub fn restore(folder: &Path) {
 
 /// One certificate for all the members, made on first use.
 fn tls(dir: &Path) -> Tls {
-    let tls = Tls { ca: dir.join("ca.pem"), certificate: dir.join("hub.pem"), key: dir.join("hub.key") };
+    let tls = Tls {
+        ca: dir.join("ca.pem"),
+        certificate: dir.join("hub.pem"),
+        key: dir.join("hub.key"),
+    };
     if !tls.ca.exists() {
         let mut authority = CertificateParams::default();
         authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        authority.distinguished_name.push(DnType::CommonName, "authority");
-        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        authority
+            .distinguished_name
+            .push(DnType::CommonName, "authority");
+        let authority =
+            CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
         let key = KeyPair::generate().unwrap();
-        let certificate = CertificateParams::new(["127.0.0.1".into()]).unwrap().signed_by(&key, &authority);
+        let certificate = CertificateParams::new(["127.0.0.1".into()])
+            .unwrap()
+            .signed_by(&key, &authority);
         fs::write(&tls.ca, authority.pem()).unwrap();
         fs::write(&tls.certificate, certificate.unwrap().pem()).unwrap();
         fs::write(&tls.key, key.serialize_pem()).unwrap();
@@ -278,8 +372,8 @@ fn tls(dir: &Path) -> Tls {
     tls
 }
 
-/// Ports that stay free while a member is down: they lie below those that the kernel hands out, and each
-/// is claimed against other tests by holding the UDP port of the same number.
+/// Ports that stay free while a member is down: they lie below those that the kernel hands out, and
+/// each is claimed against other tests by holding the UDP port of the same number.
 struct Ports {
     numbers: Vec<u16>,
     _claims: Vec<std::net::UdpSocket>,
@@ -289,7 +383,9 @@ impl Ports {
     fn reserve(count: usize) -> Self {
         let claim = |port| {
             let claim = std::net::UdpSocket::bind(("127.0.0.1", port)).ok()?;
-            TcpListener::bind(("127.0.0.1", port)).ok().map(|_| (port, claim))
+            TcpListener::bind(("127.0.0.1", port))
+                .ok()
+                .map(|_| (port, claim))
         };
         let (numbers, _claims) = (4000..7000).filter_map(claim).take(count).unzip();
         Self { numbers, _claims }

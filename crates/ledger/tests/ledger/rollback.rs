@@ -12,8 +12,18 @@ use crate::hubs::{Hubs, grow, stays_unavailable, until};
 struct Snapshot(Vec<(PathBuf, PathBuf, Vec<u8>)>);
 
 fn files(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+    let paths = fs::read_dir(folder)
+        .unwrap()
+        .map(|file| file.unwrap().path());
+    paths
+        .flat_map(|path| {
+            if path.is_dir() {
+                files(&path)
+            } else {
+                vec![path]
+            }
+        })
+        .collect()
 }
 
 impl Snapshot {
@@ -28,7 +38,9 @@ impl Snapshot {
     }
 
     fn roll_back(self, folder: &Path) {
-        files(folder).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        files(folder)
+            .into_iter()
+            .for_each(|path| fs::remove_file(path).unwrap());
         for (path, link, bytes) in self.0 {
             fs::write(&link, bytes).unwrap();
             fs::rename(link, path).unwrap();
@@ -36,7 +48,8 @@ impl Snapshot {
     }
 }
 
-/// Waits until each of the first `count` hubs has stamped its member thrice, and so has saved a new beat of each other.
+/// Waits until each of the first `count` hubs has stamped its member thrice, and so has saved a new
+/// beat of each other.
 async fn beats_pass(hubs: &Hubs, count: usize) {
     for _ in 0..3 {
         for hub in 0..count {
@@ -47,7 +60,8 @@ async fn beats_pass(hubs: &Hubs, count: usize) {
     }
 }
 
-/// Hubs 0 and 1 acknowledge entries that 2 never had. Then all stop, and 1 is rolled back to before those.
+/// Hubs 0 and 1 acknowledge entries that 2 never had. Then all stop, and 1 is rolled back to before
+/// those.
 async fn forgetful() -> (Hubs, Vec<Bytes>) {
     let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
     grow(&hubs, 0, &mut log, "everywhere", 5).await;
@@ -82,7 +96,10 @@ async fn a_hub_rolled_back_in_place_rejoins_a_quorum_as_a_learner() {
     hubs.start(2).await;
     hubs.expect(2, &log).await;
     hubs.start_all().await;
-    assert!(hubs.folder(1).join("etcd.replaced").exists(), "its old member voted");
+    assert!(
+        hubs.folder(1).join("etcd.replaced").exists(),
+        "its old member voted"
+    );
     hubs.expect(1, &log).await;
 }
 
@@ -95,9 +112,14 @@ async fn a_member_whose_write_ahead_log_lost_its_end_does_not_vote() {
     grow(&hubs, 0, &mut log, "on two hubs", 5).await;
     beats_pass(&hubs, 2).await;
     hubs.stop_all().await;
-    let wal = hubs.folder(1).join(format!("etcd/member/wal/{0:016}-{0:016}.wal", 0));
+    let wal = hubs
+        .folder(1)
+        .join(format!("etcd/member/wal/{0:016}-{0:016}.wal", 0));
     let mut bytes = fs::read(&wal).unwrap();
-    let lost = bytes.windows(11).position(|window| window == b"on two hubs").unwrap();
+    let lost = bytes
+        .windows(11)
+        .position(|window| window == b"on two hubs")
+        .unwrap();
     bytes[lost / 512 * 512..].fill(0);
     fs::write(wal, bytes).unwrap();
 
@@ -118,5 +140,8 @@ async fn a_hub_that_only_crashed_keeps_its_member() {
         }
         hubs.start_all().await;
     }
-    assert!(hubs.all().all(|hub| !hubs.folder(hub).join("etcd.replaced").exists()));
+    assert!(
+        hubs.all()
+            .all(|hub| !hubs.folder(hub).join("etcd.replaced").exists())
+    );
 }

@@ -1,4 +1,5 @@
-//! Measurements, not checks: `cargo test --release -p tamsin-ledger timing -- --ignored --nocapture`.
+//! Measurements, not checks:
+//! `cargo test --release -p tamsin-ledger timing -- --ignored --nocapture`.
 
 use std::time::{Duration, Instant};
 
@@ -19,10 +20,17 @@ async fn timed(hubs: &Hubs, hub: usize, length: &mut usize) -> Duration {
 fn report(what: &str, mut times: Vec<Duration>) {
     times.sort_unstable();
     let at = |percent: usize| times[(times.len() - 1) * percent / 100];
-    println!("{what}: p50 {:.1?}, p99 {:.1?}, longest {:.1?} of {}", at(50), at(99), at(100), times.len());
+    println!(
+        "{what}: p50 {:.1?}, p99 {:.1?}, longest {:.1?} of {}",
+        at(50),
+        at(99),
+        at(100),
+        times.len()
+    );
 }
 
-/// The writing hub's member, which leads etcd by then, is killed or frozen, and the next hub writes.
+/// The writing hub's member, which leads etcd by then, is killed or frozen, and the next hub
+/// writes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement"]
 async fn appends_and_the_stall_when_the_leader_is_lost() {
@@ -42,7 +50,10 @@ async fn appends_and_the_stall_when_the_leader_is_lost() {
         let next = (writer + 1) % 3;
         stalls.push(timed(&hubs, next, &mut length).await);
         hubs.stop(writer).await;
-        until("the loss is noticed", async || (hubs.get(next).voting() == 2).then_some(())).await;
+        until("the loss is noticed", async || {
+            (hubs.get(next).voting() == 2).then_some(())
+        })
+        .await;
         hubs.start_all().await;
     }
     report("append", appends);

@@ -1,4 +1,5 @@
-//! The settings files of a new node. A setting that is commented out shows its default or an example.
+//! The settings files of a new node. A setting that is commented out shows its default or an
+//! example.
 
 use humantime::format_duration;
 use tamsin_protocol::Layout;
@@ -9,8 +10,14 @@ use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
 
 pub fn site(node: &NewNode, genesis: &Genesis) -> String {
     let NewNode { name, number, .. } = node;
-    let (hubs, lease) = (Value::from(genesis.hubs.clone()), format_duration(genesis.trust.terms.lease));
-    let checkpoints = match genesis.checkpoints.and_then(|keep| Value::try_from(keep).ok()) {
+    let (hubs, lease) = (
+        Value::from(genesis.hubs.clone()),
+        format_duration(genesis.trust.terms.lease),
+    );
+    let checkpoints = match genesis
+        .checkpoints
+        .and_then(|keep| Value::try_from(keep).ok())
+    {
         Some(keep) => format!("checkpoints = {keep}"),
         None => r#"# checkpoints = "every-slice""#.into(),
     };
@@ -90,8 +97,9 @@ slices = {slices}
 }
 
 fn ledger(NewNode { number, .. }: &NewNode, hubs: &[NewNode], plan: &Plan) -> String {
-    let tls =
-        format!(r#"tls = {{ ca = "{ETCD_CA}", certificate = "{ETCD_CERTIFICATE}", key = "{ETCD_KEY}" }}"#);
+    let tls = format!(
+        r#"tls = {{ ca = "{ETCD_CA}", certificate = "{ETCD_CERTIFICATE}", key = "{ETCD_KEY}" }}"#
+    );
     if !plan.etcd.is_empty() {
         let (endpoints, count) = (Value::from(plan.etcd.clone()), hubs.len());
         return format!(
@@ -110,7 +118,11 @@ endpoints = {endpoints}
         return "# The ledger is under data/.\nkind = \"embedded\"\n".into();
     }
     let member = |NewNode { host, port, .. }: &NewNode| {
-        format!("    {{ host = \"{host}\", client_port = {}, peer_port = {} }},\n", port + 2, port + 3)
+        format!(
+            "    {{ host = \"{host}\", client_port = {}, peer_port = {} }},\n",
+            port + 2,
+            port + 3
+        )
     };
     let members: String = hubs.iter().map(member).collect();
     format!(

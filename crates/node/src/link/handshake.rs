@@ -26,7 +26,9 @@ pub fn client(identity: &SigningKey, hub_key: VerifyingKey) -> Result<Arc<Client
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(PinnedKey(hub_key)))
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(raw_key(identity)?)));
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(raw_key(
+            identity,
+        )?)));
     config.alpn_protocols = vec![PROTOCOL.into()];
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config))
@@ -36,7 +38,9 @@ pub fn server(identity: &SigningKey) -> Result<Arc<ServerConfig>, Error> {
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(Arc::new(AnyOwnedKey))
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(raw_key(identity)?)));
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(raw_key(
+            identity,
+        )?)));
     config.alpn_protocols = vec![PROTOCOL.into()];
     // Without resumption, every link proves its key afresh.
     config.send_tls13_tickets = 0;
@@ -49,13 +53,20 @@ pub fn key_of(presented: &CertificateDer<'_>) -> Option<VerifyingKey> {
 }
 
 fn raw_key(identity: &SigningKey) -> Result<Arc<CertifiedKey>, Error> {
-    let document = identity.to_pkcs8_der().map_err(|error| Error::General(error.to_string()))?;
-    let key = rustls::crypto::ring::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(document.as_bytes()))?;
-    let public = key.public_key().expect("an Ed25519 key knows its public half").to_vec();
+    let document = identity
+        .to_pkcs8_der()
+        .map_err(|error| Error::General(error.to_string()))?;
+    let key =
+        rustls::crypto::ring::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(document.as_bytes()))?;
+    let public = key
+        .public_key()
+        .expect("an Ed25519 key knows its public half")
+        .to_vec();
     Ok(Arc::new(CertifiedKey::new(vec![public.into()], key)))
 }
 
-/// The part that both verifiers share: the peer signed this handshake with the key that it presented.
+/// The part that both verifiers share: the peer signed this handshake with the key that it
+/// presented.
 macro_rules! require_ownership {
     () => {
         fn verify_tls13_signature(
@@ -105,7 +116,9 @@ impl ServerCertVerifier for PinnedKey {
         if key_of(presented) == Some(self.0) {
             Ok(ServerCertVerified::assertion())
         } else {
-            Err(Error::General("the hub's key is not the one in trust.json".into()))
+            Err(Error::General(
+                "the hub's key is not the one in trust.json".into(),
+            ))
         }
     }
 
@@ -141,18 +154,30 @@ mod tests {
     /// Whether a hub accepts a peer that presents `claimed`'s public key and signs with `owned`.
     async fn admits(claimed: &SigningKey, owned: &SigningKey) -> bool {
         let hub = SigningKey::from_bytes(&[1; 32]);
-        let forged =
-            CertifiedKey::new(raw_key(claimed).unwrap().cert.clone(), raw_key(owned).unwrap().key.clone());
+        let forged = CertifiedKey::new(
+            raw_key(claimed).unwrap().cert.clone(),
+            raw_key(owned).unwrap().key.clone(),
+        );
         let mut config = Arc::unwrap_or_clone(client(owned, hub.verifying_key()).unwrap());
-        config.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(forged.into()));
+        config.client_auth_cert_resolver =
+            Arc::new(AlwaysResolvesClientRawPublicKeys::new(forged.into()));
         let (near, far) = tokio::io::duplex(1 << 16);
-        let dialling = TlsConnector::from(Arc::new(config)).connect("hub".try_into().unwrap(), near);
-        tokio::join!(dialling, TlsAcceptor::from(server(&hub).unwrap()).accept(far)).1.is_ok()
+        let dialling =
+            TlsConnector::from(Arc::new(config)).connect("hub".try_into().unwrap(), near);
+        tokio::join!(
+            dialling,
+            TlsAcceptor::from(server(&hub).unwrap()).accept(far)
+        )
+        .1
+        .is_ok()
     }
 
     #[tokio::test]
     async fn a_site_cannot_present_the_key_of_another() {
-        let (honest, rogue) = (SigningKey::from_bytes(&[2; 32]), SigningKey::from_bytes(&[3; 32]));
+        let (honest, rogue) = (
+            SigningKey::from_bytes(&[2; 32]),
+            SigningKey::from_bytes(&[3; 32]),
+        );
         assert!(admits(&honest, &honest).await);
         assert!(!admits(&honest, &rogue).await);
     }

@@ -1,13 +1,14 @@
 //! Making X.509 certificates, all ECDSA P-256 because browsers accept nothing newer.
 //!
-//! A root signs one issuer for each node and is then forgotten. An issuer may certify only its own node's
-//! names, so no key exists with which one machine could pose as another.
+//! A root signs one issuer for each node and is then forgotten. An issuer may certify only its own
+//! node's names, so no key exists with which one machine could pose as another.
 
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CidrSubnet, DistinguishedName, DnType, ExtendedKeyUsagePurpose,
-    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
+    BasicConstraints, CertificateParams, CidrSubnet, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    NameConstraints,
 };
 
 use crate::{Error, Host, keys};
@@ -35,13 +36,22 @@ impl Authority {
         // A client may trust the roots of several federations, and looks them up by name.
         let name = format!("{purpose} {}", hex::encode(keys::random::<4>()));
         let (params, key) = (authority_params(&name, 1), KeyPair::generate()?);
-        Ok(Self { certificate: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
+        Ok(Self {
+            certificate: params.self_signed(&key)?.pem(),
+            issuer: Issuer::new(params, key),
+        })
     }
 
-    /// The issuer that [`delegate`](Self::delegate) made for `node`. Its name is worked out again, not parsed:
-    /// the library panics on some damaged names.
-    pub fn delegated(node: &str, Credential { certificate, key }: Credential) -> Result<Self, rcgen::Error> {
-        Ok(Self { issuer: Issuer::new(issuer_params(node), KeyPair::from_pem(&key)?), certificate })
+    /// The issuer that [`delegate`](Self::delegate) made for `node`. Its name is worked out again,
+    /// not parsed: the library panics on some damaged names.
+    pub fn delegated(
+        node: &str,
+        Credential { certificate, key }: Credential,
+    ) -> Result<Self, rcgen::Error> {
+        Ok(Self {
+            issuer: Issuer::new(issuer_params(node), KeyPair::from_pem(&key)?),
+            certificate,
+        })
     }
 
     /// An issuer for `node` that can certify `host` and nothing else.
@@ -55,25 +65,38 @@ impl Authority {
         };
         let permitted_subtrees = host.certified_names().into_iter().map(subtree).collect();
         let mut params = issuer_params(node);
-        params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+        params.name_constraints = Some(NameConstraints {
+            permitted_subtrees,
+            excluded_subtrees: Vec::new(),
+        });
         self.sign(params)
     }
 
     /// A certificate with which `host` serves clients for `lifetime`.
     pub fn server(&self, host: &Host, lifetime: Duration) -> Result<Credential, Error> {
-        self.sign(leaf_params(host, lifetime, vec![ExtendedKeyUsagePurpose::ServerAuth])?)
+        self.sign(leaf_params(
+            host,
+            lifetime,
+            vec![ExtendedKeyUsagePurpose::ServerAuth],
+        )?)
     }
 
     /// A certificate with which `host` both serves and calls the other members of an etcd cluster.
     pub fn member(&self, host: &Host) -> Result<Credential, Error> {
-        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let usages = vec![
+            ExtendedKeyUsagePurpose::ServerAuth,
+            ExtendedKeyUsagePurpose::ClientAuth,
+        ];
         self.sign(leaf_params(host, AUTHORITY_LIFETIME, usages)?)
     }
 
     fn sign(&self, mut params: CertificateParams) -> Result<Credential, Error> {
         params.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate()?;
-        Ok(Credential { certificate: params.signed_by(&key, &self.issuer)?.pem(), key: key.serialize_pem() })
+        Ok(Credential {
+            certificate: params.signed_by(&key, &self.issuer)?.pem(),
+            key: key.serialize_pem(),
+        })
     }
 }
 
@@ -89,7 +112,8 @@ fn authority_params(name: &str, authorities_below: u8) -> CertificateParams {
     params
 }
 
-/// A leaf has no common name: clients go by its alternative names, and etcd would take one for a user.
+/// A leaf has no common name: clients go by its alternative names, and etcd would take one for a
+/// user.
 fn leaf_params(
     host: &Host,
     lifetime: Duration,
@@ -110,6 +134,8 @@ fn base_params(lifetime: Duration) -> CertificateParams {
     params.not_before = (now - BACKDATING).into();
     params.not_after = (now + lifetime).into();
     params.distinguished_name = DistinguishedName::new();
-    params.distinguished_name.push(DnType::OrganizationName, "Tamsin");
+    params
+        .distinguished_name
+        .push(DnType::OrganizationName, "Tamsin");
     params
 }

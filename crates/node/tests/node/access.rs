@@ -18,14 +18,24 @@ fn a_change_is_in_force_when_it_returns() {
 
     access::revoke(&site.folder, "ehr").unwrap();
     assert!(site.access.check(&token).is_none());
-    assert!(!site.data_dir.exists(), "a restored backup of data/ must have nothing to undo");
+    assert!(
+        !site.data_dir.exists(),
+        "a restored backup of data/ must have nothing to undo"
+    );
 }
 
 #[test]
 fn an_admin_token_opens_its_own_site_only() {
     let founded = Founded::new(&plan());
     let token = founded.read("site-1/admin.token");
-    assert!(founded.site(1).access.check(&token).unwrap().may(Role::Erase));
+    assert!(
+        founded
+            .site(1)
+            .access
+            .check(&token)
+            .unwrap()
+            .may(Role::Erase)
+    );
     assert!(founded.site(2).access.check(&token).is_none());
     assert!(founded.site(1).access.check("").is_none());
 }
@@ -33,8 +43,11 @@ fn an_admin_token_opens_its_own_site_only() {
 #[test]
 fn a_list_that_cannot_be_read_admits_nobody() {
     let founded = Founded::new(&plan());
-    let (site, token, list) =
-        (founded.site(1), founded.read("site-1/admin.token"), founded.read("site-1/access.toml"));
+    let (site, token, list) = (
+        founded.site(1),
+        founded.read("site-1/admin.token"),
+        founded.read("site-1/access.toml"),
+    );
     for (text, admitted) in [("[", false), (&list, true)] {
         fs::write(founded.path("site-1/access.toml"), text).unwrap();
         crate::eventually(|| site.access.check(&token).is_some() == admitted);
@@ -51,6 +64,10 @@ fn concurrent_changes_are_all_kept() {
             scope.spawn(move || access::create(folder, name, &[Role::Audit]).unwrap());
         }
     });
-    let names: Vec<_> = access::list(folder).unwrap().into_iter().map(|caller| caller.name).collect();
+    let names: Vec<_> = access::list(folder)
+        .unwrap()
+        .into_iter()
+        .map(|caller| caller.name)
+        .collect();
     assert_eq!(names, ["a", "b", "c"]);
 }

@@ -15,9 +15,12 @@ fn handshake(site: &SiteConfig, ca: &str, name: &'static str) -> Result<Vec<u8>,
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(ca.as_bytes()).unwrap())?;
     let builder = ClientConfig::builder_with_provider(tamsin_node::tls::provider());
-    let config =
-        builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
-    let mut client = ClientConnection::new(Arc::new(config), ServerName::try_from(name).unwrap())?.into();
+    let config = builder
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let mut client =
+        ClientConnection::new(Arc::new(config), ServerName::try_from(name).unwrap())?.into();
     let mut server = ServerConnection::new(site.tls.clone())?.into();
     deliver(&mut client, &mut server)?;
     deliver(&mut server, &mut client)?;
@@ -34,8 +37,14 @@ fn deliver(from: &mut Connection, to: &mut Connection) -> Result<(), rustls::Err
 
 #[test]
 fn a_site_cannot_pose_as_another_machine() {
-    let hosts = [("site-1", "one.example.org"), ("site-2", "two.example.org"), ("hub-1", "192.0.2.1")];
-    let hosts = hosts.map(|(node, host)| (node.into(), host.parse().unwrap())).into();
+    let hosts = [
+        ("site-1", "one.example.org"),
+        ("site-2", "two.example.org"),
+        ("hub-1", "192.0.2.1"),
+    ];
+    let hosts = hosts
+        .map(|(node, host)| (node.into(), host.parse().unwrap()))
+        .into();
     let founded = Founded::new(&Plan { hosts, ..plan() });
     let ca = founded.read("ca.pem");
     for name in ["two.example.org", "localhost", "127.0.0.1"] {
@@ -47,14 +56,21 @@ fn a_site_cannot_pose_as_another_machine() {
         founded.edit("site-2/site.toml", claimed, victim);
         claimed = victim;
         let error = handshake(&founded.site(2), &ca, victim).unwrap_err();
-        assert!(format!("{error:?}").contains("NameConstraintViolation"), "{error:?}");
+        assert!(
+            format!("{error:?}").contains("NameConstraintViolation"),
+            "{error:?}"
+        );
     }
 }
 
 #[test]
 fn a_certificate_renews_and_no_handshake_fails() {
     let founded = Founded::new(&plan());
-    founded.edit("site-1/site.toml", "# certificate_lifetime = \"90days\"", "certificate_lifetime = \"9s\"");
+    founded.edit(
+        "site-1/site.toml",
+        "# certificate_lifetime = \"90days\"",
+        "certificate_lifetime = \"9s\"",
+    );
     let (site, ca) = (founded.site(1), founded.read("ca.pem"));
     let first = handshake(&site, &ca, "localhost").unwrap();
     eventually(|| handshake(&site, &ca, "localhost").unwrap() != first);
@@ -63,8 +79,10 @@ fn a_certificate_renews_and_no_handshake_fails() {
 #[test]
 fn a_hospitals_own_certificate_is_picked_up_once_its_key_is_there_too() {
     let founded = Founded::new(&plan());
-    let [old, new] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["icu.test".into()]).unwrap());
-    let deliver = |file: &str, pem: String| fs::write(founded.path("site-1").join(file), pem).unwrap();
+    let [old, new] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["icu.test".into()]).unwrap());
+    let deliver =
+        |file: &str, pem: String| fs::write(founded.path("site-1").join(file), pem).unwrap();
     deliver("tls.pem", old.cert.pem());
     deliver("tls.key", old.signing_key.serialize_pem());
     founded.edit("site-1/site.toml", "# own_certificate", "own_certificate");

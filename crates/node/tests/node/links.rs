@@ -8,8 +8,16 @@ use crate::{Founded, plan};
 
 /// Listens with `key` where site-1 will look for its hub.
 async fn listen(founded: &Founded, key: &ed25519_dalek::SigningKey) -> (SiteConfig, Listener) {
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), key).await.unwrap();
-    (SiteConfig { hubs: vec![listener.local_addr().unwrap().to_string()], ..founded.site(1) }, listener)
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), key)
+        .await
+        .unwrap();
+    (
+        SiteConfig {
+            hubs: vec![listener.local_addr().unwrap().to_string()],
+            ..founded.site(1)
+        },
+        listener,
+    )
 }
 
 #[tokio::test]
@@ -17,7 +25,8 @@ async fn frames_pass_although_another_handshake_hangs() {
     let founded = Founded::new(&plan());
     let (site, mut listener) = listen(&founded, &founded.hub(1).signing_key).await;
     let _silent = TcpStream::connect(&site.hubs[0]).await.unwrap();
-    let (dialled, (peer, mut reader, _writer)) = tokio::join!(link::dial(&site, 1), listener.accept());
+    let (dialled, (peer, mut reader, _writer)) =
+        tokio::join!(link::dial(&site, 1), listener.accept());
     assert_eq!(peer, site.trust.sites[0]);
 
     let frames = [vec![], vec![7; 3 << 20], vec![1, 2, 3], vec![0; 11]];

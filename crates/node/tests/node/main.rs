@@ -21,7 +21,14 @@ fn plan() -> Plan {
         features: "# f\n".into(),
         settings: "a = 1\n".into(),
     };
-    Plan::new(2, spec, Layout { shards: 4, slices: 3 })
+    Plan::new(
+        2,
+        spec,
+        Layout {
+            shards: 4,
+            slices: 3,
+        },
+    )
 }
 
 struct Founded(TempDir);

@@ -1,11 +1,12 @@
-//! The hub's word on what the ledger has of one site. It reaches the auditor through that site, so it is signed.
+//! The hub's word on what the ledger has of one site. It reaches the auditor through that site, so
+//! it is signed.
 
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::{
-    Admission, Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, SiteId,
-    State,
+    Admission, Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead,
+    SiteId, State,
 };
 use tamsin_transparency::Head;
 
@@ -23,7 +24,8 @@ pub struct Extract {
     pub head: Head,
     /// The time of its last entry.
     pub time_ms: u64,
-    /// The name and manifest of the site's contribution to the newest version, unless it is withdrawn.
+    /// The name and manifest of the site's contribution to the newest version, unless it is
+    /// withdrawn.
     pub slot: Option<(Digest, Manifest)>,
     /// The hash of the [`Annex`].
     pub annex: Digest,
@@ -33,7 +35,11 @@ impl Extract {
     /// The checkpoint that a shard contributes, if it is in service.
     pub fn committed(&self, shard: u32) -> Option<ShardHead> {
         let (_, manifest) = self.slot.as_ref()?;
-        manifest.shards.get(shard as usize).copied().filter(|head| head.slices > 0)
+        manifest
+            .shards
+            .get(shard as usize)
+            .copied()
+            .filter(|head| head.slices > 0)
     }
 }
 
@@ -82,7 +88,10 @@ impl SignedExtract {
     /// Whether a hub of this federation signed it.
     pub fn is_genuine(&self, trust: &Trust) -> bool {
         let statement = statement(&self.extract, &trust.origin);
-        trust.hubs.iter().any(|hub| hub.verify_strict(&statement, &self.signature).is_ok())
+        trust
+            .hubs
+            .iter()
+            .any(|hub| hub.verify_strict(&statement, &self.signature).is_ok())
     }
 }
 
@@ -105,18 +114,33 @@ impl Draft {
             .and_then(|(log_index, name)| Some((log_index, name?)));
         let (mut held, mut erased) = (Vec::new(), Vec::new());
         for (pseudonym, listing) in state.listings(site) {
-            if listing == RosterStatus::Attested { &mut erased } else { &mut held }.push(pseudonym);
+            if listing == RosterStatus::Attested {
+                &mut erased
+            } else {
+                &mut held
+            }
+            .push(pseudonym);
         }
         let annex = Annex {
             spec: state.plans().serving.spec.clone(),
             has_candidate: state.plans().candidate.is_some(),
-            admissions: state.members().filter_map(|(_, member)| member.admission).collect(),
+            admissions: state
+                .members()
+                .filter_map(|(_, member)| member.admission)
+                .collect(),
             held,
             erased,
         };
         let (head, time_ms) = (state.head(), state.time_ms(state.last_index())?);
         Some(Self {
-            extract: Extract { site, nonce, head, time_ms, slot: None, annex: Digest::default() },
+            extract: Extract {
+                site,
+                nonce,
+                head,
+                time_ms,
+                slot: None,
+                annex: Digest::default(),
+            },
             annex,
             included,
         })
@@ -128,13 +152,28 @@ impl Draft {
         origin: &str,
         key: &SigningKey,
     ) -> Result<(SignedExtract, Annex), Unprovable> {
-        let Self { extract, annex, included } = self;
+        let Self {
+            extract,
+            annex,
+            included,
+        } = self;
         let slot = included.map(|(log_index, name)| {
-            let manifest = Entry::manifest_at(log_index, extract.site, |log_index| archive.read(log_index))?;
+            let manifest =
+                Entry::manifest_at(log_index, extract.site, |log_index| archive.read(log_index))?;
             Ok((name, manifest.ok_or(Unprovable::Mismatch(log_index))?))
         });
         let slot = slot.transpose()?;
-        let extract = Extract { slot, annex: annex.digest(), ..extract };
-        Ok((SignedExtract { signature: key.sign(&statement(&extract, origin)), extract }, annex))
+        let extract = Extract {
+            slot,
+            annex: annex.digest(),
+            ..extract
+        };
+        Ok((
+            SignedExtract {
+                signature: key.sign(&statement(&extract, origin)),
+                extract,
+            },
+            annex,
+        ))
     }
 }

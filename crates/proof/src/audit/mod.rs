@@ -104,10 +104,22 @@ impl Files {
     /// What should not be there.
     pub fn faults(&self) -> Vec<String> {
         let findings = [
-            (self.erased_patients, "patient", "whom it attested it had erased"),
+            (
+                self.erased_patients,
+                "patient",
+                "whom it attested it had erased",
+            ),
             (self.unlisted_patients, "patient", "not on its roster"),
-            (self.stray_bytes, "byte", "that are no patient's intact records"),
-            (self.stray_checkpoints.unwrap_or(0), "checkpoint", "that its records do not give"),
+            (
+                self.stray_bytes,
+                "byte",
+                "that are no patient's intact records",
+            ),
+            (
+                self.stray_checkpoints.unwrap_or(0),
+                "checkpoint",
+                "that its records do not give",
+            ),
         ];
         let found = findings.into_iter().filter(|&(count, ..)| count > 0);
         found
@@ -132,8 +144,14 @@ impl Reading {
         };
         let mut faults: Vec<String> = differing.map(differs).collect();
         let included = self.extract.extract.slot.as_ref().map(|(name, _)| *name);
-        if faults.is_empty() && self.contribution.is_some_and(|rebuilt| Some(rebuilt) != included) {
-            faults.push("Its contribution to the model is not the one that its checkpoints give.".into());
+        if faults.is_empty()
+            && self
+                .contribution
+                .is_some_and(|rebuilt| Some(rebuilt) != included)
+        {
+            faults.push(
+                "Its contribution to the model is not the one that its checkpoints give.".into(),
+            );
         }
         faults.extend(self.files.faults());
         faults
@@ -145,8 +163,10 @@ impl Report {
         let mut checked: Vec<String> = self.readings.iter().flat_map(Reading::faults).collect();
         let favourable = checked.is_empty();
         let replays = || self.readings.iter().flat_map(|reading| &reading.replays);
-        let agreeing =
-            self.readings.iter().flat_map(|reading| reading.replays.iter().filter(|it| reading.agrees(it)));
+        let agreeing = self
+            .readings
+            .iter()
+            .flat_map(|reading| reading.replays.iter().filter(|it| reading.agrees(it)));
         let chosen = match self.scope {
             Scope::All => "all of them".into(),
             Scope::Sample => "drawn at random".into(),
@@ -166,14 +186,26 @@ impl Report {
         ];
         if favourable {
             let patients = counted(last.files.patients, "patient");
-            checked
-                .push(format!("Its files hold {patients}: all on its roster, and none that it has erased."));
+            checked.push(format!(
+                "Its files hold {patients}: all on its roster, and none that it has erased."
+            ));
             let extras = [
-                (last.contribution.is_some(), "Its contribution to the model is made of those checkpoints."),
-                (last.files.stray_checkpoints.is_some(), "It has kept no retired checkpoint."),
+                (
+                    last.contribution.is_some(),
+                    "Its contribution to the model is made of those checkpoints.",
+                ),
+                (
+                    last.files.stray_checkpoints.is_some(),
+                    "It has kept no retired checkpoint.",
+                ),
             ];
             for (is_checked, claim) in extras {
-                if is_checked { &mut checked } else { &mut trusted }.push(claim.into());
+                if is_checked {
+                    &mut checked
+                } else {
+                    &mut trusted
+                }
+                .push(claim.into());
             }
         }
         let Extract { head, time_ms, .. } = last.extract.extract;
@@ -187,7 +219,14 @@ impl Report {
         } else {
             format!("FAILED: {site} did not pass its audit.")
         };
-        Explanation { verdict, checked, trusted, silent: Vec::new(), recovered: false, favourable }
+        Explanation {
+            verdict,
+            checked,
+            trusted,
+            silent: Vec::new(),
+            recovered: false,
+            favourable,
+        }
     }
 }
 
@@ -199,7 +238,10 @@ impl Content for Report {
     }
 
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {
-        let last = self.readings.last().ok_or(Invalid::Unproven("anything was audited"))?;
+        let last = self
+            .readings
+            .last()
+            .ok_or(Invalid::Unproven("anything was audited"))?;
         for Reading { extract, .. } in &self.readings {
             require(
                 extract.is_genuine(trust),
@@ -211,10 +253,20 @@ impl Content for Report {
             )?;
         }
         let explanation = self.explain(issuer, last);
-        let retrained: BTreeSet<u32> =
-            self.readings.iter().flat_map(|reading| &reading.replays).map(|it| it.shard).collect();
-        let shards = last.extract.extract.slot.as_ref().map_or(0, |(_, manifest)| manifest.shards.len());
-        let covered = !retrained.is_empty() && (self.scope != Scope::All || retrained.len() == shards);
+        let retrained: BTreeSet<u32> = self
+            .readings
+            .iter()
+            .flat_map(|reading| &reading.replays)
+            .map(|it| it.shard)
+            .collect();
+        let shards = last
+            .extract
+            .extract
+            .slot
+            .as_ref()
+            .map_or(0, |(_, manifest)| manifest.shards.len());
+        let covered =
+            !retrained.is_empty() && (self.scope != Scope::All || retrained.len() == shards);
         require(
             covered || !explanation.favourable,
             Invalid::Unproven("every shard in its scope was retrained"),

@@ -10,16 +10,33 @@ fn report() -> Report {
     let mut story = Story::new();
     story.enrol(ISSUER, 0..5);
     story.publish_clean(ISSUER);
-    let (extract, _): (SignedExtract, Annex) =
-        story.prove(Wanted::Extract { nonce: Digest([7; 32]) }, &story.roster_snapshot(&SITES));
-    let replays =
-        [0, 1].map(|shard| Replay { shard, rows: 4, head: extract.extract.committed(shard).unwrap() }).into();
+    let (extract, _): (SignedExtract, Annex) = story.prove(
+        Wanted::Extract {
+            nonce: Digest([7; 32]),
+        },
+        &story.roster_snapshot(&SITES),
+    );
+    let replays = [0, 1]
+        .map(|shard| Replay {
+            shard,
+            rows: 4,
+            head: extract.extract.committed(shard).unwrap(),
+        })
+        .into();
     let contribution = extract.extract.slot.as_ref().map(|(name, _)| *name);
-    let files = Files { patients: 5, ..Files::default() };
+    let files = Files {
+        patients: 5,
+        ..Files::default()
+    };
     Report {
         scope: Scope::All,
         admissions: Vec::new(),
-        readings: vec![Reading { extract, files, replays, contribution }],
+        readings: vec![Reading {
+            extract,
+            files,
+            replays,
+            contribution,
+        }],
     }
 }
 
@@ -27,29 +44,59 @@ fn report() -> Report {
 fn passes(change: fn(&mut Reading)) -> Result<bool, Invalid> {
     let mut report = report();
     change(&mut report.readings[0]);
-    crate::verify(issue(report).to_json().as_bytes(), &trust()).map(|explanation| explanation.favourable)
+    crate::verify(issue(report).to_json().as_bytes(), &trust())
+        .map(|explanation| explanation.favourable)
 }
 
 #[test]
 fn the_verdict_is_worked_out_from_the_findings() {
     assert_eq!(passes(|_| ()), Ok(true));
-    assert_eq!(passes(|reading| reading.replays[1].head.checkpoint.0[31] ^= 1), Ok(false));
-    assert_eq!(passes(|reading| reading.contribution = Some(Digest::default())), Ok(false));
-    assert_eq!(passes(|reading| reading.files.erased_patients = 1), Ok(false));
-    assert_eq!(passes(|reading| reading.files.unlisted_patients = 1), Ok(false));
+    assert_eq!(
+        passes(|reading| reading.replays[1].head.checkpoint.0[31] ^= 1),
+        Ok(false)
+    );
+    assert_eq!(
+        passes(|reading| reading.contribution = Some(Digest::default())),
+        Ok(false)
+    );
+    assert_eq!(
+        passes(|reading| reading.files.erased_patients = 1),
+        Ok(false)
+    );
+    assert_eq!(
+        passes(|reading| reading.files.unlisted_patients = 1),
+        Ok(false)
+    );
     assert_eq!(passes(|reading| reading.files.stray_bytes = 1), Ok(false));
-    assert_eq!(passes(|reading| reading.files.stray_checkpoints = Some(1)), Ok(false));
+    assert_eq!(
+        passes(|reading| reading.files.stray_checkpoints = Some(1)),
+        Ok(false)
+    );
 }
 
 #[test]
 fn a_site_can_neither_skip_a_shard_nor_change_what_the_ledger_had() {
     assert!(passes(|reading| reading.replays[1] = reading.replays[0]).is_err());
-    assert!(passes(|reading| reading.extract.extract.slot.as_mut().unwrap().1.shards.truncate(1)).is_err());
+    assert!(
+        passes(|reading| reading
+            .extract
+            .extract
+            .slot
+            .as_mut()
+            .unwrap()
+            .1
+            .shards
+            .truncate(1))
+        .is_err()
+    );
 }
 
 #[test]
 fn any_change_to_the_file_is_refused() {
     for (change, mutant) in mutants(&to_value(issue(report())).unwrap()) {
-        assert!(crate::verify(&to_vec(&mutant).unwrap(), &trust()).is_err(), "{change} went unnoticed");
+        assert!(
+            crate::verify(&to_vec(&mutant).unwrap(), &trust()).is_err(),
+            "{change} went unnoticed"
+        );
     }
 }

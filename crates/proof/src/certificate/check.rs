@@ -16,8 +16,9 @@ use crate::invalid::require;
 /// Enough for the snapshots and fences of a storm at hundreds of sites.
 const REMEMBERED_MAX: usize = 16_384;
 
-/// Runs a signature check, unless it has lately passed on the same `inputs`, which must be all that it reads.
-/// A storm's certificates share their snapshot and their fences, and those signatures are most of the work.
+/// Runs a signature check, unless it has lately passed on the same `inputs`, which must be all that
+/// it reads. A storm's certificates share their snapshot and their fences, and those signatures are
+/// most of the work.
 fn once(inputs: impl Serialize, check: impl FnOnce() -> bool) -> bool {
     static PASSED: Mutex<BTreeSet<Digest>> = Mutex::new(BTreeSet::new());
     let passed = || PASSED.lock().unwrap_or_else(PoisonError::into_inner);
@@ -36,12 +37,25 @@ fn once(inputs: impl Serialize, check: impl FnOnce() -> bool) -> bool {
 
 impl Evidence {
     pub(super) fn check(&self, issuer: SiteId, trust: &Trust) -> Result<(), Invalid> {
-        require(trust.hubs.iter().any(|hub| self.head.is_by(hub, &trust.origin)), Invalid::UnsignedHead)?;
+        require(
+            trust
+                .hubs
+                .iter()
+                .any(|hub| self.head.is_by(hub, &trust.origin)),
+            Invalid::UnsignedHead,
+        )?;
 
-        let request = ErasureRequest { pseudonym: self.id, accepted_ms: self.request.accepted_ms };
+        let request = ErasureRequest {
+            pseudonym: self.id,
+            accepted_ms: self.request.accepted_ms,
+        };
         self.find(
             "the request",
-            &Fact::ErasureRequest { site: self.request.taken_by, request, restored: self.request.restored },
+            &Fact::ErasureRequest {
+                site: self.request.taken_by,
+                request,
+                restored: self.request.restored,
+            },
             &self.request.place,
         )?;
 
@@ -50,11 +64,17 @@ impl Evidence {
             let holder = holders.next().filter(|holder| holder.site == site);
             self.check_holder(holder.ok_or(Invalid::Unattested(site))?, trust)?;
         }
-        require(holders.next().is_none(), Invalid::Unproven("all that attested held the patient"))?;
+        require(
+            holders.next().is_none(),
+            Invalid::Unproven("all that attested held the patient"),
+        )?;
 
         match &self.clearing {
             Some(clearing) => self.check_clearing(clearing, trust)?,
-            None => require(self.holders.is_empty(), Invalid::Unproven("a clean version was published"))?,
+            None => require(
+                self.holders.is_empty(),
+                Invalid::Unproven("a clean version was published"),
+            )?,
         }
         self.check_completion()?;
         self.check_history()
@@ -62,81 +82,166 @@ impl Evidence {
 
     fn check_completion(&self) -> Result<(), Invalid> {
         let log_index = self.completion.header.log_index;
-        require(self.includes(&self.completion), Invalid::NotInLedger("the completion", log_index))?;
+        require(
+            self.includes(&self.completion),
+            Invalid::NotInLedger("the completion", log_index),
+        )?;
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
         let attestations = self.holders.iter().map(|holder| &holder.attestation.place);
         let mut steps = fence.chain(attestations).chain([&self.request.place]);
-        require(steps.all(|step| step.log_index() <= log_index), Invalid::Unproven("it was complete by then"))
+        require(
+            steps.all(|step| step.log_index() <= log_index),
+            Invalid::Unproven("it was complete by then"),
+        )
     }
 
     fn includes(&self, Included { header, inclusion }: &Included) -> bool {
         let head = self.head.head;
         let index = header.log_index.checked_sub(1);
-        index.is_some_and(|index| verify_inclusion(header.leaf(), index, head.size, head.root, inclusion))
+        index.is_some_and(|index| {
+            verify_inclusion(header.leaf(), index, head.size, head.root, inclusion)
+        })
     }
 
     fn find(&self, what: &'static str, fact: &Fact, place: &Place) -> Result<(), Invalid> {
-        let found = place.branch.root(fact.leaf()) == place.entry.header.facts && self.includes(&place.entry);
+        let found = place.branch.root(fact.leaf()) == place.entry.header.facts
+            && self.includes(&place.entry);
         require(found, Invalid::NotInLedger(what, place.log_index()))
     }
 
-    /// Returns the sites that held the patient. A roster only grows, and never by a patient who is erased
-    /// already, so any roster from after the request tells.
+    /// Returns the sites that held the patient. A roster only grows, and never by a patient who is
+    /// erased already, so any roster from after the request tells.
     fn check_rosters(&self, issuer: SiteId, trust: &Trust) -> Result<Vec<SiteId>, Invalid> {
         let (head, header) = (self.head.head, self.last_entry.header);
         let is_last = header.log_index == head.size && self.includes(&self.last_entry);
-        require(is_last, Invalid::NotInLedger("the rosters' root", head.size))?;
+        require(
+            is_last,
+            Invalid::NotInLedger("the rosters' root", head.size),
+        )?;
         let roots = self.rosters.iter().map(|excerpt| excerpt.word.root());
         let complete = self.rosters.len() == trust.sites.len();
-        require(complete && Header::rosters_root(roots) == header.rosters, Invalid::Rosters)?;
+        require(
+            complete && Header::rosters_root(roots) == header.rosters,
+            Invalid::Rosters,
+        )?;
 
         let mut holders = Vec::new();
         for (site, excerpt) in self.sites() {
             let (key, origin) = (key(trust, site)?, &trust.origin);
             let signed = match excerpt.word {
-                Word::Present(commitment) => once(("present", commitment, head, site, key, origin), || {
-                    commitment.is_renewed_by(head, site, key, origin)
-                }),
+                Word::Present(commitment) => {
+                    once(("present", commitment, head, site, key, origin), || {
+                        commitment.is_renewed_by(head, site, key, origin)
+                    })
+                }
                 Word::Silent(_) if site == issuer => return Err(Invalid::AbsentIssuer(issuer)),
-                Word::Silent(commitment) => commitment.is_none_or(|signed| signed.is_by(site, key, origin)),
+                Word::Silent(commitment) => {
+                    commitment.is_none_or(|signed| signed.is_by(site, key, origin))
+                }
             };
             require(signed, Invalid::Signature(site, "its roster"))?;
-            let held = excerpt.proof.verify(site.0, &self.id.0, excerpt.word.root());
+            let held = excerpt
+                .proof
+                .verify(site.0, &self.id.0, excerpt.word.root());
             holders.extend(held.ok_or(Invalid::RosterProof(site))?.then_some(site));
         }
         Ok(holders)
     }
 
     fn check_holder(&self, holder: &Holder, trust: &Trust) -> Result<(), Invalid> {
-        let Holder { site, ref retirements, unlisted, ref attestation, ref slot } = *holder;
-        require(unlisted.is_none() || retirements.is_empty(), Invalid::Uncovered)?;
+        let Holder {
+            site,
+            ref retirements,
+            unlisted,
+            ref attestation,
+            ref slot,
+        } = *holder;
+        require(
+            unlisted.is_none() || retirements.is_empty(),
+            Invalid::Uncovered,
+        )?;
         let work = unlisted.map_or_else(|| Work::Listed(retirements.clone()), Work::Abridged);
-        let root = attestation.branch.root(Attestation::leaf(self.id, work.digest()));
-        let (statement, signature) =
-            (Attestation::statement(root, attestation.head, site, &trust.origin), attestation.signature);
+        let root = attestation
+            .branch
+            .root(Attestation::leaf(self.id, work.digest()));
+        let (statement, signature) = (
+            Attestation::statement(root, attestation.head, site, &trust.origin),
+            attestation.signature,
+        );
         let signed = key(trust, site)?.verify_strict(&statement, &signature);
         require(signed.is_ok(), Invalid::Signature(site, "its attestation"))?;
-        self.find("an attestation", &Fact::Attestation { site, root, signature }, &attestation.place)?;
+        self.find(
+            "an attestation",
+            &Fact::Attestation {
+                site,
+                root,
+                signature,
+            },
+            &attestation.place,
+        )?;
 
         let (clean_through, contribution) = (slot.clean_through, slot.contribution);
-        self.find("a holder's slot", &Fact::Slot { site, clean_through, contribution }, &slot.place)?;
+        self.find(
+            "a holder's slot",
+            &Fact::Slot {
+                site,
+                clean_through,
+                contribution,
+            },
+            &slot.place,
+        )?;
         let is_clean = clean_through >= self.request.place.log_index();
-        require(is_clean, Invalid::Unproven("every holder's contribution was replaced after the request"))
+        require(
+            is_clean,
+            Invalid::Unproven("every holder's contribution was replaced after the request"),
+        )
     }
 
     fn check_clearing(&self, clearing: &Clearing, trust: &Trust) -> Result<(), Invalid> {
-        let Clearing { version, ref version_place, watermark, ref departures, ref fence_place } = *clearing;
-        self.find("the clean version", &Fact::Version { name: version }, version_place)?;
+        let Clearing {
+            version,
+            ref version_place,
+            watermark,
+            ref departures,
+            ref fence_place,
+        } = *clearing;
+        self.find(
+            "the clean version",
+            &Fact::Version { name: version },
+            version_place,
+        )?;
         let cleared = Some(version_place.log_index());
-        let last_slot = self.holders.iter().map(|holder| holder.slot.place.log_index()).max();
-        require(last_slot == cleared, Invalid::Unproven("the version is the first with every holder clean"))?;
+        let last_slot = self
+            .holders
+            .iter()
+            .map(|holder| holder.slot.place.log_index())
+            .max();
+        require(
+            last_slot == cleared,
+            Invalid::Unproven("the version is the first with every holder clean"),
+        )?;
 
-        self.find("the fence", &Fact::Fence { watermark, departures: departures.clone() }, fence_place)?;
-        require(Some(watermark) >= cleared, Invalid::Unproven("the fence shuts out every tainted version"))?;
+        self.find(
+            "the fence",
+            &Fact::Fence {
+                watermark,
+                departures: departures.clone(),
+            },
+            fence_place,
+        )?;
+        require(
+            Some(watermark) >= cleared,
+            Invalid::Unproven("the fence shuts out every tainted version"),
+        )?;
         departures.iter().try_for_each(|departure| {
             let (key, origin) = (key(trust, departure.site)?, &trust.origin);
-            let signed = once(("departed", departure, key, origin), || departure.cosigned.is_by(key, origin));
-            require(signed, Invalid::Signature(departure.site, "leaving the tainted versions"))?;
+            let signed = once(("departed", departure, key, origin), || {
+                departure.cosigned.is_by(key, origin)
+            });
+            require(
+                signed,
+                Invalid::Signature(departure.site, "leaving the tainted versions"),
+            )?;
             require(
                 departure.cosigned.head.watermark >= watermark,
                 Invalid::Unproven("every site reached the fence"),
@@ -148,10 +253,14 @@ impl Evidence {
         let head = self.head.head;
         let mut proven = BTreeSet::new();
         for (site, earlier) in self.earlier_heads() {
-            let extends =
-                |proof: &Vec<_>| verify_consistency(earlier.size, earlier.root, head.size, head.root, proof);
+            let extends = |proof: &Vec<_>| {
+                verify_consistency(earlier.size, earlier.root, head.size, head.root, proof)
+            };
             if proven.insert((earlier.size, earlier.root)) {
-                require(self.history.get(&earlier.size).is_some_and(extends), Invalid::Fork(site))?;
+                require(
+                    self.history.get(&earlier.size).is_some_and(extends),
+                    Invalid::Fork(site),
+                )?;
             }
         }
         require(proven.len() == self.history.len(), Invalid::Uncovered)

@@ -16,15 +16,28 @@ pub(super) const RECOVERED: &str = "The ledger lost entries after this request w
 impl Certificate {
     pub(super) fn explain(&self, issuer: SiteId) -> Explanation {
         let Self {
-            summary: Summary { id, accepted_at, fenced_at, completed_at, holders, recovered, .. },
+            summary:
+                Summary {
+                    id,
+                    accepted_at,
+                    fenced_at,
+                    completed_at,
+                    holders,
+                    recovered,
+                    ..
+                },
             evidence,
         } = self;
         let sites = || evidence.sites().map(|(site, _)| site);
-        let silent = evidence.sites().filter(|(_, excerpt)| matches!(excerpt.word, Word::Silent(_)));
+        let silent = evidence
+            .sites()
+            .filter(|(_, excerpt)| matches!(excerpt.word, Word::Silent(_)));
         let silent = names(silent.map(|(site, _)| site));
 
         let held_by = match (holders.join(", "), recovered) {
-            (holders, true) if holders.is_empty() => "none of them, as far as is still known".into(),
+            (holders, true) if holders.is_empty() => {
+                "none of them, as far as is still known".into()
+            }
             (holders, true) => holders + ", as far as is still known",
             (holders, false) if holders.is_empty() => "none of them".into(),
             (holders, false) => holders + " and no other",
@@ -42,15 +55,19 @@ impl Certificate {
         ];
         checked.extend(evidence.holders.iter().map(Holder::explain));
         let mut trusted = vec![
-            "The trust file is the federation's own, and nobody else has the keys that it names.".into(),
+            "The trust file is the federation's own, and nobody else has the keys that it names."
+                .into(),
             "This id stands for the patient you mean. Only a hospital can work out an id.".into(),
             "Times are from the hub's clock.".into(),
             "No hospital has the patient outside its roster, or in backups of its own.".into(),
         ];
 
         if let Some(clearing) = &evidence.clearing {
-            let departed: BTreeSet<SiteId> =
-                clearing.departures.iter().map(|departure| departure.site).collect();
+            let departed: BTreeSet<SiteId> = clearing
+                .departures
+                .iter()
+                .map(|departure| departure.site)
+                .collect();
             checked.push(format!(
                 "Version {} (entry {}) is the first in which every holder's contribution was replaced or withdrawn.",
                 clearing.version,
@@ -86,13 +103,22 @@ impl Certificate {
             evidence.head.head.size,
             counted(sites().count() - silent.len(), "hospital")
         ));
-        checked.push(format!("{issuer} issued this file, and nothing in it has changed since."));
+        checked.push(format!(
+            "{issuer} issued this file, and nothing in it has changed since."
+        ));
 
         let mut verdict = format!("Valid: erasure {id} was complete at {completed_at}.");
         if *recovered {
             verdict = format!("{verdict} {RECOVERED}");
         }
-        Explanation { verdict, checked, trusted, silent, recovered: *recovered, favourable: true }
+        Explanation {
+            verdict,
+            checked,
+            trusted,
+            silent,
+            recovered: *recovered,
+            favourable: true,
+        }
     }
 }
 
@@ -105,9 +131,16 @@ impl Holder {
                  saw them. The ledger had room only for a digest of their list."
             );
         }
-        let retired = self.retirements.iter().map(|retirement| retirement.retired.len()).sum();
-        let replacements: usize =
-            self.retirements.iter().map(|retirement| retirement.replacements.len()).sum();
+        let retired = self
+            .retirements
+            .iter()
+            .map(|retirement| retirement.retired.len())
+            .sum();
+        let replacements: usize = self
+            .retirements
+            .iter()
+            .map(|retirement| retirement.replacements.len())
+            .sum();
         format!(
             "By {time}, {site} had signed that it had deleted the patient's records and {} that saw them, \
              and put {replacements} in their place.",

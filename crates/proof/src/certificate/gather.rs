@@ -4,7 +4,8 @@ use tamsin_protocol::hub::RosterSnapshot;
 use tamsin_protocol::{Attestation, Fact, Header, Pseudonym, SiteId, Stage, State, Work};
 
 use super::{
-    Attested, CleanSlot, Clearing, ErasureRequest, Evidence, Holder, Included, Place, RosterExcerpt, Word,
+    Attested, CleanSlot, Clearing, ErasureRequest, Evidence, Holder, Included, Place,
+    RosterExcerpt, Word,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
 
@@ -22,16 +23,34 @@ pub(crate) struct ErasureEntries {
 impl ErasureEntries {
     /// Nothing, unless the erasure of `pseudonym` is complete.
     pub(crate) fn new(state: &State, pseudonym: Pseudonym) -> Option<Self> {
-        let erasure = state.erasures().get(pseudonym).filter(|erasure| erasure.stage() == Stage::Complete)?;
+        let erasure = state
+            .erasures()
+            .get(pseudonym)
+            .filter(|erasure| erasure.stage() == Stage::Complete)?;
         let stub = |log_index| Stub::new(state, log_index);
-        let holders = state.erasures().attestations(pseudonym).map(|(site, attested)| {
-            let (included, _) = state.member(site)?.slot_at(erasure.cleared)?;
-            Some((site, stub(attested), stub(included)))
-        });
+        let holders = state
+            .erasures()
+            .attestations(pseudonym)
+            .map(|(site, attested)| {
+                let (included, _) = state.member(site)?.slot_at(erasure.cleared)?;
+                Some((site, stub(attested), stub(included)))
+            });
         let holders = holders.collect::<Option<_>>()?;
-        let [accepted, cleared, fenced, completed] =
-            [erasure.accepted, erasure.cleared, erasure.fenced, erasure.completed].map(stub);
-        Some(Self { pseudonym, accepted, holders, cleared, fenced, completed })
+        let [accepted, cleared, fenced, completed] = [
+            erasure.accepted,
+            erasure.cleared,
+            erasure.fenced,
+            erasure.completed,
+        ]
+        .map(stub);
+        Some(Self {
+            pseudonym,
+            accepted,
+            holders,
+            cleared,
+            fenced,
+            completed,
+        })
     }
 
     /// The evidence of the erasure, which was complete when `roster_snapshot` was called.
@@ -42,39 +61,63 @@ impl ErasureEntries {
     ) -> Result<Evidence, Unprovable> {
         let id = self.pseudonym;
         let ((taken_by, accepted_ms, restored), place) =
-            archive.open(self.accepted)?.find(roster_snapshot, |fact| match *fact {
-                Fact::ErasureRequest { site, request, restored } if request.pseudonym == id => {
-                    Some((site, request.accepted_ms, restored))
-                }
-                _ => None,
-            })?;
+            archive
+                .open(self.accepted)?
+                .find(roster_snapshot, |fact| match *fact {
+                    Fact::ErasureRequest {
+                        site,
+                        request,
+                        restored,
+                    } if request.pseudonym == id => Some((site, request.accepted_ms, restored)),
+                    _ => None,
+                })?;
         let holders = self.holders.iter().map(|&(site, attested, included)| {
             self.holder(archive, roster_snapshot, site, attested, included)
         });
         let holders: Vec<Holder> = holders.collect::<Result<_, _>>()?;
         let rosters = roster_snapshot.sites.iter().map(|site| RosterExcerpt {
-            word: site.roster_signature.map_or(Word::Silent(site.commitment), |roster_signature| {
-                Word::Present(roster_signature.roster)
-            }),
+            word: site
+                .roster_signature
+                .map_or(Word::Silent(site.commitment), |roster_signature| {
+                    Word::Present(roster_signature.roster)
+                }),
             proof: site.roster.prove(&id.0),
         });
         let mut evidence = Evidence {
             id,
             head: roster_snapshot.head,
             last_entry: included(roster_snapshot, roster_snapshot.header),
-            request: ErasureRequest { taken_by, accepted_ms, restored, place },
+            request: ErasureRequest {
+                taken_by,
+                accepted_ms,
+                restored,
+                place,
+            },
             completion: included(roster_snapshot, archive.open(self.completed)?.header),
-            admissions: roster_snapshot.sites.iter().filter_map(|site| site.admission).collect(),
+            admissions: roster_snapshot
+                .sites
+                .iter()
+                .filter_map(|site| site.admission)
+                .collect(),
             rosters: rosters.collect(),
-            clearing: if holders.is_empty() { None } else { Some(self.clearing(archive, roster_snapshot)?) },
+            clearing: if holders.is_empty() {
+                None
+            } else {
+                Some(self.clearing(archive, roster_snapshot)?)
+            },
             holders,
             history: Default::default(),
         };
-        for size in evidence.earlier_heads().map(|(_, head)| head.size).collect::<Vec<_>>() {
-            evidence
-                .history
-                .entry(size)
-                .or_insert_with(|| roster_snapshot.tree.consistency(size, roster_snapshot.tree.len()));
+        for size in evidence
+            .earlier_heads()
+            .map(|(_, head)| head.size)
+            .collect::<Vec<_>>()
+        {
+            evidence.history.entry(size).or_insert_with(|| {
+                roster_snapshot
+                    .tree
+                    .consistency(size, roster_snapshot.tree.len())
+            });
         }
         Ok(evidence)
     }
@@ -90,29 +133,65 @@ impl ErasureEntries {
         let (id, opened) = (self.pseudonym, archive.open(attested)?);
         let mut attestations = opened.attestations.iter().filter(|(by, ..)| *by == site);
         let found = attestations.find_map(|(_, attestation, tree)| {
-            let purge = attestation.purges.iter().find(|purge| purge.pseudonyms.contains(&id))?;
-            let index = attestation.pseudonyms().position(|pseudonym| pseudonym == id)?;
+            let purge = attestation
+                .purges
+                .iter()
+                .find(|purge| purge.pseudonyms.contains(&id))?;
+            let index = attestation
+                .pseudonyms()
+                .position(|pseudonym| pseudonym == id)?;
             Some((attestation, purge, tree.branch(index as u64)))
         });
-        let (&Attestation { head, root, signature, .. }, purge, branch) =
-            found.ok_or(Unprovable::Mismatch(attested.log_index))?;
-        let wanted = Fact::Attestation { site, root, signature };
+        let (
+            &Attestation {
+                head,
+                root,
+                signature,
+                ..
+            },
+            purge,
+            branch,
+        ) = found.ok_or(Unprovable::Mismatch(attested.log_index))?;
+        let wanted = Fact::Attestation {
+            site,
+            root,
+            signature,
+        };
         let ((), place) = opened.find(roster_snapshot, |fact| (*fact == wanted).then_some(()))?;
-        let attestation = Attested { branch, head, signature, place };
+        let attestation = Attested {
+            branch,
+            head,
+            signature,
+            place,
+        };
 
         let ((clean_through, contribution), place) =
-            archive.open(included)?.find(roster_snapshot, |fact| match *fact {
-                Fact::Slot { site: whose, clean_through, contribution } if whose == site => {
-                    Some((clean_through, contribution))
-                }
-                _ => None,
-            })?;
-        let slot = CleanSlot { clean_through, contribution, place };
+            archive
+                .open(included)?
+                .find(roster_snapshot, |fact| match *fact {
+                    Fact::Slot {
+                        site: whose,
+                        clean_through,
+                        contribution,
+                    } if whose == site => Some((clean_through, contribution)),
+                    _ => None,
+                })?;
+        let slot = CleanSlot {
+            clean_through,
+            contribution,
+            place,
+        };
         let (retirements, unlisted) = match &purge.work {
             Work::Listed(retirements) => (retirements.clone(), None),
             Work::Abridged(digest) => (Vec::new(), Some(*digest)),
         };
-        Ok(Holder { site, retirements, unlisted, attestation, slot })
+        Ok(Holder {
+            site,
+            retirements,
+            unlisted,
+            attestation,
+            slot,
+        })
     }
 
     fn clearing(
@@ -121,16 +200,29 @@ impl ErasureEntries {
         roster_snapshot: &RosterSnapshot,
     ) -> Result<Clearing, Unprovable> {
         let (version, version_place) =
-            archive.open(self.cleared)?.find(roster_snapshot, |fact| match fact {
-                Fact::Version { name } => Some(*name),
-                _ => None,
-            })?;
+            archive
+                .open(self.cleared)?
+                .find(roster_snapshot, |fact| match fact {
+                    Fact::Version { name } => Some(*name),
+                    _ => None,
+                })?;
         let ((watermark, departures), fence_place) =
-            archive.open(self.fenced)?.find(roster_snapshot, |fact| match fact {
-                Fact::Fence { watermark, departures } => Some((*watermark, departures.clone())),
-                _ => None,
-            })?;
-        Ok(Clearing { version, version_place, watermark, departures, fence_place })
+            archive
+                .open(self.fenced)?
+                .find(roster_snapshot, |fact| match fact {
+                    Fact::Fence {
+                        watermark,
+                        departures,
+                    } => Some((*watermark, departures.clone())),
+                    _ => None,
+                })?;
+        Ok(Clearing {
+            version,
+            version_place,
+            watermark,
+            departures,
+            fence_place,
+        })
     }
 }
 
@@ -141,15 +233,27 @@ impl Opened {
         roster_snapshot: &RosterSnapshot,
         pick: impl Fn(&Fact) -> Option<T>,
     ) -> Result<(T, Place), Unprovable> {
-        let found = self.facts.iter().zip(0..).find_map(|(fact, index)| Some((pick(fact)?, index)));
+        let found = self
+            .facts
+            .iter()
+            .zip(0..)
+            .find_map(|(fact, index)| Some((pick(fact)?, index)));
         let (picked, index) = found.ok_or(Unprovable::Mismatch(self.header.log_index))?;
-        Ok((picked, Place { entry: included(roster_snapshot, self.header), branch: self.tree.branch(index) }))
+        Ok((
+            picked,
+            Place {
+                entry: included(roster_snapshot, self.header),
+                branch: self.tree.branch(index),
+            },
+        ))
     }
 }
 
 fn included(roster_snapshot: &RosterSnapshot, header: Header) -> Included {
     Included {
         header,
-        inclusion: roster_snapshot.tree.inclusion(header.log_index - 1, roster_snapshot.tree.len()),
+        inclusion: roster_snapshot
+            .tree
+            .inclusion(header.log_index - 1, roster_snapshot.tree.len()),
     }
 }

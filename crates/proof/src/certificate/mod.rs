@@ -1,7 +1,7 @@
 //! The certificate of one erasure.
 //!
-//! Everything hangs from one head of the ledger, signed by the hub and by every site that could be reached.
-//! Facts are tied to it by Merkle proofs, which show other patients' facts only as hashes.
+//! Everything hangs from one head of the ledger, signed by the hub and by every site that could be
+//! reached. Facts are tied to it by Merkle proofs, which show other patients' facts only as hashes.
 
 mod check;
 mod explain;
@@ -18,7 +18,8 @@ pub use print::PRINT_STYLE;
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::{
-    Admission, Commitment, Departure, Digest, Header, LogIndex, Pseudonym, Retirement, SignedHead, SiteId,
+    Admission, Commitment, Departure, Digest, Header, LogIndex, Pseudonym, Retirement, SignedHead,
+    SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
 
@@ -48,8 +49,9 @@ pub struct Summary {
     pub completed_at: String,
     /// The hospitals that held the patient.
     pub holders: Vec<String>,
-    /// Whether the ledger lost entries between the request and its completion. The holders are then those that
-    /// still knew of the patient, and the times, versions and checkpoints those of the steps taken again.
+    /// Whether the ledger lost entries between the request and its completion. The holders are then
+    /// those that still knew of the patient, and the times, versions and checkpoints those of the
+    /// steps taken again.
     pub recovered: bool,
     /// The first version that owes nothing to the patient. With no holder, none ever did.
     pub first_clean_version: Option<Digest>,
@@ -57,7 +59,10 @@ pub struct Summary {
 
 /// What the ledger and the sites say of one erasure.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "only the id and the holders are of use to other crates")]
+#[allow(
+    missing_docs,
+    reason = "only the id and the holders are of use to other crates"
+)]
 pub struct Evidence {
     pub id: Pseudonym,
     pub head: SignedHead,
@@ -72,7 +77,8 @@ pub struct Evidence {
     pub holders: Vec<Holder>,
     /// Absent only if there is no holder.
     pub clearing: Option<Clearing>,
-    /// The entry that made it complete. That is none of the above if it waited for a site whose roster was unknown.
+    /// The entry that made it complete. That is none of the above if it waited for a site whose
+    /// roster was unknown.
     pub completion: Included,
     /// For the size of each other head that a site signed, the proof that `head` extends it.
     pub history: BTreeMap<u64, Vec<Hash>>,
@@ -113,7 +119,8 @@ pub struct RosterExcerpt {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Word {
-    /// It signed the root together with the evidence's head, so the hub cannot have picked an old roster.
+    /// It signed the root together with the evidence's head, so the hub cannot have picked an old
+    /// roster.
     Present(Commitment),
     /// It did not answer. This is what it signed when it last enrolled anyone, if it ever did.
     Silent(Option<Commitment>),
@@ -187,15 +194,26 @@ impl Evidence {
 
     /// Every head that a site signed, other than the evidence's own.
     fn earlier_heads(&self) -> impl Iterator<Item = (SiteId, Head)> {
-        let departures = self.clearing.iter().flat_map(|clearing| &clearing.departures);
-        let attestations = self.holders.iter().map(|holder| (holder.site, holder.attestation.head));
-        departures.map(|departure| (departure.site, departure.cosigned.head)).chain(attestations)
+        let departures = self
+            .clearing
+            .iter()
+            .flat_map(|clearing| &clearing.departures);
+        let attestations = self
+            .holders
+            .iter()
+            .map(|holder| (holder.site, holder.attestation.head));
+        departures
+            .map(|departure| (departure.site, departure.cosigned.head))
+            .chain(attestations)
     }
 
     /// The times are those of the erasure's status: in order, even if the hub's clock jumped back.
     fn summary(&self) -> Summary {
         let accepted_ms = self.request.accepted_ms;
-        let fence = self.clearing.as_ref().map_or(&self.request.place, |clearing| &clearing.fence_place);
+        let fence = self
+            .clearing
+            .as_ref()
+            .map_or(&self.request.place, |clearing| &clearing.fence_place);
         let (request, completion) = (&self.request, self.completion.header);
         let fenced_ms = fence.time_ms().max(accepted_ms);
         Summary {
@@ -212,7 +230,10 @@ impl Evidence {
 
 impl From<Evidence> for Certificate {
     fn from(evidence: Evidence) -> Self {
-        Self { summary: evidence.summary(), evidence }
+        Self {
+            summary: evidence.summary(),
+            evidence,
+        }
     }
 }
 
@@ -225,7 +246,10 @@ impl Content for Certificate {
 
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {
         self.evidence.check(issuer, trust)?;
-        require(self.summary == self.evidence.summary(), Invalid::Unproven("its summary is true"))?;
+        require(
+            self.summary == self.evidence.summary(),
+            Invalid::Unproven("its summary is true"),
+        )?;
         Ok(self.explain(issuer))
     }
 }

@@ -15,7 +15,12 @@ impl Signed<Certificate> {
     pub fn printable(&self, explanation: &Explanation) -> String {
         let Certificate { summary, evidence } = &self.content;
         let retirements: Vec<_> = (evidence.holders.iter())
-            .flat_map(|holder| holder.retirements.iter().map(|retirement| (holder.site, retirement)))
+            .flat_map(|holder| {
+                holder
+                    .retirements
+                    .iter()
+                    .map(|retirement| (holder.site, retirement))
+            })
             .collect();
         let page = html! {
             (DOCTYPE)

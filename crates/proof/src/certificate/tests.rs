@@ -67,12 +67,20 @@ fn every_erasure_of_a_batch_has_a_certificate_that_names_no_other_patient() {
     for (number, holders) in [(3, 1), (14, 2), (SHARED, 2), (16, 2), (25, 1), (UNKNOWN, 0)] {
         let evidence = story.evidence(number, &story.roster_snapshot(&SITES));
         assert_eq!(evidence.holders.len(), holders);
-        let (text, bytes) =
-            (to_value(&evidence).unwrap().to_string(), postcard::to_stdvec(&evidence).unwrap());
+        let (text, bytes) = (
+            to_value(&evidence).unwrap().to_string(),
+            postcard::to_stdvec(&evidence).unwrap(),
+        );
         let names = |pseudonym: Pseudonym| {
-            text.contains(&pseudonym.to_string()) || bytes.windows(16).any(|seen| seen == pseudonym.0)
+            text.contains(&pseudonym.to_string())
+                || bytes.windows(16).any(|seen| seen == pseudonym.0)
         };
-        assert_eq!((0..=UNKNOWN).filter(|&other| names(patient(other))).collect::<Vec<_>>(), [number]);
+        assert_eq!(
+            (0..=UNKNOWN)
+                .filter(|&other| names(patient(other)))
+                .collect::<Vec<_>>(),
+            [number]
+        );
         assert_eq!(judge(evidence).unwrap().silent, [""; 0]);
     }
 }
@@ -91,7 +99,10 @@ fn any_change_to_the_file_is_refused() {
     let mutants = mutants(&to_value(issue(Certificate::from(evidence()))).unwrap());
     assert!(mutants.len() > 1_500);
     for (change, mutant) in mutants {
-        assert!(crate::verify(&to_vec(&mutant).unwrap(), &trust()).is_err(), "{change} went unnoticed");
+        assert!(
+            crate::verify(&to_vec(&mutant).unwrap(), &trust()).is_err(),
+            "{change} went unnoticed"
+        );
     }
 }
 
@@ -104,11 +115,21 @@ fn any_change_is_refused_even_if_the_issuer_signs_it() {
     let mut tried = 0;
     for (change, mutant) in mutants(&to_value(&honest).unwrap()) {
         // What does not survive parsing cannot be signed.
-        let Some(forged) = from_value::<Certificate>(mutant).ok().filter(|forged| *forged != honest) else {
+        let Some(forged) = from_value::<Certificate>(mutant)
+            .ok()
+            .filter(|forged| *forged != honest)
+        else {
             continue;
         };
-        let forged = if forged.summary == honest.summary { forged.evidence.into() } else { forged };
-        assert!(issue(forged).verify(&trust()).is_err(), "{change} went unnoticed");
+        let forged = if forged.summary == honest.summary {
+            forged.evidence.into()
+        } else {
+            forged
+        };
+        assert!(
+            issue(forged).verify(&trust()).is_err(),
+            "{change} went unnoticed"
+        );
         tried += 1;
     }
     assert!(tried > 500);
@@ -123,19 +144,34 @@ fn another_federations_keys_are_refused() {
         change(&mut trust);
         certificate.verify(&trust).unwrap_err()
     };
-    assert_eq!(with(&|trust| trust.origin.push('2')), Invalid::Origin(ORIGIN.into()));
-    assert_eq!(with(&|trust| trust.hubs[0] = stranger), Invalid::UnsignedHead);
-    assert_eq!(with(&|trust| trust.sites[2] = stranger), Invalid::Signature(SITES[2], "its roster"));
+    assert_eq!(
+        with(&|trust| trust.origin.push('2')),
+        Invalid::Origin(ORIGIN.into())
+    );
+    assert_eq!(
+        with(&|trust| trust.hubs[0] = stranger),
+        Invalid::UnsignedHead
+    );
+    assert_eq!(
+        with(&|trust| trust.sites[2] = stranger),
+        Invalid::Signature(SITES[2], "its roster")
+    );
     assert_eq!(with(&|trust| trust.sites.push(stranger)), Invalid::Rosters);
 }
 
-/// Hides site 3 as a hub would that holds its own key and the issuer's. The hub writes a new last entry with
-/// `word` as that site's roster, and the other sites cosign it, since they cannot see each other's rosters.
+/// Hides site 3 as a hub would that holds its own key and the issuer's. The hub writes a new last
+/// entry with `word` as that site's roster, and the other sites cosign it, since they cannot see
+/// each other's rosters.
 fn hide_holder(roster: Roster, word: impl Fn(Word) -> Word) -> Result<Explanation, Invalid> {
     let story = story();
     let mut roster_snapshot = story.roster_snapshot(&SITES);
     roster_snapshot.sites[2].roster = roster;
-    let roots = || roster_snapshot.sites.iter().map(|site_roster| site_roster.roster.root());
+    let roots = || {
+        roster_snapshot
+            .sites
+            .iter()
+            .map(|site_roster| site_roster.roster.root())
+    };
     let header = Header {
         log_index: roster_snapshot.header.log_index + 1,
         rosters: Header::rosters_root(roots()),
@@ -143,12 +179,20 @@ fn hide_holder(roster: Roster, word: impl Fn(Word) -> Word) -> Result<Explanatio
     };
     roster_snapshot.header = header;
     roster_snapshot.tree.push(header.leaf());
-    let head =
-        Head { size: header.log_index, root: roster_snapshot.tree.root(), ..roster_snapshot.head.head };
+    let head = Head {
+        size: header.log_index,
+        root: roster_snapshot.tree.root(),
+        ..roster_snapshot.head.head
+    };
     roster_snapshot.head = SignedHead::sign(head, ORIGIN, &signer(HUB));
     for (site, member) in story.state.members() {
-        let roster_signature =
-            tamsin_protocol::RosterSignature::sign(head, member.roster.root(), site, ORIGIN, &signer(site));
+        let roster_signature = tamsin_protocol::RosterSignature::sign(
+            head,
+            member.roster.root(),
+            site,
+            ORIGIN,
+            &signer(site),
+        );
         roster_snapshot.sites[usize::from(site.0) - 1].roster_signature = Some(roster_signature);
     }
     let mut evidence = story.evidence(SHARED, &roster_snapshot);
@@ -167,13 +211,29 @@ fn a_hub_that_signs_again_cannot_drop_a_holder() {
     let forged = Commitment::sign(old.root(), site, ORIGIN, &signer(HUB));
     let true_roster = story().state.member(site).unwrap().roster.clone();
 
-    assert_eq!(hide_holder(true_roster, |word| word), Err(Invalid::Unattested(site)));
+    assert_eq!(
+        hide_holder(true_roster, |word| word),
+        Err(Invalid::Unattested(site))
+    );
     assert_eq!(hide_holder(old.clone(), |word| word), Err(Invalid::Rosters));
-    for word in [Word::Present(signed_once), Word::Present(forged), Word::Silent(Some(forged))] {
-        assert_eq!(hide_holder(old.clone(), |_| word), Err(Invalid::Signature(site, "its roster")));
+    for word in [
+        Word::Present(signed_once),
+        Word::Present(forged),
+        Word::Silent(Some(forged)),
+    ] {
+        assert_eq!(
+            hide_holder(old.clone(), |_| word),
+            Err(Invalid::Signature(site, "its roster"))
+        );
     }
-    // What remains is to call the holder unreachable, which no file can refute. The verdict then says so.
-    assert_eq!(hide_holder(old, |_| Word::Silent(Some(signed_once))).unwrap().silent, ["site-3"]);
+    // What remains is to call the holder unreachable, which no file can refute. The verdict then
+    // says so.
+    assert_eq!(
+        hide_holder(old, |_| Word::Silent(Some(signed_once)))
+            .unwrap()
+            .silent,
+        ["site-3"]
+    );
 }
 
 #[test]
@@ -183,7 +243,10 @@ fn a_site_that_was_shown_another_history_gives_the_fork_away() {
     fork.request([41]);
     story.fence([story.departure(SITES[0]), fork.departure(SITES[1])]);
     let story = completed(story);
-    assert_eq!(judge(story.evidence(SHARED, &story.roster_snapshot(&SITES))), Err(Invalid::Fork(SITES[1])));
+    assert_eq!(
+        judge(story.evidence(SHARED, &story.roster_snapshot(&SITES))),
+        Err(Invalid::Fork(SITES[1]))
+    );
 }
 
 #[test]
@@ -193,10 +256,16 @@ fn a_fence_may_not_count_a_site_that_still_served() {
     story.request([SHARED]);
     let early = story.departure(SITES[1]);
     story.publish_clean(SITES[0]);
-    story.write([Event::Fence { watermark: story.state.watermark(), departures: vec![early] }]);
+    story.write([Event::Fence {
+        watermark: story.state.watermark(),
+        departures: vec![early],
+    }]);
     story.attest(SITES[0]);
     let verdict = judge(story.evidence(SHARED, &story.roster_snapshot(&SITES)));
-    assert_eq!(verdict, Err(Invalid::Unproven("every site reached the fence")));
+    assert_eq!(
+        verdict,
+        Err(Invalid::Unproven("every site reached the fence"))
+    );
 }
 
 #[test]

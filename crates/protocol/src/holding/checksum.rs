@@ -1,15 +1,16 @@
 //! A checksum of a set of rows, which can later be recognised inside a larger set.
 //!
-//! It is the XOR of the rows' keyed hashes. To find it among more rows, those are cut into pieces that are each
-//! wholly inside the set or wholly outside, and Gaussian elimination says whether some of the pieces add up to it.
-//! A wrong guess at the cuts can only fail to find it.
+//! It is the XOR of the rows' keyed hashes. To find it among more rows, those are cut into pieces
+//! that are each wholly inside the set or wholly outside, and Gaussian elimination says whether
+//! some of the pieces add up to it. A wrong guess at the cuts can only fail to find it.
 
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
 /// Some of this many terms add up to a given 128 bits by chance once in 2^40 times.
 const TERMS_MAX: usize = 88;
-/// With more runs of consecutive hours than this, only whole stays mark their edges, lest the filter fill up.
+/// With more runs of consecutive hours than this, only whole stays mark their edges, lest the
+/// filter fill up.
 const RUNS_MAX: usize = 6;
 
 /// Whether to leave two neighbouring rows uncut.
@@ -37,23 +38,32 @@ pub(super) struct Checksum {
 impl Checksum {
     pub fn of(rows: &[RowHash]) -> Self {
         let runs = || rows.chunk_by(|a, b| a.stay == b.stay && a.hour + 1 == b.hour);
-        let ends = |edges, run: &[RowHash]| edges | run[0].edge_before() | run[run.len() - 1].edge_after();
+        let ends =
+            |edges, run: &[RowHash]| edges | run[0].edge_before() | run[run.len() - 1].edge_after();
         let edges = if runs().count() <= RUNS_MAX {
             runs().fold(0, ends)
         } else {
             rows.chunk_by(|a, b| a.stay == b.stay).fold(0, ends)
         };
-        Self { sum: sum(rows), edges, rows: rows.len() as u32 }
+        Self {
+            sum: sum(rows),
+            edges,
+            rows: rows.len() as u32,
+        }
     }
 
     pub fn has_rows(&self) -> bool {
         self.rows > 0
     }
 
-    /// Of both sets. A row that is in both drops out of the sum but is counted twice, so that such a checksum
-    /// is never found.
+    /// Of both sets. A row that is in both drops out of the sum but is counted twice, so that such
+    /// a checksum is never found.
     pub fn join(self, other: Self) -> Self {
-        Self { sum: self.sum ^ other.sum, edges: self.edges | other.edges, rows: self.rows + other.rows }
+        Self {
+            sum: self.sum ^ other.sum,
+            edges: self.edges | other.edges,
+            rows: self.rows + other.rows,
+        }
     }
 
     /// Whether every row of the set is among `rows`, or was until one of the `corrections`.
@@ -73,9 +83,15 @@ impl Checksum {
             .map(|is_one_piece| rows.chunk_by(is_one_piece).collect_vec())
             .find(|pieces| pieces.len() + corrections.len() <= TERMS_MAX)
             .expect("the last way makes one piece, and corrections are few");
-        let terms = pieces.iter().map(|piece| sum(piece)).chain(corrections.iter().copied());
+        let terms = pieces
+            .iter()
+            .map(|piece| sum(piece))
+            .chain(corrections.iter().copied());
         solve(terms, self.sum).is_some_and(|chosen| {
-            let chosen = pieces.iter().enumerate().filter(|(index, _)| chosen >> index & 1 == 1);
+            let chosen = pieces
+                .iter()
+                .enumerate()
+                .filter(|(index, _)| chosen >> index & 1 == 1);
             chosen.map(|(_, piece)| piece.len()).sum::<usize>() == self.rows as usize
         })
     }
@@ -94,7 +110,9 @@ impl RowHash {
 /// The filter's three bits for the start of an hour.
 fn edge(stay: u128, hour: u64) -> u64 {
     let hash = blake3::hash(&(stay ^ u128::from(hour)).to_le_bytes());
-    hash.as_bytes()[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
+    hash.as_bytes()[..3]
+        .iter()
+        .fold(0, |bits, byte| bits | 1 << (byte % 64))
 }
 
 fn sum(rows: &[RowHash]) -> u128 {
@@ -103,18 +121,29 @@ fn sum(rows: &[RowHash]) -> u128 {
 
 /// For each row that has other values `after`, the term that turns either version into the other.
 pub(super) fn corrections(before: &[RowHash], after: &[RowHash]) -> impl Iterator<Item = u128> {
-    let pairs =
-        before.iter().merge_join_by(after, |old, new| (old.stay, old.hour).cmp(&(new.stay, new.hour)));
-    pairs.filter_map(EitherOrBoth::both).map(|(old, new)| old.hash ^ new.hash).filter(|&term| term != 0)
+    let pairs = before.iter().merge_join_by(after, |old, new| {
+        (old.stay, old.hour).cmp(&(new.stay, new.hour))
+    });
+    pairs
+        .filter_map(EitherOrBoth::both)
+        .map(|(old, new)| old.hash ^ new.hash)
+        .filter(|&term| term != 0)
 }
 
 /// Which of the `terms` have `target` as their XOR, as a bit for each.
 fn solve(terms: impl Iterator<Item = u128>, target: u128) -> Option<u128> {
-    // Each sum has a leading bit that all later ones lack, and is kept with the terms that it is made of.
+    // Each sum has a leading bit that all later ones lack, and is kept with the terms that it is
+    // made of.
     let reduce = |basis: &[(u128, u128)], start| {
-        basis.iter().fold(start, |(sum, chosen): (u128, u128), (other, its_terms)| {
-            if sum ^ other < sum { (sum ^ other, chosen ^ its_terms) } else { (sum, chosen) }
-        })
+        basis
+            .iter()
+            .fold(start, |(sum, chosen): (u128, u128), (other, its_terms)| {
+                if sum ^ other < sum {
+                    (sum ^ other, chosen ^ its_terms)
+                } else {
+                    (sum, chosen)
+                }
+            })
     };
     let mut basis = Vec::new();
     for (index, term) in terms.enumerate() {

@@ -1,8 +1,9 @@
 //! Whether a site still has every record that it acknowledged, judged by content.
 //!
-//! The ledger keeps one [`Holding`] for each patient of a site: a checksum of what the site held after its last
-//! load, and of what it had lost by then. A lost checksum is carried from load to load until the very rows that
-//! it was made of turn up among those on the disk. Everything here errs towards "missing".
+//! The ledger keeps one [`Holding`] for each patient of a site: a checksum of what the site held
+//! after its last load, and of what it had lost by then. A lost checksum is carried from load to
+//! load until the very rows that it was made of turn up among those on the disk. Everything here
+//! errs towards "missing".
 
 mod checksum;
 mod seal;
@@ -19,22 +20,25 @@ const LOSSES_MAX: usize = 3;
 /// How many corrections are remembered while records are missing.
 const CORRECTIONS_MAX: usize = 32;
 
-/// All that a site has acknowledged of one patient, in a fixed size. It lies beside the records, and in the ledger.
+/// All that a site has acknowledged of one patient, in a fixed size. It lies beside the records,
+/// and in the ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     /// One more than that of the holding that it was built on.
     revision: u32,
-    /// Names the process that made it. A restored disk can count to the same revision by another way.
+    /// Names the process that made it. A restored disk can count to the same revision by another
+    /// way.
     run: u32,
     /// The revision that the ledger had when that process first loaded the patient.
     since: u32,
     held: Checksum,
-    /// Records that were acknowledged, and are not known to be among those held. Unused places are empty.
+    /// Records that were acknowledged, and are not known to be among those held. Unused places are
+    /// empty.
     lost: [Checksum; LOSSES_MAX],
 }
 
-/// How rows were corrected while others were missing. A lost checksum has the old values, and a resend the new
-/// ones. Only the disk keeps this.
+/// How rows were corrected while others were missing. A lost checksum has the old values, and a
+/// resend the new ones. Only the disk keeps this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Corrections(Vec<u128>);
 
@@ -44,7 +48,8 @@ pub struct Load<'a> {
     pub run: u32,
     /// What the ledger had at some moment since this process began.
     pub confirmed: Option<Holding>,
-    /// What the disk has. If that is nothing, the last holding that this process read or made, if any.
+    /// What the disk has. If that is nothing, the last holding that this process read or made, if
+    /// any.
     pub last: Option<(Holding, Corrections)>,
     /// The rows on the disk, in order of stay and hour.
     pub before: &'a [RowHash],
@@ -55,7 +60,8 @@ pub struct Load<'a> {
 }
 
 impl Load<'_> {
-    /// What to write beside the merged rows, and to confirm. It is `last` if the load changes nothing.
+    /// What to write beside the merged rows, and to confirm. It is `last` if the load changes
+    /// nothing.
     pub fn holding(self) -> (Holding, Corrections) {
         let confirmed = self.confirmed.unwrap_or_default();
         let (base, Corrections(mut corrections)) = self
@@ -65,23 +71,37 @@ impl Load<'_> {
         corrections.extend(checksum::corrections(self.before, self.after));
         corrections.drain(..corrections.len().saturating_sub(CORRECTIONS_MAX));
 
-        let is_back =
-            |sum: &Checksum| sum.is_among(self.before, &[]) || sum.is_among(self.after, &corrections);
-        let mut next = Holding { held: Checksum::of(self.after), lost: Default::default(), ..base };
-        base.checksums().filter(|sum| !self.write_off && !is_back(sum)).for_each(|sum| next.lose(sum));
+        let is_back = |sum: &Checksum| {
+            sum.is_among(self.before, &[]) || sum.is_among(self.after, &corrections)
+        };
+        let mut next = Holding {
+            held: Checksum::of(self.after),
+            lost: Default::default(),
+            ..base
+        };
+        base.checksums()
+            .filter(|sum| !self.write_off && !is_back(sum))
+            .for_each(|sum| next.lose(sum));
         if next != base {
             next.revision += 1;
             if base.run != self.run {
                 (next.run, next.since) = (self.run, confirmed.revision);
             }
         }
-        (next, Corrections(if next.has_lost() { corrections } else { Vec::new() }))
+        (
+            next,
+            Corrections(if next.has_lost() {
+                corrections
+            } else {
+                Vec::new()
+            }),
+        )
     }
 }
 
 impl Holding {
-    /// Whether a disk with this holding lacks any record that was acknowledged when the ledger took `confirmed`.
-    /// A disk with nothing of the patient has the default holding.
+    /// Whether a disk with this holding lacks any record that was acknowledged when the ledger took
+    /// `confirmed`. A disk with nothing of the patient has the default holding.
     pub fn lacks(&self, confirmed: &Self) -> bool {
         if self.follows(confirmed) {
             self.has_lost()
@@ -113,11 +133,18 @@ impl Holding {
 
     /// Oldest first.
     fn checksums(&self) -> impl Iterator<Item = Checksum> {
-        self.lost.into_iter().chain([self.held]).filter(Checksum::has_rows)
+        self.lost
+            .into_iter()
+            .chain([self.held])
+            .filter(Checksum::has_rows)
     }
 
     fn lose(&mut self, sum: Checksum) {
-        match self.lost.iter().position(|lost| !lost.has_rows() || *lost == sum) {
+        match self
+            .lost
+            .iter()
+            .position(|lost| !lost.has_rows() || *lost == sum)
+        {
             Some(place) => self.lost[place] = sum,
             None => self.lost[LOSSES_MAX - 1] = self.lost[LOSSES_MAX - 1].join(sum),
         }

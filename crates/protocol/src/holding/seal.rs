@@ -9,7 +9,8 @@ use super::{Checksum, Holding, LOSSES_MAX};
 
 const CHECKSUM_BYTES: usize = 28;
 
-/// A [`Holding`] that only its own site can read. Its size shows whether records are missing, and nothing else.
+/// A [`Holding`] that only its own site can read. Its size shows whether records are missing, and
+/// nothing else.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     /// A keyed hash of the holding, so that no two are hidden by the same bytes.
@@ -23,7 +24,10 @@ impl Holding {
     /// Encrypts it, since the counts would tell a hub how long the patient stayed.
     pub fn seal(&self, secret: &[u8; 32]) -> Seal {
         let plain = postcard::to_stdvec(self).expect("a holding is plain data");
-        let hash = blake3::Hasher::new_keyed(secret).update(b"seal nonce").update(&plain).finalize();
+        let hash = blake3::Hasher::new_keyed(secret)
+            .update(b"seal nonce")
+            .update(&plain)
+            .finalize();
         let plain = Seal {
             nonce: part(hash.as_bytes(), 0),
             version: [self.revision, self.run, self.since].map(u32::to_le_bytes),
@@ -37,7 +41,12 @@ impl Holding {
 impl Seal {
     /// The inverse of [`Holding::seal`].
     pub fn open(&self, secret: &[u8; 32]) -> Holding {
-        let Self { version, held, lost, .. } = self.masked(secret);
+        let Self {
+            version,
+            held,
+            lost,
+            ..
+        } = self.masked(secret);
         let [revision, run, since] = version.map(u32::from_le_bytes);
         Holding {
             revision,
@@ -50,12 +59,19 @@ impl Seal {
 
     /// Adds the key stream, or takes it away again.
     fn masked(mut self, secret: &[u8; 32]) -> Self {
-        let mut stream =
-            blake3::Hasher::new_keyed(secret).update(b"seal mask").update(&self.nonce).finalize_xof();
+        let mut stream = blake3::Hasher::new_keyed(secret)
+            .update(b"seal mask")
+            .update(&self.nonce)
+            .finalize_xof();
         let mut mask = [0; size_of::<Self>()];
         stream.fill(&mut mask);
         let lost = self.lost.iter_mut().flatten().flatten();
-        let bytes = self.version.iter_mut().flatten().chain(&mut self.held).chain(lost);
+        let bytes = self
+            .version
+            .iter_mut()
+            .flatten()
+            .chain(&mut self.held)
+            .chain(lost);
         bytes.zip(mask).for_each(|(byte, mask)| *byte ^= mask);
         self
     }
@@ -68,7 +84,15 @@ impl fmt::Debug for Seal {
 }
 
 fn encode(Checksum { sum, edges, rows }: Checksum) -> [u8; CHECKSUM_BYTES] {
-    part(&[&sum.to_le_bytes()[..], &edges.to_le_bytes(), &rows.to_le_bytes()].concat(), 0)
+    part(
+        &[
+            &sum.to_le_bytes()[..],
+            &edges.to_le_bytes(),
+            &rows.to_le_bytes(),
+        ]
+        .concat(),
+        0,
+    )
 }
 
 fn decode(bytes: [u8; CHECKSUM_BYTES]) -> Checksum {

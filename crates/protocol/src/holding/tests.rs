@@ -17,7 +17,8 @@ type Rows = BTreeMap<Key, u8>;
 struct Disk {
     rows: Rows,
     notes: Option<(Holding, Corrections)>,
-    /// Replaced by a load that got no reply, with that load's number. It may take effect at any time, but only once.
+    /// Replaced by a load that got no reply, with that load's number. It may take effect at any
+    /// time, but only once.
     overtaken: BTreeSet<(Key, u8, usize)>,
 }
 
@@ -52,7 +53,8 @@ struct World {
     /// Every hour that was ever acknowledged, whatever has replaced its value since.
     hours: BTreeSet<Key>,
     writes: usize,
-    /// Of [`Disk::overtaken`], what an acknowledged load has put back. A backup that undoes that has lost a row.
+    /// Of [`Disk::overtaken`], what an acknowledged load has put back. A backup that undoes that
+    /// has lost a row.
     spent: BTreeSet<(Key, u8, usize)>,
 }
 
@@ -60,13 +62,20 @@ fn hashes(rows: &Rows) -> Vec<RowHash> {
     let hash = |(&(stay, hour), &value): (&Key, &u8)| {
         let digest = Digest::of("test", &[&[stay, value], &hour.to_le_bytes()]);
         let hash = u128::from_le_bytes(*digest.0.first_chunk().unwrap());
-        RowHash { stay: u128::from(stay) << 64, hour, hash }
+        RowHash {
+            stay: u128::from(stay) << 64,
+            hour,
+            hash,
+        }
     };
     rows.iter().map(hash).collect()
 }
 
 fn stay(stay: u8, hours: impl IntoIterator<Item = u32>, value: u8) -> Rows {
-    hours.into_iter().map(|hour| ((stay, hour), value)).collect()
+    hours
+        .into_iter()
+        .map(|hour| ((stay, hour), value))
+        .collect()
 }
 
 impl World {
@@ -81,23 +90,34 @@ impl World {
             Step::Load(rows) => {
                 let holding = self.write(&rows, self.ledger, false);
                 self.confirm(holding);
-                self.spent
-                    .extend(self.disk.overtaken.iter().filter(|(key, old, _)| rows.get(key) == Some(old)));
+                self.spent.extend(
+                    self.disk
+                        .overtaken
+                        .iter()
+                        .filter(|(key, old, _)| rows.get(key) == Some(old)),
+                );
                 self.hours.extend(rows.keys());
                 self.due.extend(rows);
             }
             Step::Write(rows) => {
-                let is_replaced = |(key, old): &(Key, u8)| rows.get(key).is_some_and(|new| new != old);
+                let is_replaced =
+                    |(key, old): &(Key, u8)| rows.get(key).is_some_and(|new| new != old);
                 let replaced = self.disk.rows.clone().into_iter().filter(is_replaced);
-                self.disk.overtaken.extend(replaced.map(|(key, old)| (key, old, self.writes)));
+                self.disk
+                    .overtaken
+                    .extend(replaced.map(|(key, old)| (key, old, self.writes)));
                 self.writes += 1;
                 let holding = self.write(&rows, self.welcome, false);
                 self.unconfirmed.push(holding);
             }
-            Step::Confirm(index) => self.confirm(self.unconfirmed.get(index).copied().unwrap_or_default()),
+            Step::Confirm(index) => {
+                self.confirm(self.unconfirmed.get(index).copied().unwrap_or_default())
+            }
             Step::Restart => self.restart(self.disk.clone()),
             Step::Backup => self.backups.push(self.disk.clone()),
-            Step::Restore(index) => self.restart(self.backups.get(index).cloned().unwrap_or_default()),
+            Step::Restore(index) => {
+                self.restart(self.backups.get(index).cloned().unwrap_or_default())
+            }
             Step::Wipe => self.restart(Disk::default()),
             Step::Rot => {
                 let notes = std::mem::take(&mut self.disk).notes;
@@ -106,26 +126,49 @@ impl World {
         }
         let is_held = |&(key, value): &(Key, u8)| {
             self.disk.rows.get(&key) == Some(&value)
-                || self.disk.overtaken.difference(&self.spent).any(|it| (it.0, it.1) == (key, value))
+                || self
+                    .disk
+                    .overtaken
+                    .difference(&self.spent)
+                    .any(|it| (it.0, it.1) == (key, value))
         };
-        let is_whole =
-            self.due.iter().all(is_held) && self.hours.iter().all(|it| self.disk.rows.contains_key(it));
-        assert!(self.is_missing() || is_whole, "acknowledged rows are lost silently");
+        let is_whole = self.due.iter().all(is_held)
+            && self.hours.iter().all(|it| self.disk.rows.contains_key(it));
+        assert!(
+            self.is_missing() || is_whole,
+            "acknowledged rows are lost silently"
+        );
     }
 
     fn write(&mut self, rows: &Rows, confirmed: Holding, write_off: bool) -> Holding {
         let before = hashes(&self.disk.rows);
         for (&key, &value) in rows {
-            if let Some(old) = self.disk.rows.insert(key, value).filter(|&old| old != value) {
+            if let Some(old) = self
+                .disk
+                .rows
+                .insert(key, value)
+                .filter(|&old| old != value)
+            {
                 self.due.remove(&(key, old));
             }
         }
-        let last =
-            self.disk.notes.take().or(self.remembered.map(|holding| (holding, Corrections::default())));
+        let last = self.disk.notes.take().or(self
+            .remembered
+            .map(|holding| (holding, Corrections::default())));
         let (run, confirmed, after) = (self.run, Some(confirmed), hashes(&self.disk.rows));
         self.disk
             .notes
-            .insert(Load { run, confirmed, last, before: &before, after: &after, write_off }.holding())
+            .insert(
+                Load {
+                    run,
+                    confirmed,
+                    last,
+                    before: &before,
+                    after: &after,
+                    write_off,
+                }
+                .holding(),
+            )
             .0
     }
 
@@ -137,13 +180,18 @@ impl World {
     }
 
     fn restart(&mut self, disk: Disk) {
-        (self.disk, self.run, self.remembered, self.unconfirmed) = (disk, self.run + 1, None, Vec::new());
+        (self.disk, self.run, self.remembered, self.unconfirmed) =
+            (disk, self.run + 1, None, Vec::new());
         self.confirm(self.on_disk());
         self.welcome = self.ledger;
     }
 
     fn on_disk(&self) -> Holding {
-        self.disk.notes.as_ref().map(|(holding, _)| *holding).unwrap_or_default()
+        self.disk
+            .notes
+            .as_ref()
+            .map(|(holding, _)| *holding)
+            .unwrap_or_default()
     }
 
     fn is_missing(&self) -> bool {
@@ -223,7 +271,8 @@ proptest! {
 
 #[test]
 fn a_live_feed_through_any_number_of_wipes_is_made_up_for_by_one_export() {
-    let days = (0..10).flat_map(|day| [Step::Load(stay(0, 24 * day..24 * (day + 1), 0)), Step::Wipe]);
+    let days =
+        (0..10).flat_map(|day| [Step::Load(stay(0, 24 * day..24 * (day + 1), 0)), Step::Wipe]);
     let mut world = World::after(days);
     world.take(Step::Load(stay(0, (0..250).filter(|&hour| hour != 100), 0)));
     assert!(world.is_missing());
@@ -233,7 +282,10 @@ fn a_live_feed_through_any_number_of_wipes_is_made_up_for_by_one_export() {
 
 #[test]
 fn rows_that_a_restored_site_still_has_may_be_corrected_before_the_rest_is_back() {
-    let (early, late) = (Step::Load(stay(0, 0..100, 0)), Step::Load(stay(0, 100..200, 0)));
+    let (early, late) = (
+        Step::Load(stay(0, 0..100, 0)),
+        Step::Load(stay(0, 100..200, 0)),
+    );
     let mut world = World::after([early, Step::Backup, late.clone(), Step::Restore(0)]);
     for correction in [stay(0, 3..9, 1), stay(0, 200..210, 0), stay(0, [5, 205], 2)] {
         world.take(Step::Load(correction));
@@ -248,14 +300,21 @@ fn a_write_that_the_ledger_never_took_does_not_pass_for_one_that_it_did() {
     let [first, second, third] = [0, 1, 2].map(|hour| stay(0, [hour], 0));
     let ahead = [Step::Write(first), Step::Write(second), Step::Backup];
     assert!(
-        World::after(ahead.into_iter().chain([Step::Wipe, Step::Load(third), Step::Restore(0)])).is_missing()
+        World::after(
+            ahead
+                .into_iter()
+                .chain([Step::Wipe, Step::Load(third), Step::Restore(0)])
+        )
+        .is_missing()
     );
 }
 
 #[test]
 fn a_seal_has_one_size_however_long_the_stay() {
     for hours in [1, 5000] {
-        let seal = World::after([Step::Load(stay(0, 0..hours, 0))]).ledger.seal(&[7; 32]);
+        let seal = World::after([Step::Load(stay(0, 0..hours, 0))])
+            .ledger
+            .seal(&[7; 32]);
         assert_eq!(postcard::to_stdvec(&seal).unwrap().len(), 51);
     }
 }

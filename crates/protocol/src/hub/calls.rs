@@ -37,7 +37,9 @@ impl Calls {
     }
 
     pub(super) fn pop(&mut self) -> Option<(CallId, Call, usize)> {
-        self.queue.pop_front().inspect(|(.., bytes)| self.bytes -= bytes)
+        self.queue
+            .pop_front()
+            .inspect(|(.., bytes)| self.bytes -= bytes)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -48,8 +50,7 @@ impl Calls {
 type Outcome = Result<(), Reply>;
 
 fn over_quota() -> Reply {
-    let reason =
-        "this site has used up its quota of the ledger; wait, or raise `site_quota_mib` in each hub.toml";
+    let reason = "this site has used up its quota of the ledger; wait, or raise `site_quota_mib` in each hub.toml";
     Reply::Unavailable(reason.into())
 }
 
@@ -67,30 +68,43 @@ impl EntryBuilder<'_> {
         let outcome = match call {
             Call::Query(query) => return DeferredReply::Answer(id, query),
             Call::Erase(pseudonyms) => {
-                let requests = pseudonyms
-                    .iter()
-                    .map(|&pseudonym| ErasureRequest { pseudonym, accepted_ms: self.wall_ms });
+                let requests = pseudonyms.iter().map(|&pseudonym| ErasureRequest {
+                    pseudonym,
+                    accepted_ms: self.wall_ms,
+                });
                 match self.erase(quotas, site, requests.collect(), false) {
                     Ok(()) => return DeferredReply::Statuses(id, pseudonyms),
                     refused => refused,
                 }
             }
             Call::RestoreRequests(receipts) => {
-                let genuine = receipts.into_iter().filter_map(|receipt| self.receipt_key.redeem(receipt));
+                let genuine = receipts
+                    .into_iter()
+                    .filter_map(|receipt| self.receipt_key.redeem(receipt));
                 self.erase(quotas, site, genuine.collect(), true)
             }
-            Call::Enrol { pseudonyms, commitment } => (self.refuse_the_erased(&pseudonyms))
-                .and_then(|()| self.enrol(quotas, site, pseudonyms, commitment, Priority::Ordinary)),
-            Call::RestoreRoster { pseudonyms, commitment } => {
-                self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital)
-            }
-            // A load that enrols nobody begins with this, and is turned away here rather than half done.
-            Call::Confirm(seals) if seals.is_empty() => {
-                quotas.spend(self.now, site, 0, Priority::Ordinary).then_some(()).ok_or_else(over_quota)
-            }
-            Call::Confirm(seals) => {
-                self.charge(quotas, site, Event::Confirm { site, seals }, Priority::Vital)
-            }
+            Call::Enrol {
+                pseudonyms,
+                commitment,
+            } => (self.refuse_the_erased(&pseudonyms)).and_then(|()| {
+                self.enrol(quotas, site, pseudonyms, commitment, Priority::Ordinary)
+            }),
+            Call::RestoreRoster {
+                pseudonyms,
+                commitment,
+            } => self.enrol(quotas, site, pseudonyms, commitment, Priority::Vital),
+            // A load that enrols nobody begins with this, and is turned away here rather than half
+            // done.
+            Call::Confirm(seals) if seals.is_empty() => quotas
+                .spend(self.now, site, 0, Priority::Ordinary)
+                .then_some(())
+                .ok_or_else(over_quota),
+            Call::Confirm(seals) => self.charge(
+                quotas,
+                site,
+                Event::Confirm { site, seals },
+                Priority::Vital,
+            ),
             Call::Reconfigure(change) => self.reconfigure(quotas, site, change),
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
         };
@@ -103,8 +117,8 @@ impl EntryBuilder<'_> {
             return Err(Reply::Forbidden("too many patients in one call".into()));
         }
         if let Some(member) = state.member(site).filter(|member| member.removed) {
-            // It may give back what the ledger has lost: requests that it has receipts for, and its roster, once
-            // and within bounds.
+            // It may give back what the ledger has lost: requests that it has receipts for, and its
+            // roster, once and within bounds.
             let allowed = match call {
                 Call::RestoreRoster { pseudonyms, .. } => {
                     !state.knows_roster(site)
@@ -114,16 +128,28 @@ impl EntryBuilder<'_> {
             };
             return allowed.then_some(()).ok_or(Reply::Removed);
         }
-        let restores =
-            matches!(call, Call::RestoreRequests(_) | Call::RestoreRoster { .. } | Call::Vouch { .. });
+        let restores = matches!(
+            call,
+            Call::RestoreRequests(_) | Call::RestoreRoster { .. } | Call::Vouch { .. }
+        );
         match state.is_halted() && !restores {
-            true => Err(Reply::Unavailable("the ledger was rolled back and is being recovered".into())),
+            true => Err(Reply::Unavailable(
+                "the ledger was rolled back and is being recovered".into(),
+            )),
             false => Ok(()),
         }
     }
 
-    fn charge(&mut self, quotas: &mut Quotas, site: SiteId, event: Event, priority: Priority) -> Outcome {
-        self.add(quotas, site, event, priority).then_some(()).ok_or_else(over_quota)
+    fn charge(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        event: Event,
+        priority: Priority,
+    ) -> Outcome {
+        self.add(quotas, site, event, priority)
+            .then_some(())
+            .ok_or_else(over_quota)
     }
 
     fn erase(
@@ -140,7 +166,16 @@ impl EntryBuilder<'_> {
                 && new.insert(pseudonym)
         });
         if !requests.is_empty() {
-            self.charge(quotas, site, Event::Erase { site, requests, restored }, Priority::Vital)?;
+            self.charge(
+                quotas,
+                site,
+                Event::Erase {
+                    site,
+                    requests,
+                    restored,
+                },
+                Priority::Vital,
+            )?;
             self.erasing.extend(new);
         }
         Ok(())
@@ -165,27 +200,51 @@ impl EntryBuilder<'_> {
         commitment: Commitment,
         priority: Priority,
     ) -> Outcome {
-        let roster = &self.state.member(site).expect("only sites have sessions").roster;
+        let roster = &self
+            .state
+            .member(site)
+            .expect("only sites have sessions")
+            .roster;
         let additions: Vec<[u8; 16]> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
-        // Every enrolment lengthens the roster, so that a bound on the roster is a bound on the writing.
-        let all_new =
-            additions.iter().filter(|pseudonym| !roster.contains(pseudonym)).collect::<BTreeSet<_>>().len();
-        let matches = all_new == additions.len().max(1) && roster.root_with(&additions) == commitment.root;
+        // Every enrolment lengthens the roster, so that a bound on the roster is a bound on the
+        // writing.
+        let all_new = additions
+            .iter()
+            .filter(|pseudonym| !roster.contains(pseudonym))
+            .collect::<BTreeSet<_>>()
+            .len();
+        let matches =
+            all_new == additions.len().max(1) && roster.root_with(&additions) == commitment.root;
         if !matches || !self.enrolling.insert(site) {
-            return Err(Reply::Unavailable("the commitment does not match the roster".into()));
+            return Err(Reply::Unavailable(
+                "the commitment does not match the roster".into(),
+            ));
         }
-        self.charge(quotas, site, Event::Enrol { site, pseudonyms, commitment }, priority)
+        self.charge(
+            quotas,
+            site,
+            Event::Enrol {
+                site,
+                pseudonyms,
+                commitment,
+            },
+            priority,
+        )
     }
 
     fn vouch(&mut self, quotas: &mut Quotas, site: SiteId, excused: &[SiteId]) -> Outcome {
         let state = self.state;
         if !self.vouching.contains(&site) && !state.knows_roster(site) {
-            // Whoever has a lost head can have itself doubted, and vouch again, as often as it likes.
+            // Whoever has a lost head can have itself doubted, and vouch again, as often as it
+            // likes.
             self.charge(quotas, site, Event::Vouch { site }, Priority::Vital)?;
             self.vouching.insert(site);
         }
         // A removed hospital has no say over others.
-        for other in state.awaited().filter(|other| state.belongs(site) && excused.contains(other)) {
+        for other in state
+            .awaited()
+            .filter(|other| state.belongs(site) && excused.contains(other))
+        {
             self.events.push(Event::Excuse { site: other });
             self.sealed = true;
         }
@@ -195,9 +254,13 @@ impl EntryBuilder<'_> {
     fn reconfigure(&mut self, quotas: &mut Quotas, site: SiteId, change: ConfigChange) -> Outcome {
         let plans = self.state.plans();
         let objection = match &change {
-            ConfigChange::Remove(site) if self.state.member(*site).is_none() => Some("there is no such site"),
+            ConfigChange::Remove(site) if self.state.member(*site).is_none() => {
+                Some("there is no such site")
+            }
             ConfigChange::Remove(site) if !self.state.belongs(*site) => return Ok(()),
-            ConfigChange::Propose(plan) if !plan.layout.is_possible() => Some("no site can have that layout"),
+            ConfigChange::Propose(plan) if !plan.layout.is_possible() => {
+                Some("no site can have that layout")
+            }
             ConfigChange::Propose(plan) if encoded_bytes(plan) > PLAN_BYTES_MAX => {
                 Some("the features and settings are too long")
             }
@@ -212,7 +275,12 @@ impl EntryBuilder<'_> {
         if let Some(objection) = objection {
             return Err(Reply::Forbidden(objection.into()));
         }
-        self.charge(quotas, site, Event::Reconfigure { site, change }, Priority::Vital)?;
+        self.charge(
+            quotas,
+            site,
+            Event::Reconfigure { site, change },
+            Priority::Vital,
+        )?;
         self.sealed = true;
         Ok(())
     }

@@ -1,19 +1,22 @@
-//! Turns all that is waiting into the next entry, and into deferred replies to keep once it is written.
+//! Turns all that is waiting into the next entry, and into deferred replies to keep once it is
+//! written.
 
 use std::collections::BTreeSet;
 
 use super::leader::{LeaderState, Session};
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::{
-    Admission, Call, CallId, Denial, Event, Hello, Incarnation, Millis, Pseudonym, Query, ReceiptKey, Reply,
-    SiteId, State, Wanted, encoded_bytes,
+    Admission, Call, CallId, Denial, Event, Hello, Incarnation, Millis, Pseudonym, Query,
+    ReceiptKey, Reply, SiteId, State, Wanted, encoded_bytes,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
 const HEARTBEAT_MS: Millis = 150;
-/// Manifests, attestations and calls each get about this much of an entry, so that none can crowd out another.
+/// Manifests, attestations and calls each get about this much of an entry, so that none can crowd
+/// out another.
 const SHARE_BYTES: usize = 2 << 20;
-/// One write answers at most this many questions that take a pass over many erasures, or a read of the disk.
+/// One write answers at most this many questions that take a pass over many erasures, or a read of
+/// the disk.
 const SURVEYS_MAX: usize = 64;
 
 /// What a session is owed once the write in flight succeeds.
@@ -43,8 +46,17 @@ pub(super) struct EntryBuilder<'a> {
 
 impl LeaderState {
     /// The events of the next write, which may be none, or nothing if no write is due.
-    pub(super) fn next_events(&mut self, state: &State, now: Millis, wall_ms: u64) -> Option<Vec<Event>> {
-        self.deferred.extend(self.ungreeted.drain(..).map(|link| (link, DeferredReply::Greet)));
+    pub(super) fn next_events(
+        &mut self,
+        state: &State,
+        now: Millis,
+        wall_ms: u64,
+    ) -> Option<Vec<Event>> {
+        self.deferred.extend(
+            self.ungreeted
+                .drain(..)
+                .map(|link| (link, DeferredReply::Greet)),
+        );
         let events = self.evidence.take_events(state);
         if !events.is_empty() {
             return Some(events);
@@ -67,9 +79,13 @@ impl LeaderState {
             if self.evidence.may_resume(state, now) {
                 return Some(vec![Event::Resume]);
             }
-            let due = self.sessions.iter_mut().filter(|&(&site, _)| self.welcomes.is_due(now, site));
+            let due = self
+                .sessions
+                .iter_mut()
+                .filter(|&(&site, _)| self.welcomes.is_due(now, site));
             let hellos = due.filter_map(|(_, session)| Some((session.link, session.hello.take()?)));
-            self.deferred.extend(hellos.map(|(link, hello)| (link, DeferredReply::Welcome(hello))));
+            self.deferred
+                .extend(hellos.map(|(link, hello)| (link, DeferredReply::Welcome(hello))));
         }
         if trusted {
             entry.events.extend(self.leases.fence(state, now));
@@ -79,7 +95,8 @@ impl LeaderState {
         }
         self.add_calls(&mut entry);
         // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
-        if entry.events.is_empty() && self.deferred.is_empty() && now < self.built_at + HEARTBEAT_MS {
+        if entry.events.is_empty() && self.deferred.is_empty() && now < self.built_at + HEARTBEAT_MS
+        {
             return None;
         }
         if trusted {
@@ -100,21 +117,27 @@ impl LeaderState {
                 entry.events.push(Event::Admit(admission));
                 entry.sealed = true;
             }
-            self.deferred.push((link, DeferredReply::Decision(verdict.map(Box::new))));
+            self.deferred
+                .push((link, DeferredReply::Decision(verdict.map(Box::new))));
         }
     }
 
-    /// Takes one call from each site in turn, so that one site's storm cannot starve another's request.
+    /// Takes one call from each site in turn, so that one site's storm cannot starve another's
+    /// request.
     fn add_calls(&mut self, entry: &mut EntryBuilder) {
-        let mut callers: Vec<&mut Session> =
-            self.sessions.values_mut().filter(|s| !s.calls.is_empty()).collect();
+        let mut callers: Vec<&mut Session> = self
+            .sessions
+            .values_mut()
+            .filter(|s| !s.calls.is_empty())
+            .collect();
         let first = entry.state.last_index() as usize % callers.len().max(1);
         callers.rotate_left(first);
         let mut bytes = 0;
         while !callers.is_empty() {
             callers.retain_mut(|session| {
                 let has_room = !entry.sealed && bytes < SHARE_BYTES;
-                let Some((id, call, call_bytes)) = has_room.then(|| session.calls.pop()).flatten() else {
+                let Some((id, call, call_bytes)) = has_room.then(|| session.calls.pop()).flatten()
+                else {
                     return false;
                 };
                 bytes += call_bytes + answering_bytes(entry.state, session.incarnation.site, &call);
@@ -129,26 +152,37 @@ impl LeaderState {
         let EntryBuilder { state, now, .. } = *entry;
         let mut expired: BTreeSet<Incarnation> = self.leases.expired(state, now).collect();
         for (&site, session) in &mut self.sessions {
-            let Some(asked_at) = session.asked_at.take() else { continue };
+            let Some(asked_at) = session.asked_at.take() else {
+                continue;
+            };
             let has_joined = state.incarnations().contains(&session.incarnation);
             if state.belongs(site)
                 && (has_joined
-                    || entry.add(&mut self.quotas, site, Event::Join(session.incarnation), Priority::Vital))
+                    || entry.add(
+                        &mut self.quotas,
+                        site,
+                        Event::Join(session.incarnation),
+                        Priority::Vital,
+                    ))
             {
                 expired.remove(&session.incarnation);
-                self.deferred.push((session.link, DeferredReply::Grant(session.incarnation, asked_at)));
+                self.deferred.push((
+                    session.link,
+                    DeferredReply::Grant(session.incarnation, asked_at),
+                ));
             }
         }
         entry.events.extend(expired.into_iter().map(Event::Lapse));
     }
 }
 
-/// A question adds nothing to the entry, but answering it holds the leader as long as writing about this much.
+/// A question adds nothing to the entry, but answering it holds the leader as long as writing about
+/// this much.
 fn answering_bytes(state: &State, site: SiteId, call: &Call) -> usize {
     match call {
-        Call::Query(Query::Proof(Wanted::Extract { .. })) => {
-            state.member(site).map_or(0, |member| member.roster.len() * size_of::<Pseudonym>())
-        }
+        Call::Query(Query::Proof(Wanted::Extract { .. })) => state
+            .member(site)
+            .map_or(0, |member| member.roster.len() * size_of::<Pseudonym>()),
         Call::Query(
             Query::Backlog
             | Query::Network

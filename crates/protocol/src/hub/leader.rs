@@ -14,9 +14,9 @@ use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
 use super::slots::Slots;
 use super::{GRACE_MS, LinkId, Output, Settings};
 use crate::{
-    Application, Attestation, ConfigChange, Denial, ErasureRequest, Event, Hello, Incarnation, LogIndex,
-    Millis, Pseudonym, ReceiptKey, Reply, RosterStatus, SignedConfiguration, SignedHead, Signer, SiteId,
-    State, ToHub, ToSite, Welcome, encoded_bytes,
+    Application, Attestation, ConfigChange, Denial, ErasureRequest, Event, Hello, Incarnation,
+    LogIndex, Millis, Pseudonym, ReceiptKey, Reply, RosterStatus, SignedConfiguration, SignedHead,
+    Signer, SiteId, State, ToHub, ToSite, Welcome, encoded_bytes,
 };
 
 /// A site's one conversation with the leader.
@@ -76,8 +76,9 @@ pub(super) struct LeaderState {
     /// What to say once the write in flight succeeds.
     pub(super) deferred: Vec<(LinkId, DeferredReply)>,
     pub(super) built_at: Millis,
-    /// A hub that starts cold cannot tell whether the ledger was restored from an old copy. Until it has
-    /// listened for this much longer, or all sites have shown their heads, it acts on nothing.
+    /// A hub that starts cold cannot tell whether the ledger was restored from an old copy. Until
+    /// it has listened for this much longer, or all sites have shown their heads, it acts on
+    /// nothing.
     survey_ms: Option<Millis>,
     written_at: Millis,
     head: Option<SignedHead>,
@@ -132,8 +133,9 @@ impl LeaderState {
         now >= self.heard_at + for_ms
     }
 
-    /// Whether the ledger may be acted on, as far as it says itself. RollbackEvidence is written ahead of all else, so
-    /// it need stop nothing here, where a site could stop everything by showing it again and again.
+    /// Whether the ledger may be acted on, as far as it says itself. RollbackEvidence is written
+    /// ahead of all else, so it need stop nothing here, where a site could stop everything by
+    /// showing it again and again.
     pub(super) fn is_trusted(&self, state: &State) -> bool {
         !self.is_surveying() && !state.is_halted()
     }
@@ -199,11 +201,22 @@ impl LeaderState {
             let (calls, attesting) = Default::default();
             self.sessions.insert(
                 site,
-                Session { link, incarnation, hello, asked_at: None, calls, attesting, told: 0 },
+                Session {
+                    link,
+                    incarnation,
+                    hello,
+                    asked_at: None,
+                    calls,
+                    attesting,
+                    told: 0,
+                },
             );
             return;
         }
-        let session = self.sessions.get_mut(&site).expect("`sites` lists only live sessions");
+        let session = self
+            .sessions
+            .get_mut(&site)
+            .expect("`sites` lists only live sessions");
         let in_order = match message {
             ToHub::Hello(_) | ToHub::Ping => true,
             ToHub::Apply(_) => false,
@@ -213,7 +226,10 @@ impl LeaderState {
                 true
             }
             ToHub::Offer { .. } if !state.belongs(site) => true,
-            ToHub::Offer { applied, contribution } => {
+            ToHub::Offer {
+                applied,
+                contribution,
+            } => {
                 let possible = applied <= state.erasures().last_erasure(site);
                 if possible {
                     self.slots.offer(site, applied, contribution);
@@ -221,7 +237,8 @@ impl LeaderState {
                 possible
             }
             ToHub::Cosign(cosigned) => {
-                let possible = state.contains(&cosigned.head) && cosigned.head.watermark <= state.watermark();
+                let possible =
+                    state.contains(&cosigned.head) && cosigned.head.watermark <= state.watermark();
                 if possible {
                     self.leases.cosign(state, session.incarnation, cosigned);
                 }
@@ -234,8 +251,16 @@ impl LeaderState {
             ToHub::Attest(mut attestation) => {
                 let possible = session.may_attest(state, &attestation);
                 if possible {
-                    if !self.quotas.spend(now, site, encoded_bytes(&attestation), Priority::Ordinary) {
-                        attestation.purges.iter_mut().for_each(|purge| purge.work.abridge());
+                    if !self.quotas.spend(
+                        now,
+                        site,
+                        encoded_bytes(&attestation),
+                        Priority::Ordinary,
+                    ) {
+                        attestation
+                            .purges
+                            .iter_mut()
+                            .for_each(|purge| purge.work.abridge());
                     }
                     self.slots.attest(site, attestation);
                 }
@@ -254,29 +279,46 @@ impl LeaderState {
         }
     }
 
-    pub(super) fn tick(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis, restored: bool) {
+    pub(super) fn tick(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        restored: bool,
+    ) {
         let deaf_ms = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
         if deaf_ms >= GRACE_MS / 2 {
             self.slots.excuse(deaf_ms);
             self.heard_at += deaf_ms;
         }
         if let Some(left_ms) = self.survey_ms {
-            let members = state.members().map(|(site, _)| site).filter(|&site| state.belongs(site));
-            let unheard: Vec<SiteId> = members.filter(|site| !self.sessions.contains_key(site)).collect();
+            let members = state
+                .members()
+                .map(|(site, _)| site)
+                .filter(|&site| state.belongs(site));
+            let unheard: Vec<SiteId> = members
+                .filter(|site| !self.sessions.contains_key(site))
+                .collect();
             if left_ms == 0 || unheard.is_empty() {
                 // They may be the only ones who know what the copy lacks.
-                unheard.into_iter().filter(|_| restored).for_each(|site| self.evidence.doubt(site));
+                unheard
+                    .into_iter()
+                    .filter(|_| restored)
+                    .for_each(|site| self.evidence.doubt(site));
                 self.survey_ms = None;
                 self.slots.call_for_offers(now);
             }
         }
-        // When all sites fall silent at once, the fault is more likely here, and withdrawing helps nobody.
+        // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
+        // nobody.
         if self.is_trusted(state)
             && !self.is_deserted(now, GRACE_MS / 2)
             && let Some((merge, excluded)) = self.slots.plan(state, &mut self.quotas, now)
         {
             // A new session makes the site catch up and offer again.
-            excluded.into_iter().for_each(|site| self.dismiss(outputs, site));
+            excluded
+                .into_iter()
+                .for_each(|site| self.dismiss(outputs, site));
             outputs.push(Output::Merge(merge));
         }
     }
@@ -290,33 +332,58 @@ impl LeaderState {
         asker: SiteId,
     ) -> Option<Arc<RosterSnapshot>> {
         let roster_snapshot = self.roster_snapshots.find(now, log_index, asker);
-        if let (None, true, Some(head)) = (&roster_snapshot, self.roster_snapshots.may_open(now), self.head) {
+        if let (None, true, Some(head)) = (
+            &roster_snapshot,
+            self.roster_snapshots.may_open(now),
+            self.head,
+        ) {
             let listening = self.sessions.iter().filter(|&(&site, session)| {
-                session.is_welcome() && (site == asker || self.slots.silence_ms(now, site) < GRACE_MS)
+                session.is_welcome()
+                    && (site == asker || self.slots.silence_ms(now, site) < GRACE_MS)
             });
             let called: BTreeSet<SiteId> = listening.map(|(&site, _)| site).collect();
-            called.iter().for_each(|&site| self.tell(state, outputs, site, ToSite::SignRoster));
+            called
+                .iter()
+                .for_each(|&site| self.tell(state, outputs, site, ToSite::SignRoster));
             self.roster_snapshots.open(state, now, head, called);
         }
         roster_snapshot
     }
 
-    /// Tells the sites what a write has changed, and then keeps the deferred replies that waited for it.
+    /// Tells the sites what a write has changed, and then keeps the deferred replies that waited
+    /// for it.
     pub(super) fn announce(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let Written { state, now, .. } = *written;
-        if self.head.is_none_or(|signed| signed.head.size != state.last_index()) {
-            self.head = Some(SignedHead::sign(state.head(), state.origin(), written.signer));
+        if self
+            .head
+            .is_none_or(|signed| signed.head.size != state.last_index())
+        {
+            self.head = Some(SignedHead::sign(
+                state.head(),
+                state.origin(),
+                written.signer,
+            ));
         }
         self.leases.follow(state, now);
         // A hub that was paused, or could not write and so could not greet, was not listening.
         let listened_ms = (now - std::mem::replace(&mut self.written_at, now)).min(GRACE_MS / 4);
-        self.survey_ms = self.survey_ms.map(|left_ms| left_ms.saturating_sub(listened_ms));
+        self.survey_ms = self
+            .survey_ms
+            .map(|left_ms| left_ms.saturating_sub(listened_ms));
         if !written.events.is_empty() {
             // Pending erasures go first: they start the longest work.
             for (site, requests) in state.erasures().pending_at(state.last_index()) {
                 self.slots.assign(now, site, state.last_index());
                 let requests = self.receipt_key.issue_all(requests);
-                self.tell(state, outputs, site, ToSite::Erase { log_index: state.last_index(), requests });
+                self.tell(
+                    state,
+                    outputs,
+                    site,
+                    ToSite::Erase {
+                        log_index: state.last_index(),
+                        requests,
+                    },
+                );
             }
         }
         if self
@@ -324,10 +391,18 @@ impl LeaderState {
             .as_ref()
             .is_none_or(|signed| signed.configuration.head.size != state.configured_at())
         {
-            let signed =
-                Arc::new(SignedConfiguration::sign(state.configuration(), state.origin(), written.signer));
+            let signed = Arc::new(SignedConfiguration::sign(
+                state.configuration(),
+                state.origin(),
+                written.signer,
+            ));
             for (site, _) in state.members() {
-                self.tell(state, outputs, site, ToSite::Configured(Arc::clone(&signed)));
+                self.tell(
+                    state,
+                    outputs,
+                    site,
+                    ToSite::Configured(Arc::clone(&signed)),
+                );
             }
             self.configuration = Some(signed);
         }
@@ -346,31 +421,52 @@ impl LeaderState {
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
             Event::Publish(_) => {
                 self.slots.published(state);
-                state.members().for_each(|(site, _)| self.tell_version(state, outputs, site));
+                state
+                    .members()
+                    .for_each(|(site, _)| self.tell_version(state, outputs, site));
             }
             Event::Attest { site, attestation } => {
                 if let Some(session) = self.sessions.get_mut(site) {
-                    attestation.pseudonyms().for_each(|pseudonym| _ = session.attesting.remove(&pseudonym));
+                    attestation
+                        .pseudonyms()
+                        .for_each(|pseudonym| _ = session.attesting.remove(&pseudonym));
                 }
-                self.tell(state, outputs, *site, ToSite::Attested(attestation.pseudonyms().collect()));
+                self.tell(
+                    state,
+                    outputs,
+                    *site,
+                    ToSite::Attested(attestation.pseudonyms().collect()),
+                );
             }
-            Event::Reconfigure { change: ConfigChange::Remove(site), .. } => {
+            Event::Reconfigure {
+                change: ConfigChange::Remove(site),
+                ..
+            } => {
                 let receipts: Vec<ToSite> = self.receipts(&state.requests_of(*site)).collect();
                 for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
-                    receipts.iter().for_each(|message| self.tell(state, outputs, heir, message.clone()));
+                    receipts
+                        .iter()
+                        .for_each(|message| self.tell(state, outputs, heir, message.clone()));
                 }
                 self.tell_version(state, outputs, *site);
             }
-            Event::Reconfigure { change: ConfigChange::Switch, .. } => self.slots.call_for_offers(now),
+            Event::Reconfigure {
+                change: ConfigChange::Switch,
+                ..
+            } => self.slots.call_for_offers(now),
             // Sessions from either side of these know the wrong things.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
-                let stale = self.sessions.values().filter(|session| session.is_welcome());
+                let stale = self
+                    .sessions
+                    .values()
+                    .filter(|session| session.is_welcome());
                 let stale: Vec<LinkId> = stale.map(|session| session.link).collect();
                 stale.into_iter().for_each(|link| self.close(outputs, link));
                 self.slots.call_for_offers(now);
                 if matches!(event, Event::Halt { .. }) {
                     self.evidence.halted(now);
-                    // The version and the offers may owe something to patients whom the lost entries had fenced.
+                    // The version and the offers may owe something to patients whom the lost
+                    // entries had fenced.
                     self.slots = Slots::new(state, now);
                 }
             }
@@ -385,14 +481,22 @@ impl LeaderState {
         link: LinkId,
         reply: DeferredReply,
     ) {
-        let Written { state, now, hubs_voting, .. } = *written;
+        let Written {
+            state,
+            now,
+            hubs_voting,
+            ..
+        } = *written;
         let Some(site) = self.site_at(link) else {
             match reply {
                 DeferredReply::Greet => outputs.push(Output::Send(link, ToSite::Greeting)),
                 DeferredReply::Decision(verdict) => {
-                    let decision =
-                        verdict.and_then(|admission| state.admitted(*admission).ok_or(Denial::Unknown));
-                    outputs.extend([Output::Send(link, ToSite::Decision(decision)), Output::Close(link)]);
+                    let decision = verdict
+                        .and_then(|admission| state.admitted(*admission).ok_or(Denial::Unknown));
+                    outputs.extend([
+                        Output::Send(link, ToSite::Decision(decision)),
+                        Output::Close(link),
+                    ]);
                 }
                 _ => {}
             }
@@ -400,21 +504,36 @@ impl LeaderState {
         };
         let message = match reply {
             DeferredReply::Greet | DeferredReply::Decision(_) => return,
-            DeferredReply::Welcome(hello) => return self.welcome(state, outputs, now, link, &hello),
-            DeferredReply::Answer(id, query) => return outputs.push(Output::Answer(link, site, id, query)),
+            DeferredReply::Welcome(hello) => {
+                return self.welcome(state, outputs, now, link, &hello);
+            }
+            DeferredReply::Answer(id, query) => {
+                return outputs.push(Output::Answer(link, site, id, query));
+            }
             DeferredReply::Grant(incarnation, asked_at) => {
                 self.leases.grant(incarnation, now);
-                ToSite::Grant { asked_at, watermark: state.watermark(), hubs_voting }
+                ToSite::Grant {
+                    asked_at,
+                    watermark: state.watermark(),
+                    hubs_voting,
+                }
             }
             DeferredReply::Reply(id, reply) => ToSite::Reply(id, reply),
             DeferredReply::Statuses(id, pseudonyms) => {
-                let statuses: Vec<_> =
-                    pseudonyms.into_iter().filter_map(|pseudonym| state.status(pseudonym)).collect();
+                let statuses: Vec<_> = pseudonyms
+                    .into_iter()
+                    .filter_map(|pseudonym| state.status(pseudonym))
+                    .collect();
                 let requests = statuses.iter().map(|status| ErasureRequest {
                     pseudonym: status.pseudonym,
                     accepted_ms: status.accepted_ms,
                 });
-                self.tell(state, outputs, site, ToSite::Receipts(self.receipt_key.issue_all(requests)));
+                self.tell(
+                    state,
+                    outputs,
+                    site,
+                    ToSite::Receipts(self.receipt_key.issue_all(requests)),
+                );
                 ToSite::Reply(id, Reply::Accepted(statuses))
             }
         };
@@ -431,14 +550,21 @@ impl LeaderState {
     ) {
         let site = hello.incarnation.site;
         let known = hello.head.map(|signed| signed.head);
-        let (diverged, removed) = (known.is_some_and(|head| !state.contains(&head)), !state.belongs(site));
+        let (diverged, removed) = (
+            known.is_some_and(|head| !state.contains(&head)),
+            !state.belongs(site),
+        );
         // A removed hospital serves nothing, so it needs no operator's consent to go on attesting.
         if diverged && !hello.recovering && !removed {
             outputs.push(Output::Send(link, ToSite::Diverged));
             return self.close(outputs, link);
         }
-        let (Some(head), Some(configuration)) = (self.head, self.configuration.clone()) else { return };
-        let Some(session) = self.sessions.get_mut(&site) else { return };
+        let (Some(head), Some(configuration)) = (self.head, self.configuration.clone()) else {
+            return;
+        };
+        let Some(session) = self.sessions.get_mut(&site) else {
+            return;
+        };
         session.told = head.head.size;
         let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
         let welcome = Welcome {
@@ -452,11 +578,17 @@ impl LeaderState {
             last_erasure: state.erasures().last_erasure(site),
             roster: state.listings(site),
         };
-        let searched = if removed { 0 } else { state.erasures_since(known).count() };
-        self.welcomes.charge(now, site, welcome.roster.len() + searched);
+        let searched = if removed {
+            0
+        } else {
+            state.erasures_since(known).count()
+        };
+        self.welcomes
+            .charge(now, site, welcome.roster.len() + searched);
         if !removed {
             outputs.extend(
-                self.receipts(&state.requests_since(known, site)).map(|message| Output::Send(link, message)),
+                self.receipts(&state.requests_since(known, site))
+                    .map(|message| Output::Send(link, message)),
             );
         }
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
@@ -470,18 +602,34 @@ impl LeaderState {
     }
 
     fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
-        let Some(member) = state.member(site).filter(|_| !state.is_halted()) else { return };
+        let Some(member) = state.member(site).filter(|_| !state.is_halted()) else {
+            return;
+        };
         if member.removed {
             self.tell(state, outputs, site, ToSite::Removed);
         } else if let Some(version) = self.slots.current().cloned() {
-            self.tell(state, outputs, site, ToSite::Version { version, yours: member.slot.contribution });
+            self.tell(
+                state,
+                outputs,
+                site,
+                ToSite::Version {
+                    version,
+                    yours: member.slot.contribution,
+                },
+            );
         }
     }
 
-    /// Sends a message, after the head that it rests on. A site not yet welcomed learns all from its welcome.
+    /// Sends a message, after the head that it rests on. A site not yet welcomed learns all from
+    /// its welcome.
     fn tell(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId, message: ToSite) {
-        let session = self.sessions.get_mut(&site).filter(|session| session.is_welcome());
-        let (Some(head), Some(session)) = (self.head, session) else { return };
+        let session = self
+            .sessions
+            .get_mut(&site)
+            .filter(|session| session.is_welcome());
+        let (Some(head), Some(session)) = (self.head, session) else {
+            return;
+        };
         if session.told < head.head.size {
             let proof = state.tree().consistency(session.told, head.head.size);
             outputs.push(Output::Send(session.link, ToSite::Head { head, proof }));

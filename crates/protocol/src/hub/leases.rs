@@ -21,20 +21,32 @@ pub(super) struct Leases {
 impl Leases {
     /// A new leader must assume that its predecessor granted every lease at the last moment.
     pub(super) fn inherit(state: &State, now: Millis) -> Self {
-        let accounts = state
-            .incarnations()
-            .iter()
-            .map(|&incarnation| (incarnation, Account { granted_at: now, cosigned: None }));
-        let mut leases = Self { accounts: accounts.collect(), watermarks: VecDeque::new() };
+        let accounts = state.incarnations().iter().map(|&incarnation| {
+            (
+                incarnation,
+                Account {
+                    granted_at: now,
+                    cosigned: None,
+                },
+            )
+        });
+        let mut leases = Self {
+            accounts: accounts.collect(),
+            watermarks: VecDeque::new(),
+        };
         leases.follow(state, now);
         leases
     }
 
     /// Catches up with an entry that was just written.
     pub(super) fn follow(&mut self, state: &State, now: Millis) {
-        self.watermarks.retain(|&(watermark, _)| watermark > state.fenced_watermark());
+        self.watermarks
+            .retain(|&(watermark, _)| watermark > state.fenced_watermark());
         if state.watermark()
-            > self.watermarks.back().map_or(state.fenced_watermark(), |&(watermark, _)| watermark)
+            > self
+                .watermarks
+                .back()
+                .map_or(state.fenced_watermark(), |&(watermark, _)| watermark)
         {
             self.watermarks.push_back((state.watermark(), now));
         }
@@ -46,8 +58,9 @@ impl Leases {
 
     pub(super) fn cosign(&mut self, state: &State, incarnation: Incarnation, cosigned: SignedHead) {
         // An earlier run that never joined will never lapse either.
-        self.accounts
-            .retain(|other, _| other.site != incarnation.site || state.incarnations().contains(other));
+        self.accounts.retain(|other, _| {
+            other.site != incarnation.site || state.incarnations().contains(other)
+        });
         self.accounts.entry(incarnation).or_default().cosigned = Some(cosigned);
     }
 
@@ -65,22 +78,37 @@ impl Leases {
     /// The highest low watermark that every process has either signed or cannot be serving below.
     pub(super) fn fence(&self, state: &State, now: Millis) -> Option<Event> {
         let signed = |account: &Account, watermark| {
-            account.cosigned.filter(|signed| signed.head.watermark >= watermark)
+            account
+                .cosigned
+                .filter(|signed| signed.head.watermark >= watermark)
         };
-        let &(watermark, _) = self.watermarks.iter().rev().find(|&&(watermark, raised_at)| {
-            self.in_ledger(state).all(|(_, account)| {
-                signed(account, watermark).is_some()
-                    || now >= account.granted_at.min(raised_at) + state.lease_ms()
-            })
-        })?;
+        let &(watermark, _) = self
+            .watermarks
+            .iter()
+            .rev()
+            .find(|&&(watermark, raised_at)| {
+                self.in_ledger(state).all(|(_, account)| {
+                    signed(account, watermark).is_some()
+                        || now >= account.granted_at.min(raised_at) + state.lease_ms()
+                })
+            })?;
         let departures = self.in_ledger(state).filter_map(|(incarnation, account)| {
-            Some(Departure { site: incarnation.site, cosigned: signed(account, watermark)? })
+            Some(Departure {
+                site: incarnation.site,
+                cosigned: signed(account, watermark)?,
+            })
         });
-        Some(Event::Fence { watermark, departures: departures.collect() })
+        Some(Event::Fence {
+            watermark,
+            departures: departures.collect(),
+        })
     }
 
     fn in_ledger(&self, state: &State) -> impl Iterator<Item = (Incarnation, &Account)> {
-        let accounts = self.accounts.iter().map(|(&incarnation, account)| (incarnation, account));
+        let accounts = self
+            .accounts
+            .iter()
+            .map(|(&incarnation, account)| (incarnation, account));
         accounts.filter(|(incarnation, _)| state.incarnations().contains(incarnation))
     }
 }
@@ -92,13 +120,40 @@ mod tests {
 
     #[test]
     fn runs_that_cosign_and_never_ask_for_a_lease_do_not_pile_up() {
-        let spec =
-            ModelSpec { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() };
-        let plan = TrainingPlan { spec, layout: Layout { shards: 1, slices: 1 } };
-        let state = State::new(&Genesis { origin: "test".into(), sites: Vec::new(), plan, lease_ms: 1 });
-        let cosigned = SignedHead { head: state.head(), signature: [0; 64].into() };
+        let spec = ModelSpec {
+            learner: "any".into(),
+            seed: 0,
+            features: String::new(),
+            settings: String::new(),
+        };
+        let plan = TrainingPlan {
+            spec,
+            layout: Layout {
+                shards: 1,
+                slices: 1,
+            },
+        };
+        let state = State::new(&Genesis {
+            origin: "test".into(),
+            sites: Vec::new(),
+            plan,
+            lease_ms: 1,
+        });
+        let cosigned = SignedHead {
+            head: state.head(),
+            signature: [0; 64].into(),
+        };
         let mut leases = Leases::inherit(&state, 0);
-        (0..100).for_each(|run| leases.cosign(&state, Incarnation { site: SiteId(1), run }, cosigned));
+        (0..100).for_each(|run| {
+            leases.cosign(
+                &state,
+                Incarnation {
+                    site: SiteId(1),
+                    run,
+                },
+                cosigned,
+            )
+        });
         assert_eq!(leases.accounts.len(), 1);
     }
 }

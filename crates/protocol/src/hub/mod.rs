@@ -1,11 +1,12 @@
 //! A hub's rules: who leads, what to write next, and what to tell the sites once it is written.
 //!
-//! One rule carries most of the weight: **nothing is said to a site except after a ledger write that
-//! followed its asking**. A hub that was deposed, paused or cut off cannot write, so it cannot
+//! One rule carries most of the weight: **nothing is said to a site except after a ledger write
+//! that followed its asking**. A hub that was deposed, paused or cut off cannot write, so it cannot
 //! grant a lease, acknowledge a request or answer from a stale state.
 //!
-//! The driver loops: feed it what arrives, call [`Hub::next_write`], perform the [`Write`], report the outcome,
-//! and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work batches itself.
+//! The driver loops: feed it what arrives, call [`Hub::next_write`], perform the [`Write`], report
+//! the outcome, and carry out [`Hub::take_outputs`]. One write is in flight at a time, so work
+//! batches itself.
 
 mod calls;
 mod entry_builder;
@@ -28,16 +29,17 @@ pub use slots::Merge;
 
 use crate::overview::Overview;
 use crate::{
-    CallId, Entry, Event, Genesis, LogIndex, Millis, Part, Query, ReceiptKey, Signer, SiteId, State, ToHub,
-    ToSite,
+    CallId, Entry, Event, Genesis, LogIndex, Millis, Part, Query, ReceiptKey, Signer, SiteId,
+    State, ToHub, ToSite,
 };
 
 /// How long silence lasts before it is acted on: a holder's by the hub, the leader's by other hubs.
 const GRACE_MS: Millis = 1_000;
 /// Hubs take over one after another, this far apart, so that they seldom race.
 const STAGGER_MS: Millis = 150;
-/// A follower that sees the heartbeat change this often under one settled leader knows that the ledger was
-/// not just restored. One change proves nothing: it may be a lagging member catching up with the copy.
+/// A follower that sees the heartbeat change this often under one settled leader knows that the
+/// ledger was not just restored. One change proves nothing: it may be a lagging member catching up
+/// with the copy.
 const WITNESS_HEARTBEATS: u32 = 8;
 
 /// Names one connection from a site. Never reused.
@@ -86,7 +88,10 @@ pub enum Output {
 }
 
 enum Role {
-    Following { quiet_since: Millis, heartbeat: Option<u64> },
+    Following {
+        quiet_since: Millis,
+        heartbeat: Option<u64>,
+    },
     Claiming,
     Leading(Box<LeaderState>),
 }
@@ -112,7 +117,10 @@ impl Hub {
         Self {
             settings,
             state,
-            role: Role::Following { quiet_since: now, heartbeat: None },
+            role: Role::Following {
+                quiet_since: now,
+                heartbeat: None,
+            },
             witnessed: false,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
@@ -144,24 +152,30 @@ impl Hub {
 
     /// How long `site` has been silent, if this hub leads.
     pub fn silence_ms(&self, now: Millis, site: SiteId) -> Option<Millis> {
-        let Role::Leading(leader) = &self.role else { return None };
+        let Role::Leading(leader) = &self.role else {
+            return None;
+        };
         Some(leader.slots.silence_ms(now, site))
     }
 
     /// The federation as people want to see it. Only a leader knows who is away.
     pub fn overview(&self, now: Millis, wall_ms: u64) -> Overview<'_> {
-        Overview::new(&self.state, wall_ms, |site| self.silence_ms(now, site).unwrap_or(0))
+        Overview::new(&self.state, wall_ms, |site| {
+            self.silence_ms(now, site).unwrap_or(0)
+        })
     }
 
-    /// A recent snapshot that reaches `log_index` and that `site` answered. If there is none, one is called:
-    /// carry out the outputs, and ask again after more input.
+    /// A recent snapshot that reaches `log_index` and that `site` answered. If there is none, one
+    /// is called: carry out the outputs, and ask again after more input.
     pub fn roster_snapshot(
         &mut self,
         now: Millis,
         log_index: LogIndex,
         site: SiteId,
     ) -> Option<Arc<RosterSnapshot>> {
-        let Role::Leading(leader) = &mut self.role else { return None };
+        let Role::Leading(leader) = &mut self.role else {
+            return None;
+        };
         leader.roster_snapshot(&self.state, &mut self.outputs, now, log_index, site)
     }
 
@@ -177,13 +191,22 @@ impl Hub {
 
     /// Skips to a state that the ledger is known to add up to, before anything is observed.
     pub fn restore(&mut self, state: State) {
-        assert!(self.is_following() && self.state.last_index() == 0, "only a new hub skips entries");
+        assert!(
+            self.is_following() && self.state.last_index() == 0,
+            "only a new hub skips entries"
+        );
         self.state = state;
     }
 
     /// A follower has read the entries after [`State::last_index`], and the ledger's heartbeat.
     pub fn observe(&mut self, now: Millis, entries: &[Entry], latest_heartbeat: u64) {
-        let Role::Following { quiet_since, heartbeat } = &mut self.role else { return };
+        let Role::Following {
+            quiet_since,
+            heartbeat,
+        } = &mut self.role
+        else {
+            return;
+        };
         entries.iter().for_each(|entry| self.state.apply(entry));
         if *heartbeat != Some(latest_heartbeat) || !entries.is_empty() {
             let mut events = entries.iter().flat_map(|entry| &entry.events);
@@ -227,7 +250,8 @@ impl Hub {
             && let Some(site) = leader.site_at(link)
         {
             leader.slots.reject(site);
-            self.outputs.push(Output::Send(link, ToSite::Rejected(reason)));
+            self.outputs
+                .push(Output::Send(link, ToSite::Rejected(reason)));
         }
     }
 
@@ -238,7 +262,8 @@ impl Hub {
         }
     }
 
-    /// Lets time pass, and returns the next write if one is due. Call it after every batch of input.
+    /// Lets time pass, and returns the next write if one is due. Call it after every batch of
+    /// input.
     pub fn next_write(&mut self, now: Millis, wall_ms: u64) -> Option<Write> {
         if let Role::Leading(leader) = &mut self.role {
             leader.tick(&self.state, &mut self.outputs, now, self.settings.restored);
@@ -246,30 +271,44 @@ impl Hub {
         if self.in_flight.is_some() {
             return None;
         }
-        let lead = Event::Lead { hub: self.settings.index, run: self.settings.run };
+        let lead = Event::Lead {
+            hub: self.settings.index,
+            run: self.settings.run,
+        };
         let events = match &mut self.role {
-            Role::Following { quiet_since, heartbeat } => {
+            Role::Following {
+                quiet_since,
+                heartbeat,
+            } => {
                 let Settings { index, hubs, .. } = self.settings;
-                // A cold hub goes last: with any site down it would survey until all leases had run out.
+                // A cold hub goes last: with any site down it would survey until all leases had run
+                // out.
                 let turn = index - 1 + if self.witnessed { 0 } else { hubs };
-                let wait_ms = if hubs == 1 { 0 } else { GRACE_MS + STAGGER_MS * Millis::from(turn) };
+                let wait_ms = if hubs == 1 {
+                    0
+                } else {
+                    GRACE_MS + STAGGER_MS * Millis::from(turn)
+                };
                 if heartbeat.is_none() || now < *quiet_since + wait_ms {
                     return None;
                 }
                 self.role = Role::Claiming;
-                let found =
-                    (self.state.last_index() == 0).then(|| Event::Genesis(self.settings.genesis.clone()));
+                let found = (self.state.last_index() == 0)
+                    .then(|| Event::Genesis(self.settings.genesis.clone()));
                 found.into_iter().chain([lead]).collect()
             }
             Role::Claiming => return None,
             // A leader that can reach the ledger but no site gives another hub the chance.
-            Role::Leading(leader) if self.settings.hubs > 1 && leader.is_isolated(&self.state, now) => {
+            Role::Leading(leader)
+                if self.settings.hubs > 1 && leader.is_isolated(&self.state, now) =>
+            {
                 self.follow(now + GRACE_MS);
                 return None;
             }
             Role::Leading(leader) => {
                 let mut events = leader.next_events(&self.state, now, wall_ms)?;
-                // Saying it again keeps followers from taking this heartbeat for that of a settled leader.
+                // Saying it again keeps followers from taking this heartbeat for that of a settled
+                // leader.
                 events.extend(leader.is_surveying().then_some(lead));
                 events
             }
@@ -277,7 +316,13 @@ impl Hub {
         self.in_flight = Some(if events.is_empty() {
             Write::Touch(self.state.last_index())
         } else {
-            Write::Append(self.state.last_index() + 1, Entry { time_ms: wall_ms, events })
+            Write::Append(
+                self.state.last_index() + 1,
+                Entry {
+                    time_ms: wall_ms,
+                    events,
+                },
+            )
         });
         self.in_flight.clone()
     }
@@ -315,8 +360,15 @@ impl Hub {
 
     fn follow(&mut self, quiet_since: Millis) {
         if self.is_leading() {
-            self.outputs.extend(std::mem::take(&mut self.links).into_keys().map(Output::Close));
+            self.outputs.extend(
+                std::mem::take(&mut self.links)
+                    .into_keys()
+                    .map(Output::Close),
+            );
         }
-        self.role = Role::Following { quiet_since, heartbeat: None };
+        self.role = Role::Following {
+            quiet_since,
+            heartbeat: None,
+        };
     }
 }

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use crate::{Millis, SiteId};
 
-/// What a site may add in a day, unless a hub's settings say otherwise: 1.7 million patients or requests.
+/// What a site may add in a day, unless a hub's settings say otherwise: 1.7 million patients or
+/// requests.
 pub const QUOTA_BYTES_DEFAULT: u64 = 256 << 20;
 /// What a hub spends on a patient, or on an entry, besides the bytes that a site sends.
 pub(super) const OVERHEAD_BYTES: usize = 128;
@@ -29,7 +30,10 @@ pub(super) struct Quotas {
 
 impl Quotas {
     pub(super) fn new(daily_bytes: u64) -> Self {
-        Self { daily_bytes: daily_bytes.max(1), repaid_at: BTreeMap::new() }
+        Self {
+            daily_bytes: daily_bytes.max(1),
+            repaid_at: BTreeMap::new(),
+        }
     }
 
     /// The most patients that a day's quota could enrol.
@@ -38,9 +42,16 @@ impl Quotas {
     }
 
     /// Charges `site`, if it can afford it.
-    pub(super) fn spend(&mut self, now: Millis, site: SiteId, bytes: usize, priority: Priority) -> bool {
+    pub(super) fn spend(
+        &mut self,
+        now: Millis,
+        site: SiteId,
+        bytes: usize,
+        priority: Priority,
+    ) -> bool {
         let repaid_at = self.repaid_at.entry(site).or_default();
-        let debt_ms = repaid_at.saturating_sub(now) + (bytes as u64 * DAY_MS).div_ceil(self.daily_bytes);
+        let debt_ms =
+            repaid_at.saturating_sub(now) + (bytes as u64 * DAY_MS).div_ceil(self.daily_bytes);
         let credit_ms = match priority {
             Priority::Vital => DAY_MS,
             Priority::Ordinary => DAY_MS / 4 * 3,
@@ -52,8 +63,8 @@ impl Quotas {
     }
 }
 
-/// A welcome lists a site's whole roster, and the leader does nothing else meanwhile. A site that says hello again
-/// and again therefore waits, for about ten times as long as its welcomes took.
+/// A welcome lists a site's whole roster, and the leader does nothing else meanwhile. A site that
+/// says hello again and again therefore waits, for about ten times as long as its welcomes took.
 #[derive(Default)]
 pub(super) struct Welcomes {
     repaid_at: BTreeMap<SiteId, Millis>,
@@ -65,12 +76,15 @@ impl Welcomes {
     const CREDIT_MS: Millis = 10_000;
 
     pub(super) fn is_due(&self, now: Millis, site: SiteId) -> bool {
-        self.repaid_at.get(&site).is_none_or(|&repaid_at| repaid_at <= now + Self::CREDIT_MS)
+        self.repaid_at
+            .get(&site)
+            .is_none_or(|&repaid_at| repaid_at <= now + Self::CREDIT_MS)
     }
 
     pub(super) fn charge(&mut self, now: Millis, site: SiteId, patients: usize) {
         let repaid_at = self.repaid_at.entry(site).or_default();
-        *repaid_at = now.max(*repaid_at) + Self::CREDIT_MS.min((patients / Self::PATIENTS_PER_MS) as Millis);
+        *repaid_at =
+            now.max(*repaid_at) + Self::CREDIT_MS.min((patients / Self::PATIENTS_PER_MS) as Millis);
     }
 }
 
@@ -88,6 +102,9 @@ mod tests {
         assert!(quotas.spend(0, SiteId(2), 1_000, Priority::Vital));
         assert!(!quotas.spend(DAY_MS / 2, site, 501, Priority::Vital));
         assert!(quotas.spend(DAY_MS / 2, site, 500, Priority::Vital));
-        assert!(!quotas.spend(9 * DAY_MS, site, 1_001, Priority::Vital), "nothing is saved up");
+        assert!(
+            !quotas.spend(9 * DAY_MS, site, 1_001, Priority::Vital),
+            "nothing is saved up"
+        );
     }
 }

@@ -1,8 +1,9 @@
 //! How a leader finds out that the ledger has lost entries, and what it writes then.
 //!
-//! The evidence is a head that a hub signed and that the ledger lacks. Nobody can forge one, and each loss begins
-//! a new epoch, so the same evidence never halts the federation twice. It is therefore taken from anyone: from a
-//! removed hospital, and from a newcomer whose admission was lost.
+//! The evidence is a head that a hub signed and that the ledger lacks. Nobody can forge one, and
+//! each loss begins a new epoch, so the same evidence never halts the federation twice. It is
+//! therefore taken from anyone: from a removed hospital, and from a newcomer whose admission was
+//! lost.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use crate::{Event, Hello, Millis, SignedConfiguration, SiteId, State};
 
 /// What hellos have shown and no entry says yet. It stands even if those who showed it hang up.
 pub(super) struct RollbackEvidence {
-    /// The latest epoch of a head that the ledger lacks, unless the ledger knows that epoch to be lost.
+    /// The latest epoch of a head that the ledger lacks, unless the ledger knows that epoch to be
+    /// lost.
     lost_epoch: Option<u32>,
     configurations: VecDeque<Arc<SignedConfiguration>>,
     doubted: BTreeSet<SiteId>,
@@ -21,16 +23,30 @@ pub(super) struct RollbackEvidence {
 
 impl RollbackEvidence {
     pub(super) fn new(now: Millis) -> Self {
-        Self { lost_epoch: None, configurations: VecDeque::new(), doubted: BTreeSet::new(), halted_at: now }
+        Self {
+            lost_epoch: None,
+            configurations: VecDeque::new(),
+            doubted: BTreeSet::new(),
+            halted_at: now,
+        }
     }
 
     /// Weighs the hello of `site`, or of a stranger.
     pub(super) fn weigh(&mut self, state: &State, hello: &Hello, site: Option<SiteId>) {
-        let configuration =
-            hello.configuration.as_ref().filter(|signed| !state.contains(&signed.configuration.head));
-        let head = hello.head.map(|signed| signed.head).filter(|head| !state.contains(head));
-        let lost = head.into_iter().chain(configuration.map(|signed| signed.configuration.head));
-        let unnoticed = lost.map(|head| head.epoch).filter(|&epoch| epoch >= state.epoch());
+        let configuration = hello
+            .configuration
+            .as_ref()
+            .filter(|signed| !state.contains(&signed.configuration.head));
+        let head = hello
+            .head
+            .map(|signed| signed.head)
+            .filter(|head| !state.contains(head));
+        let lost = head
+            .into_iter()
+            .chain(configuration.map(|signed| signed.configuration.head));
+        let unnoticed = lost
+            .map(|head| head.epoch)
+            .filter(|&epoch| epoch >= state.epoch());
         self.lost_epoch = self.lost_epoch.max(unnoticed.max());
         if let Some(signed) = configuration
             && state.has_lost_part_of(&signed.configuration)
@@ -38,7 +54,8 @@ impl RollbackEvidence {
         {
             self.configurations.push_back(Arc::clone(signed));
         }
-        self.doubted.extend(site.filter(|&site| head.is_some() && state.belongs(site)));
+        self.doubted
+            .extend(site.filter(|&site| head.is_some() && state.belongs(site)));
     }
 
     pub(super) fn doubt(&mut self, site: SiteId) {
@@ -49,13 +66,18 @@ impl RollbackEvidence {
         self.lost_epoch.is_none() && self.configurations.is_empty() && self.doubted.is_empty()
     }
 
-    /// The next events that the evidence calls for. They change the rules, so they need an entry of their own.
+    /// The next events that the evidence calls for. They change the rules, so they need an entry of
+    /// their own.
     pub(super) fn take_events(&mut self, state: &State) -> Vec<Event> {
         let halt = self.lost_epoch.take().filter(|&lost| lost >= state.epoch());
         let doubted = std::mem::take(&mut self.doubted).into_iter();
         let doubts = doubted.filter(|&site| state.belongs(site) && state.knows_roster(site));
-        self.configurations.retain(|signed| state.has_lost_part_of(&signed.configuration));
-        let reinstated = self.configurations.pop_front().map(|signed| Box::new(signed.configuration.clone()));
+        self.configurations
+            .retain(|signed| state.has_lost_part_of(&signed.configuration));
+        let reinstated = self
+            .configurations
+            .pop_front()
+            .map(|signed| Box::new(signed.configuration.clone()));
         (halt.map(|lost| Event::Halt { epoch: lost + 1 }).into_iter())
             .chain(doubts.map(|site| Event::Doubt { site }))
             .chain(reinstated.map(Event::Reinstate))
@@ -66,8 +88,11 @@ impl RollbackEvidence {
         self.halted_at = now;
     }
 
-    /// A halt outlasts every lease, because a site that it goes on without may still serve the lost history.
+    /// A halt outlasts every lease, because a site that it goes on without may still serve the lost
+    /// history.
     pub(super) fn may_resume(&self, state: &State, now: Millis) -> bool {
-        state.is_halted() && state.awaited().next().is_none() && now >= self.halted_at + state.lease_ms()
+        state.is_halted()
+            && state.awaited().next().is_none()
+            && now >= self.halted_at + state.lease_ms()
     }
 }

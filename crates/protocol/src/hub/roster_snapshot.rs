@@ -1,8 +1,9 @@
 //! The roster snapshot, by which certificates rest on the sites' word and not on the hub's.
 //!
-//! A signature on a roster does not say that the roster is the latest, so a hub could hide a holder behind
-//! an old one. When somebody wants proof, every site therefore signs the current head together with its own
-//! roster. One snapshot serves every erasure that was complete by then, and no erasure waits for it.
+//! A signature on a roster does not say that the roster is the latest, so a hub could hide a holder
+//! behind an old one. When somebody wants proof, every site therefore signs the current head
+//! together with its own roster. One snapshot serves every erasure that was complete by then, and
+//! no erasure waits for it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +12,9 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_transparency::{Roster, Tree};
 
 use super::GRACE_MS;
-use crate::{Admission, Commitment, Header, LogIndex, Millis, RosterSignature, SignedHead, SiteId, State};
+use crate::{
+    Admission, Commitment, Header, LogIndex, Millis, RosterSignature, SignedHead, SiteId, State,
+};
 
 /// A snapshot is used for this long, so that a site that has come back is soon heard again.
 const FRESH_MS: Millis = 3_000;
@@ -73,8 +76,9 @@ impl RosterSnapshots {
         log_index: LogIndex,
         site: SiteId,
     ) -> Option<Arc<RosterSnapshot>> {
-        if let Some(open) =
-            self.open.take_if(|open| open.awaited.is_empty() || now >= open.called_at + GRACE_MS)
+        if let Some(open) = self
+            .open
+            .take_if(|open| open.awaited.is_empty() || now >= open.called_at + GRACE_MS)
         {
             self.closed = Some((Arc::new(open.roster_snapshot), now));
         }
@@ -86,10 +90,20 @@ impl RosterSnapshots {
     }
 
     pub(super) fn may_open(&self, now: Millis) -> bool {
-        self.open.is_none() && self.closed.as_ref().is_none_or(|(_, closed_at)| now >= closed_at + REST_MS)
+        self.open.is_none()
+            && self
+                .closed
+                .as_ref()
+                .is_none_or(|(_, closed_at)| now >= closed_at + REST_MS)
     }
 
-    pub(super) fn open(&mut self, state: &State, now: Millis, head: SignedHead, awaited: BTreeSet<SiteId>) {
+    pub(super) fn open(
+        &mut self,
+        state: &State,
+        now: Millis,
+        head: SignedHead,
+        awaited: BTreeSet<SiteId>,
+    ) {
         let Some(header) = state.header() else { return };
         let sites = state.members().map(|(_, member)| SiteRoster {
             key: member.key,
@@ -98,13 +112,25 @@ impl RosterSnapshots {
             commitment: member.commitment,
             roster_signature: None,
         });
-        let roster_snapshot =
-            RosterSnapshot { head, tree: state.tree().clone(), header, sites: sites.collect() };
-        self.open = Some(Open { roster_snapshot, awaited, called_at: now });
+        let roster_snapshot = RosterSnapshot {
+            head,
+            tree: state.tree().clone(),
+            header,
+            sites: sites.collect(),
+        };
+        self.open = Some(Open {
+            roster_snapshot,
+            awaited,
+            called_at: now,
+        });
     }
 
     pub(super) fn answer(&mut self, site: SiteId, roster_signature: RosterSignature) {
-        if let Some(Open { roster_snapshot, awaited, .. }) = &mut self.open
+        if let Some(Open {
+            roster_snapshot,
+            awaited,
+            ..
+        }) = &mut self.open
             && let Some(site_roster) = roster_snapshot.sites.get_mut(usize::from(site.0) - 1)
             && (roster_signature.cosigned.head, roster_signature.roster.root)
                 == (roster_snapshot.head.head, site_roster.roster.root())

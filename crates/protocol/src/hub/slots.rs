@@ -1,4 +1,5 @@
-//! Which contributions make the next version, and when a holder has kept an erasure waiting too long.
+//! Which contributions make the next version, and when a holder has kept an erasure waiting too
+//! long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,14 +7,15 @@ use std::sync::Arc;
 use super::GRACE_MS;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::{
-    Attestation, Contribution, Digest, Event, LogIndex, Member, Millis, ModelSpec, Part, Publication, SiteId,
-    SlotChange, State, Version, encoded_bytes,
+    Attestation, Contribution, Digest, Event, LogIndex, Member, Millis, ModelSpec, Part,
+    Publication, SiteId, SlotChange, State, Version, encoded_bytes,
 };
 
 /// Versions that clear no erasure are at least this far apart.
 const REFRESH_MS: Millis = 250;
 /// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
-/// longer than the grace of a silent one, because withdrawing every busy site would stop all serving.
+/// longer than the grace of a silent one, because withdrawing every busy site would stop all
+/// serving.
 const PATIENCE_MS: Millis = 10_000;
 
 /// Contributions to merge.
@@ -79,7 +81,8 @@ struct Next {
 /// The leading hub's contributions and version. They live in memory only.
 pub(super) struct Slots {
     sites: BTreeMap<SiteId, SiteProgress>,
-    /// When sites were last asked for all their contributions: at a takeover or a change of model spec.
+    /// When sites were last asked for all their contributions: at a takeover or a change of model
+    /// spec.
     called_at: Millis,
     planned_at: Millis,
     next: Option<Next>,
@@ -92,10 +95,24 @@ impl Slots {
     pub(super) fn new(state: &State, now: Millis) -> Self {
         let sites = state.members().map(|(site, _)| {
             let pending = [(state.erasures().last_erasure(site), now)].into();
-            (site, SiteProgress { heard_at: now, pending, ..SiteProgress::default() })
+            (
+                site,
+                SiteProgress {
+                    heard_at: now,
+                    pending,
+                    ..SiteProgress::default()
+                },
+            )
         });
         let sites = sites.collect();
-        Self { sites, called_at: now, planned_at: 0, next: None, current: None, last_attester: SiteId(0) }
+        Self {
+            sites,
+            called_at: now,
+            planned_at: 0,
+            next: None,
+            current: None,
+            last_attester: SiteId(0),
+        }
     }
 
     fn progress(&mut self, site: SiteId) -> &mut SiteProgress {
@@ -111,7 +128,11 @@ impl Slots {
     }
 
     pub(super) fn silence_ms(&self, now: Millis, site: SiteId) -> Millis {
-        now.saturating_sub(self.sites.get(&site).map_or(0, |progress| progress.heard_at))
+        now.saturating_sub(
+            self.sites
+                .get(&site)
+                .map_or(0, |progress| progress.heard_at),
+        )
     }
 
     /// The hub itself was not listening for `deaf_ms`, which is no site's fault.
@@ -119,7 +140,10 @@ impl Slots {
         self.called_at += deaf_ms;
         for progress in self.sites.values_mut() {
             progress.heard_at += deaf_ms;
-            progress.pending.iter_mut().for_each(|(_, written_at)| *written_at += deaf_ms);
+            progress
+                .pending
+                .iter_mut()
+                .for_each(|(_, written_at)| *written_at += deaf_ms);
         }
     }
 
@@ -131,9 +155,18 @@ impl Slots {
         self.progress(site).pending.push_back((log_index, now));
     }
 
-    pub(super) fn offer(&mut self, site: SiteId, applied: LogIndex, contribution: Arc<Contribution>) {
+    pub(super) fn offer(
+        &mut self,
+        site: SiteId,
+        applied: LogIndex,
+        contribution: Arc<Contribution>,
+    ) {
         let progress = self.progress(site);
-        progress.unpaid = Some(Offer { applied, name: contribution.name(site), contribution });
+        progress.unpaid = Some(Offer {
+            applied,
+            name: contribution.name(site),
+            contribution,
+        });
         progress.rejected = false;
     }
 
@@ -146,18 +179,26 @@ impl Slots {
         self.progress(site).attestations.push(attestation);
     }
 
-    /// A new session attests all that its welcome says is owed, so nothing may be left over from the last.
+    /// A new session attests all that its welcome says is owed, so nothing may be left over from
+    /// the last.
     pub(super) fn forget_attestations(&mut self, site: SiteId) {
         let progress = self.progress(site);
-        (progress.attestations, progress.publishing, progress.released) = Default::default();
+        (
+            progress.attestations,
+            progress.publishing,
+            progress.released,
+        ) = Default::default();
     }
 
-    /// A site that is over its quota keeps its last offer, or loses its slot if an erasure will wait no longer.
+    /// A site that is over its quota keeps its last offer, or loses its slot if an erasure will
+    /// wait no longer.
     fn pay_for_offers(&mut self, quotas: &mut Quotas, now: Millis) {
         for (&site, progress) in &mut self.sites {
-            let bytes = |offer: &Offer| encoded_bytes(&offer.contribution.manifest) + 2 * OVERHEAD_BYTES;
-            if let Some(offer) =
-                progress.unpaid.take_if(|offer| quotas.spend(now, site, bytes(offer), Priority::Ordinary))
+            let bytes =
+                |offer: &Offer| encoded_bytes(&offer.contribution.manifest) + 2 * OVERHEAD_BYTES;
+            if let Some(offer) = progress
+                .unpaid
+                .take_if(|offer| quotas.spend(now, site, bytes(offer), Priority::Ordinary))
             {
                 progress.offer = Some(offer);
             }
@@ -191,16 +232,22 @@ impl Slots {
             choices.push((site, member, offer, clean_through));
         }
         if !changed && !urgent {
-            self.sites.values_mut().for_each(|progress| progress.released.append(&mut progress.attestations));
+            self.sites
+                .values_mut()
+                .for_each(|progress| progress.released.append(&mut progress.attestations));
             return None;
         }
-        urgent |= self.sites.values().any(|progress| !progress.attestations.is_empty());
+        urgent |= self
+            .sites
+            .values()
+            .any(|progress| !progress.attestations.is_empty());
         if !urgent && now < self.planned_at + REFRESH_MS {
             return None;
         }
 
         let mut version = Version::empty(spec_name);
-        let (mut changes, mut contributions, mut names, mut excluded) = (vec![], vec![], vec![], vec![]);
+        let (mut changes, mut contributions, mut names, mut excluded) =
+            (vec![], vec![], vec![], vec![]);
         let mut descriptions = Vec::new();
         for (site, member, offer, clean_through) in choices {
             let contribution = offer.map(|offer| (offer.name, &offer.contribution.manifest));
@@ -215,48 +262,89 @@ impl Slots {
                 let manifest = contribution.map(|(_, manifest)| manifest.clone());
                 descriptions.extend(manifest.map(|manifest| Event::Describe { site, manifest }));
             }
-            let Some(Offer { name, contribution, .. }) = offer else {
+            let Some(Offer {
+                name, contribution, ..
+            }) = offer
+            else {
                 excluded.push(site);
                 continue;
             };
             let manifest = &contribution.manifest;
-            version.shards_serving += manifest.shards.iter().filter(|head| head.slices > 0).count() as u32;
+            version.shards_serving += manifest
+                .shards
+                .iter()
+                .filter(|head| head.slices > 0)
+                .count() as u32;
             version.rows_serving = version.rows_serving.saturating_add(manifest.rows_serving);
             names.extend(name.0);
             contributions.push(Arc::clone(contribution));
         }
         version.name = Digest::of("tamsin version 1", &[&spec_name.0, &names]);
 
-        // An offer that is not included may have seen an erased patient, so it may not stay in memory.
+        // An offer that is not included may have seen an erased patient, so it may not stay in
+        // memory.
         excluded.retain(|&site| {
             let progress = self.progress(site);
             let clean_through = state.erasures().last_erasure(site);
-            let tainted = progress.unpaid.take_if(|offer| offer.applied < clean_through);
+            let tainted = progress
+                .unpaid
+                .take_if(|offer| offer.applied < clean_through);
             progress.offer.take().or(tainted).is_some() && progress.unpaid.is_none()
         });
         let id = state.last_index();
-        self.sites.values_mut().for_each(|progress| progress.publishing.append(&mut progress.attestations));
-        self.next = Some(Next { id, step: Step::Merging, changes, version, descriptions });
+        self.sites
+            .values_mut()
+            .for_each(|progress| progress.publishing.append(&mut progress.attestations));
+        self.next = Some(Next {
+            id,
+            step: Step::Merging,
+            changes,
+            version,
+            descriptions,
+        });
         self.planned_at = now;
-        Some((Merge { id, spec: spec.clone(), contributions }, excluded))
+        Some((
+            Merge {
+                id,
+                spec: spec.clone(),
+                contributions,
+            },
+            excluded,
+        ))
     }
 
-    fn judge(&self, state: &State, now: Millis, spec: Digest, site: SiteId, member: &Member) -> Verdict<'_> {
-        let Some(progress) = self.sites.get(&site) else { return Verdict::Withdraw };
+    fn judge(
+        &self,
+        state: &State,
+        now: Millis,
+        spec: Digest,
+        site: SiteId,
+        member: &Member,
+    ) -> Verdict<'_> {
+        let Some(progress) = self.sites.get(&site) else {
+            return Verdict::Withdraw;
+        };
         let slot = member.slot;
         // This is what keeps a late retrain from bringing back what was cleared.
-        let offer = progress
-            .offer
-            .as_ref()
-            .filter(|offer| offer.applied >= slot.clean_through && offer.contribution.manifest.spec == spec);
+        let offer = progress.offer.as_ref().filter(|offer| {
+            offer.applied >= slot.clean_through && offer.contribution.manifest.spec == spec
+        });
         let clean_through = offer.map_or(slot.clean_through, |offer| offer.applied);
-        let oldest_pending = progress.pending.iter().find(|&&(log_index, _)| log_index > clean_through);
+        let oldest_pending = progress
+            .pending
+            .iter()
+            .find(|&&(log_index, _)| log_index > clean_through);
         let holds_up_ms = oldest_pending.map(|&(_, written_at)| now.saturating_sub(written_at));
         let silence_ms = now.saturating_sub(progress.heard_at);
         let silent = silence_ms >= GRACE_MS;
 
-        let gone = member.removed || progress.rejected || silence_ms >= state.lease_ms().max(GRACE_MS);
-        let patience_ms = if slot.contribution.is_some() { PATIENCE_MS } else { GRACE_MS };
+        let gone =
+            member.removed || progress.rejected || silence_ms >= state.lease_ms().max(GRACE_MS);
+        let patience_ms = if slot.contribution.is_some() {
+            PATIENCE_MS
+        } else {
+            GRACE_MS
+        };
         if gone || holds_up_ms.is_some_and(|waited_ms| silent || waited_ms >= patience_ms) {
             return Verdict::Withdraw;
         }
@@ -269,21 +357,32 @@ impl Slots {
     }
 
     pub(super) fn merged(&mut self, id: LogIndex, parts: Vec<Part>) {
-        if let Some(next @ Next { step: Step::Merging, .. }) = &mut self.next
+        if let Some(
+            next @ Next {
+                step: Step::Merging,
+                ..
+            },
+        ) = &mut self.next
             && next.id == id
         {
             (next.version.parts, next.step) = (parts, Step::Merged);
         }
     }
 
-    /// The next event of a version that is merged: its manifests one by one, and then the version itself.
+    /// The next event of a version that is merged: its manifests one by one, and then the version
+    /// itself.
     pub(super) fn next_publishing(&mut self) -> Option<Event> {
-        let next = self.next.as_mut().filter(|next| matches!(next.step, Step::Merged))?;
+        let next = self
+            .next
+            .as_mut()
+            .filter(|next| matches!(next.step, Step::Merged))?;
         if let Some(description) = next.descriptions.pop() {
             return Some(description);
         }
         next.step = Step::Writing;
-        self.sites.values_mut().for_each(|progress| progress.released.append(&mut progress.publishing));
+        self.sites
+            .values_mut()
+            .for_each(|progress| progress.released.append(&mut progress.publishing));
         Some(Event::Publish(Publication {
             name: next.version.name,
             changes: std::mem::take(&mut next.changes),
@@ -292,17 +391,29 @@ impl Slots {
 
     /// The next attestation that is ready to write.
     pub(super) fn next_attestation(&mut self) -> Option<Event> {
-        let ready = self.sites.iter_mut().filter(|(_, progress)| !progress.released.is_empty());
-        let (&site, progress) = ready.min_by_key(|&(&site, _)| (site <= self.last_attester, site))?;
+        let ready = self
+            .sites
+            .iter_mut()
+            .filter(|(_, progress)| !progress.released.is_empty());
+        let (&site, progress) =
+            ready.min_by_key(|&(&site, _)| (site <= self.last_attester, site))?;
         self.last_attester = site;
-        progress.released.pop().map(|attestation| Event::Attest { site, attestation })
+        progress
+            .released
+            .pop()
+            .map(|attestation| Event::Attest { site, attestation })
     }
 
     /// The publication is in the ledger.
     pub(super) fn published(&mut self, state: &State) {
-        self.current = self.next.take().map(|next| Version { log_index: state.last_index(), ..next.version });
+        self.current = self.next.take().map(|next| Version {
+            log_index: state.last_index(),
+            ..next.version
+        });
         for (site, member) in state.members() {
-            self.progress(site).pending.retain(|&(log_index, _)| log_index > member.slot.clean_through);
+            self.progress(site)
+                .pending
+                .retain(|&(log_index, _)| log_index > member.slot.clean_through);
         }
     }
 }

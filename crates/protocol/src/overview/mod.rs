@@ -1,7 +1,7 @@
 //! Read-only views of a hub's state, for consoles, metrics and webhooks. They decide nothing.
 //!
-//! They run on the thread that also accepts erasures, so none of them walks the whole history: each costs
-//! at most one quick pass over the open erasures, or over a bounded number of complete ones.
+//! They run on the thread that also accepts erasures, so none of them walks the whole history: each
+//! costs at most one quick pass over the open erasures, or over a bounded number of complete ones.
 
 #[cfg(test)]
 mod tests;
@@ -20,7 +20,8 @@ pub const DEADLINE_MS: Millis = 72 * 3_600_000;
 /// The most erasures in one page or feed.
 pub const PAGE_MAX: u32 = 1000;
 
-/// One page of a period's erasures looks at this many at most, and gives at most a twentieth of that.
+/// One page of a period's erasures looks at this many at most, and gives at most a twentieth of
+/// that.
 const SEARCHED_MAX: usize = 100_000;
 
 /// Waits are drawn from this many of the latest completions.
@@ -45,16 +46,34 @@ pub struct Coverage {
 
 impl Coverage {
     pub(crate) fn after(self, manifest: &Manifest) -> Self {
-        let lengths = || manifest.shards.iter().map(|head| head.slices).filter(|&slices| slices > 0);
-        let remembered = if manifest.rows_serving < manifest.rows_held { self.slices } else { 0 };
+        let lengths = || {
+            manifest
+                .shards
+                .iter()
+                .map(|head| head.slices)
+                .filter(|&slices| slices > 0)
+        };
+        let remembered = if manifest.rows_serving < manifest.rows_held {
+            self.slices
+        } else {
+            0
+        };
         let slices = lengths().fold(remembered, u32::max);
         let whole_shards = lengths().filter(|&length| length == slices).count() as u32;
         let partial_shards = lengths().count() as u32 - whole_shards;
-        Self { rows: manifest.rows_serving, whole_shards, partial_shards, slices }
+        Self {
+            rows: manifest.rows_serving,
+            whole_shards,
+            partial_shards,
+            slices,
+        }
     }
 
     pub(crate) fn withdrawn(self) -> Self {
-        Self { slices: self.slices, ..Self::default() }
+        Self {
+            slices: self.slices,
+            ..Self::default()
+        }
     }
 }
 
@@ -129,7 +148,8 @@ pub enum Feed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     index: usize,
-    /// Shows whether the list is still the same one. After a rolled-back ledger is recovered, it may not be.
+    /// Shows whether the list is still the same one. After a rolled-back ledger is recovered, it
+    /// may not be.
     pseudonym: Pseudonym,
 }
 
@@ -152,16 +172,27 @@ pub struct Overview<'a> {
 }
 
 impl<'a> Overview<'a> {
-    pub(crate) fn new(state: &'a State, wall_ms: u64, silence_ms: impl Fn(SiteId) -> Millis) -> Self {
+    pub(crate) fn new(
+        state: &'a State,
+        wall_ms: u64,
+        silence_ms: impl Fn(SiteId) -> Millis,
+    ) -> Self {
         let sites = state.members().map(|(site, member)| Standing {
             site,
             removed: member.removed,
             away: silence_ms(site) >= state.lease_ms(),
             silent_ms: silence_ms(site),
             slot: member.slot,
-            owed: state.erasures().owed_indexes(site).map_or(0, |owed| owed.len() as u64),
+            owed: state
+                .erasures()
+                .owed_indexes(site)
+                .map_or(0, |owed| owed.len() as u64),
         });
-        Self { state, wall_ms, sites: sites.collect() }
+        Self {
+            state,
+            wall_ms,
+            sites: sites.collect(),
+        }
     }
 
     /// Erasures, counted.
@@ -172,36 +203,63 @@ impl<'a> Overview<'a> {
             open: erasures.open_indexes().len() as u64,
             overdue: self.open_for(DEADLINE_MS, 0).count() as u64,
             complete: erasures.completed_indexes().len() as u64,
-            oldest_accepted_ms: erasures.open().next().map(|(_, erasure)| erasure.accepted_ms),
+            oldest_accepted_ms: erasures
+                .open()
+                .next()
+                .map(|(_, erasure)| erasure.accepted_ms),
         }
     }
 
     /// The whole federation.
     pub fn network(&self) -> Network {
         let blocked = self.blocked(0).count() as u64;
-        Network { backlog: self.backlog(), blocked, sites: self.sites.clone(), waits: self.waits() }
+        Network {
+            backlog: self.backlog(),
+            blocked,
+            sites: self.sites.clone(),
+            waits: self.waits(),
+        }
     }
 
-    /// Part of the list of all erasures, and that list's length. The overdue come first, then the blocked, then
-    /// the other open ones, each oldest first; then the complete, newest first.
+    /// Part of the list of all erasures, and that list's length. The overdue come first, then the
+    /// blocked, then the other open ones, each oldest first; then the complete, newest first.
     pub fn page(&self, offset: u64, limit: u32) -> (Vec<ErasureStatus>, u64) {
-        let (open, completed) =
-            (self.state.erasures().open_indexes(), self.state.erasures().completed_indexes());
+        let (open, completed) = (
+            self.state.erasures().open_indexes(),
+            self.state.erasures().completed_indexes(),
+        );
         let offset = usize::try_from(offset).unwrap_or(usize::MAX);
-        let in_time = self.open_for(DEADLINE_MS, 0).last().map_or(0, |index| index + 1);
+        let in_time = self
+            .open_for(DEADLINE_MS, 0)
+            .last()
+            .map_or(0, |index| index + 1);
         let mut blocked = self.blocked(in_time).peekable();
-        let moving = open.range(in_time..).copied().filter(|index| blocked.next_if_eq(index).is_none());
-        let pressing = open.range(..in_time).copied().chain(self.blocked(in_time)).chain(moving);
-        let pressing = pressing.take(if offset < open.len() { open.len() } else { 0 }).skip(offset);
-        let finished = (0..completed.len().saturating_sub(offset.saturating_sub(open.len())))
+        let moving = open
+            .range(in_time..)
+            .copied()
+            .filter(|index| blocked.next_if_eq(index).is_none());
+        let pressing = open
+            .range(..in_time)
+            .copied()
+            .chain(self.blocked(in_time))
+            .chain(moving);
+        let pressing = pressing
+            .take(if offset < open.len() { open.len() } else { 0 })
+            .skip(offset);
+        let finished = (0..completed
+            .len()
+            .saturating_sub(offset.saturating_sub(open.len())))
             .rev()
             .map(|place| completed[place] as usize);
-        let page =
-            pressing.chain(finished).take(limit.min(PAGE_MAX) as usize).map(|index| self.status(index));
+        let page = pressing
+            .chain(finished)
+            .take(limit.min(PAGE_MAX) as usize)
+            .map(|index| self.status(index));
         (page.collect(), self.state.erasures().all().len() as u64)
     }
 
-    /// The next erasures of a feed, and the bookmark of the last. A bookmark that does not fit counts as none.
+    /// The next erasures of a feed, and the bookmark of the last. A bookmark that does not fit
+    /// counts as none.
     pub fn feed(
         &self,
         feed: Feed,
@@ -210,54 +268,100 @@ impl<'a> Overview<'a> {
     ) -> (Vec<ErasureStatus>, Option<Bookmark>) {
         let erasures = self.state.erasures();
         let index_at = |place: usize| match feed {
-            Feed::Complete => erasures.completed_indexes().get(place).map(|&index| index as usize),
+            Feed::Complete => erasures
+                .completed_indexes()
+                .get(place)
+                .map(|&index| index as usize),
             Feed::OpenFor(_) => (place < erasures.all().len()).then_some(place),
         };
-        let bookmark = |place| Some(Bookmark { index: place, pseudonym: self.at(index_at(place)?).0 });
-        let start =
-            after.filter(|&after| bookmark(after.index) == Some(after)).map_or(0, |after| after.index + 1);
+        let bookmark = |place| {
+            Some(Bookmark {
+                index: place,
+                pseudonym: self.at(index_at(place)?).0,
+            })
+        };
+        let start = after
+            .filter(|&after| bookmark(after.index) == Some(after))
+            .map_or(0, |after| after.index + 1);
         let limit = limit.min(PAGE_MAX) as usize;
         let places: Vec<usize> = match feed {
-            Feed::Complete => (start..erasures.completed_indexes().len()).take(limit).collect(),
+            Feed::Complete => (start..erasures.completed_indexes().len())
+                .take(limit)
+                .collect(),
             Feed::OpenFor(age_ms) => self.open_for(age_ms, start).take(limit).collect(),
         };
-        let statuses = places.iter().filter_map(|&place| index_at(place)).map(|index| self.status(index));
-        (statuses.collect(), places.last().and_then(|&place| bookmark(place)))
+        let statuses = places
+            .iter()
+            .filter_map(|&place| index_at(place))
+            .map(|index| self.status(index));
+        (
+            statuses.collect(),
+            places.last().and_then(|&place| bookmark(place)),
+        )
     }
 
     /// A page of the erasures accepted in a period. Clocks jump, so they need not lie together.
     pub fn received(&self, accepted_ms: &Range<u64>, start: usize) -> Received {
         let total = self.state.erasures().all().len();
         let mut searched = start..total.min(start.saturating_add(SEARCHED_MAX));
-        let inside = searched.by_ref().filter(|&index| accepted_ms.contains(&self.at(index).1.accepted_ms));
-        let erasures = inside.take(SEARCHED_MAX / 20).map(|index| self.status(index)).collect();
-        Received { as_of_ms: self.wall_ms, erasures, next: Some(searched.start).filter(|&next| next < total) }
+        let inside = searched
+            .by_ref()
+            .filter(|&index| accepted_ms.contains(&self.at(index).1.accepted_ms));
+        let erasures = inside
+            .take(SEARCHED_MAX / 20)
+            .map(|index| self.status(index))
+            .collect();
+        Received {
+            as_of_ms: self.wall_ms,
+            erasures,
+            next: Some(searched.start).filter(|&next| next < total),
+        }
     }
 
     /// The open erasures, from the index `start` on, that are at least `age_ms` old.
     fn open_for(&self, age_ms: Millis, start: usize) -> impl Iterator<Item = usize> {
         let open = self.state.erasures().open_indexes().range(start..).copied();
-        open.take_while(move |&index| self.wall_ms.saturating_sub(self.at(index).1.accepted_ms) >= age_ms)
+        open.take_while(move |&index| {
+            self.wall_ms.saturating_sub(self.at(index).1.accepted_ms) >= age_ms
+        })
     }
 
     fn blocked(&self, start: usize) -> impl Iterator<Item = usize> {
-        let absent = self.sites.iter().filter(|standing| standing.away || standing.removed);
+        let absent = self
+            .sites
+            .iter()
+            .filter(|standing| standing.away || standing.removed);
         let owed = absent.filter_map(|standing| self.state.erasures().owed_indexes(standing.site));
-        owed.map(|owed: &BTreeSet<usize>| owed.range(start..).copied()).kmerge().dedup()
+        owed.map(|owed: &BTreeSet<usize>| owed.range(start..).copied())
+            .kmerge()
+            .dedup()
     }
 
     fn waits(&self) -> Vec<Period> {
-        let latest = self.state.erasures().completed_indexes().iter().rev().take(RECENT_MAX);
+        let latest = self
+            .state
+            .erasures()
+            .completed_indexes()
+            .iter()
+            .rev()
+            .take(RECENT_MAX);
         let recent: Vec<(u64, Millis)> = latest
             .map(|&index| {
                 let (_, erasure) = self.at(index as usize);
                 let completed_ms = self.state.time_ms(erasure.completed).unwrap_or(0);
-                (completed_ms, completed_ms.saturating_sub(erasure.accepted_ms))
+                (
+                    completed_ms,
+                    completed_ms.saturating_sub(erasure.accepted_ms),
+                )
             })
             .collect();
-        let span_ms = recent.last().map_or(0, |&(oldest_ms, _)| self.wall_ms.saturating_sub(oldest_ms));
+        let span_ms = recent
+            .last()
+            .map_or(0, |&(oldest_ms, _)| self.wall_ms.saturating_sub(oldest_ms));
         let lengths_ms = PERIOD_SECONDS.map(|seconds| 1000 * seconds);
-        let fitting = lengths_ms.into_iter().find_or_last(|length_ms| span_ms < (PERIODS - 1) * length_ms);
+        let fitting = lengths_ms
+            .into_iter()
+            .find_or_last(|length_ms| span_ms < (PERIODS - 1) * length_ms);
         let length_ms = fitting.expect("there are lengths to choose from");
         let first = (self.wall_ms / length_ms + 1).saturating_sub(PERIODS);
 
@@ -285,6 +389,8 @@ impl<'a> Overview<'a> {
     }
 
     fn status(&self, index: usize) -> ErasureStatus {
-        self.state.status(self.at(index).0).expect("every listed erasure has a status")
+        self.state
+            .status(self.at(index).0)
+            .expect("every listed erasure has a status")
     }
 }

@@ -10,17 +10,19 @@ use super::session::Verdict;
 use super::{Core, Output, Trouble};
 use crate::{Pseudonym, Receipt, Seal, SignedConfiguration, SignedHead, Welcome};
 
-/// All that exposes a ledger which has lost entries, and, with the saved requests, all that recovers it.
+/// All that exposes a ledger which has lost entries, and, with the saved requests, all that
+/// recovers it.
 #[derive(Clone, Default)]
 pub struct Memory {
     /// The newest head that the site has accepted.
     pub head: Option<SignedHead>,
     /// The newest configuration.
     pub configuration: Option<Arc<SignedConfiguration>>,
-    /// Everyone whom it has ever enrolled. Records alone would not tell of patients who are erased, or who are
-    /// only in a backup.
+    /// Everyone whom it has ever enrolled. Records alone would not tell of patients who are erased,
+    /// or who are only in a backup.
     pub roster: BTreeSet<Pseudonym>,
-    /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would know.
+    /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would
+    /// know.
     pub losses: Vec<(Pseudonym, Seal)>,
 }
 
@@ -50,12 +52,19 @@ fn extends(old: Option<SignedHead>, new: SignedHead, proof: &[Hash]) -> bool {
 
 impl History {
     /// Checks a welcome, and saves what it tells.
-    pub(super) fn open(core: &mut Core, welcome: &Welcome, receipts: Vec<Receipt>) -> Verdict<Self> {
+    pub(super) fn open(
+        core: &mut Core,
+        welcome: &Welcome,
+        receipts: Vec<Receipt>,
+    ) -> Verdict<Self> {
         let consistent = extends(core.memory.head, welcome.head, &welcome.proof);
         if !(consistent || core.recovery.is_some() || welcome.removed) {
             return Err(Some(Trouble::Forked));
         }
-        let mut history = Self { head: welcome.head, consistent };
+        let mut history = Self {
+            head: welcome.head,
+            consistent,
+        };
         history.accept(core, welcome.head);
         core.configure(Arc::clone(&welcome.configuration));
         let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
@@ -94,7 +103,12 @@ impl History {
 impl Core {
     /// The hub has taken in the configuration that the hello showed, so its own is never the older.
     pub(super) fn configure(&mut self, signed: Arc<SignedConfiguration>) {
-        if self.memory.configuration.as_ref().is_none_or(|kept| kept.configuration != signed.configuration) {
+        if self
+            .memory
+            .configuration
+            .as_ref()
+            .is_none_or(|kept| kept.configuration != signed.configuration)
+        {
             self.outputs.push(Output::Remember(Arc::clone(&signed)));
             self.memory.configuration = Some(signed);
         }
@@ -102,11 +116,19 @@ impl Core {
 
     /// Adds to the roster, and returns what must be saved of that.
     pub(super) fn enrol(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) -> Vec<Note> {
-        pseudonyms.filter(|&pseudonym| self.memory.roster.insert(pseudonym)).map(Note::Enrolled).collect()
+        pseudonyms
+            .filter(|&pseudonym| self.memory.roster.insert(pseudonym))
+            .map(Note::Enrolled)
+            .collect()
     }
 
     pub(super) fn save(&mut self, notes: Vec<Note>) {
         self.saved = self.memory.head;
-        self.outputs.extend(self.memory.head.map(|head| Output::Save { head, notes, then: None }));
+        self.outputs
+            .extend(self.memory.head.map(|head| Output::Save {
+                head,
+                notes,
+                then: None,
+            }));
     }
 }

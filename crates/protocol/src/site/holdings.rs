@@ -18,8 +18,8 @@ pub(super) struct Holdings {
     /// Those of them whose attestation is on its way.
     attesting: BTreeSet<Pseudonym>,
     confirmed: BTreeMap<Pseudonym, Holding>,
-    /// Patients of whom the disk may have less than was confirmed. Only the disk can clear one, because
-    /// news of loads and of damage arrives in any order.
+    /// Patients of whom the disk may have less than was confirmed. Only the disk can clear one,
+    /// because news of loads and of damage arrives in any order.
     doubted: BTreeSet<Pseudonym>,
 }
 
@@ -43,23 +43,40 @@ impl Holdings {
     ) -> (Self, CatchUp) {
         let mut disk: BTreeMap<Pseudonym, Holding> = disk.into_iter().collect();
         let mut roster = Roster::new(site.0);
-        roster.extend(&listings.iter().map(|(pseudonym, _)| pseudonym.0).collect::<Vec<_>>());
+        roster.extend(
+            &listings
+                .iter()
+                .map(|(pseudonym, _)| pseudonym.0)
+                .collect::<Vec<_>>(),
+        );
         let (erased, owed, attesting, confirmed, doubted) = Default::default();
-        let mut this = Self { secret, roster, erased, owed, attesting, confirmed, doubted };
+        let mut this = Self {
+            secret,
+            roster,
+            erased,
+            owed,
+            attesting,
+            confirmed,
+            doubted,
+        };
         let mut catch_up = CatchUp::default();
         for &(pseudonym, listing) in listings {
             let held = disk.remove(&pseudonym);
             if let RosterStatus::Held(seal) = listing {
                 let confirmed = seal.map(|seal| seal.open(&secret));
-                this.confirmed.extend(confirmed.map(|confirmed| (pseudonym, confirmed)));
+                this.confirmed
+                    .extend(confirmed.map(|confirmed| (pseudonym, confirmed)));
                 if this.lacks(pseudonym, held) {
                     this.doubted.insert(pseudonym);
                 }
-                catch_up.unconfirmed.extend(held.map(|held| (pseudonym, held)));
+                catch_up
+                    .unconfirmed
+                    .extend(held.map(|held| (pseudonym, held)));
                 continue;
             }
             this.erased.insert(pseudonym);
-            this.owed.extend((listing == RosterStatus::Owed).then_some(pseudonym));
+            this.owed
+                .extend((listing == RosterStatus::Owed).then_some(pseudonym));
             let list = if listing == RosterStatus::Owed || held.is_some() {
                 &mut catch_up.to_erase
             } else {
@@ -80,11 +97,21 @@ impl Holdings {
     }
 
     pub(super) fn root_with(&self, pseudonyms: &[Pseudonym]) -> Hash {
-        self.roster.root_with(&pseudonyms.iter().map(|pseudonym| pseudonym.0).collect::<Vec<_>>())
+        self.roster.root_with(
+            &pseudonyms
+                .iter()
+                .map(|pseudonym| pseudonym.0)
+                .collect::<Vec<_>>(),
+        )
     }
 
     pub(super) fn enrol(&mut self, pseudonyms: &[Pseudonym]) {
-        self.roster.extend(&pseudonyms.iter().map(|pseudonym| pseudonym.0).collect::<Vec<_>>());
+        self.roster.extend(
+            &pseudonyms
+                .iter()
+                .map(|pseudonym| pseudonym.0)
+                .collect::<Vec<_>>(),
+        );
     }
 
     /// The ledger would not enrol `pseudonyms`, because they are erased.
@@ -94,16 +121,20 @@ impl Holdings {
 
     /// Those of `pseudonyms` whose records may be written, each with what was last confirmed.
     pub(super) fn enrolled(&self, pseudonyms: &[Pseudonym]) -> Vec<(Pseudonym, Option<Holding>)> {
-        let allowed = pseudonyms
-            .iter()
-            .filter(|pseudonym| self.roster.contains(&pseudonym.0) && !self.erased.contains(pseudonym));
-        allowed.map(|&pseudonym| (pseudonym, self.confirmed.get(&pseudonym).copied())).collect()
+        let allowed = pseudonyms.iter().filter(|pseudonym| {
+            self.roster.contains(&pseudonym.0) && !self.erased.contains(pseudonym)
+        });
+        allowed
+            .map(|&pseudonym| (pseudonym, self.confirmed.get(&pseudonym).copied()))
+            .collect()
     }
 
     /// Notes what the disk now holds, and returns the part that is news to the ledger.
     pub(super) fn confirm(&mut self, holdings: &[(Pseudonym, Holding)]) -> Vec<(Pseudonym, Seal)> {
         let mut seals = Vec::new();
-        for &(pseudonym, holding) in holdings.iter().filter(|(pseudonym, _)| !self.erased.contains(pseudonym))
+        for &(pseudonym, holding) in holdings
+            .iter()
+            .filter(|(pseudonym, _)| !self.erased.contains(pseudonym))
         {
             let confirmed = self.confirmed.get(&pseudonym).copied().unwrap_or_default();
             self.doubted.insert(pseudonym);
@@ -125,7 +156,8 @@ impl Holdings {
         self.owed.contains(&pseudonym)
     }
 
-    /// Returns whether this session has yet to attest for `pseudonym`. The hub takes a second time for a lie.
+    /// Returns whether this session has yet to attest for `pseudonym`. The hub takes a second time
+    /// for a lie.
     pub(super) fn attest(&mut self, pseudonym: Pseudonym) -> bool {
         self.attesting.insert(pseudonym)
     }
@@ -155,8 +187,15 @@ impl Holdings {
     }
 
     /// Every patient of whom the disk, which has `held`, lacks something.
-    pub(super) fn missing(&self, held: impl Fn(Pseudonym) -> Option<Holding>) -> BTreeSet<Pseudonym> {
-        self.doubted.iter().copied().filter(|&pseudonym| self.lacks(pseudonym, held(pseudonym))).collect()
+    pub(super) fn missing(
+        &self,
+        held: impl Fn(Pseudonym) -> Option<Holding>,
+    ) -> BTreeSet<Pseudonym> {
+        self.doubted
+            .iter()
+            .copied()
+            .filter(|&pseudonym| self.lacks(pseudonym, held(pseudonym)))
+            .collect()
     }
 
     /// The same patients, each with what was confirmed.
@@ -169,6 +208,8 @@ impl Holdings {
     }
 
     fn lacks(&self, pseudonym: Pseudonym, held: Option<Holding>) -> bool {
-        self.confirmed.get(&pseudonym).is_some_and(|confirmed| held.unwrap_or_default().lacks(confirmed))
+        self.confirmed
+            .get(&pseudonym)
+            .is_some_and(|confirmed| held.unwrap_or_default().lacks(confirmed))
     }
 }

@@ -1,8 +1,9 @@
-//! A site's rules: what it may write, contribute and serve, and what it must save before it answers.
+//! A site's rules: what it may write, contribute and serve, and what it must save before it
+//! answers.
 //!
-//! A site does not trust its disk to be the latest. At the start of every session
-//! the hub tells it its whole roster, and it sets the disk against that; a restart, a wiped disk and an
-//! old backup are therefore one and the same case.
+//! A site does not trust its disk to be the latest. At the start of every session the hub tells it
+//! its whole roster, and it sets the disk against that; a restart, a wiped disk and an old backup
+//! are therefore one and the same case.
 
 mod history;
 mod holdings;
@@ -23,8 +24,9 @@ use serving::Serving;
 use session::{Session, Verdict};
 
 use crate::{
-    CallId, Contribution, Hello, Holding, Incarnation, LogIndex, Millis, Pseudonym, Purge, Receipt, Seal,
-    SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, TrainingPlans, Version, Welcome,
+    CallId, Contribution, Hello, Holding, Incarnation, LogIndex, Millis, Pseudonym, Purge, Receipt,
+    Seal, SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, TrainingPlans, Version,
+    Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -62,24 +64,37 @@ pub enum Output {
     Hangup,
     /// Ends a client request.
     Finish(CallId, Outcome),
-    /// Saves the head and adds to the saved notes. Once that is durable, ends the client request, if any.
-    Save { head: SignedHead, notes: Vec<Note>, then: Option<(CallId, Outcome)> },
+    /// Saves the head and adds to the saved notes. Once that is durable, ends the client request,
+    /// if any.
+    Save {
+        head: SignedHead,
+        notes: Vec<Note>,
+        then: Option<(CallId, Outcome)>,
+    },
     /// Saves this in place of the last configuration, before any later output is carried out.
     Remember(Arc<SignedConfiguration>),
     /// Likewise for [`Memory::losses`].
     RememberLosses(Vec<(Pseudonym, Seal)>),
-    /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link changes first.
+    /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link
+    /// changes first.
     Recall,
     /// Trains these training plans.
     Follow(TrainingPlans),
-    /// Erases patients. Each order is answered by [`Site::contributed`], and each pseudonym by [`Site::purged`].
-    /// The first is also answered by [`Site::caught_up`].
-    Erase { batch: u64, pseudonyms: Vec<Pseudonym> },
+    /// Erases patients. Each order is answered by [`Site::contributed`], and each pseudonym by
+    /// [`Site::purged`]. The first is also answered by [`Site::caught_up`].
+    Erase {
+        batch: u64,
+        pseudonyms: Vec<Pseudonym>,
+    },
     /// The purges of these patients need not be remembered any more.
     Attested(Vec<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it
     /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
-    Install { version: Version, watermark: LogIndex, until: Millis },
+    Install {
+        version: Version,
+        watermark: LogIndex,
+        until: Millis,
+    },
     /// Extends the lease of every installed version from `watermark` on.
     Extend { watermark: LogIndex, until: Millis },
     /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.
@@ -90,7 +105,9 @@ pub enum Output {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Trouble {
     /// The ledger lacks a head that a hub signed.
-    #[error("the ledger has lost entries that this site saw; find out why, then run `tamsin recover`")]
+    #[error(
+        "the ledger has lost entries that this site saw; find out why, then run `tamsin recover`"
+    )]
     Diverged,
     /// A hub sent a head that does not extend the last.
     #[error("a hub showed a history that contradicts the one this site has checked")]
@@ -164,7 +181,11 @@ impl Site {
             trouble: None,
             outputs: Vec::new(),
         };
-        Self { core, link: Link::Down, asked_at: None }
+        Self {
+            core,
+            link: Link::Down,
+            asked_at: None,
+        }
     }
 
     /// Takes what there is to do, in order.
@@ -185,7 +206,8 @@ impl Site {
         core.send(ToHub::Hello(hello));
     }
 
-    /// The link to the leading hub has broken. The lease runs on, and client requests wait for the next session.
+    /// The link to the leading hub has broken. The lease runs on, and client requests wait for the
+    /// next session.
     pub fn disconnected(&mut self) {
         self.link = Link::Down;
     }
@@ -234,20 +256,22 @@ impl Site {
         }
     }
 
-    /// No file has records of the first order's patients any more, nor a checkpoint that saw them. Until then the
-    /// disk may be an old copy, so the site neither serves nor contributes.
+    /// No file has records of the first order's patients any more, nor a checkpoint that saw them.
+    /// Until then the disk may be an old copy, so the site neither serves nor contributes.
     pub fn caught_up(&mut self) {
         self.core.caught_up = true;
     }
 
-    /// Patients are gone from the disk. Without a session this is dropped, as the next one asks again.
+    /// Patients are gone from the disk. Without a session this is dropped, as the next one asks
+    /// again.
     pub fn purged(&mut self, purges: Vec<Purge>) {
         if let Link::Open(session) = &mut self.link {
             session.purged(purges);
         }
     }
 
-    /// These patients' records were found damaged. Without a session, the next one finds that out itself.
+    /// These patients' records were found damaged. Without a session, the next one finds that out
+    /// itself.
     pub fn damaged(&mut self, pseudonyms: Vec<Pseudonym>) {
         self.core.records_missing = true;
         if let Link::Open(session) = &mut self.link {
@@ -261,7 +285,8 @@ impl Site {
         self.core.serving.release(log_index);
     }
 
-    /// An operator consents to going on with a ledger that was rolled back, without the `excused` sites.
+    /// An operator consents to going on with a ledger that was rolled back, without the `excused`
+    /// sites.
     pub fn recover(&mut self, excused: Vec<SiteId>) {
         self.core.recovery = Some(excused);
         self.hang_up();
@@ -274,12 +299,21 @@ impl Site {
         let may_serve = match &mut self.link {
             Link::Down => return,
             Link::Greeted(_) | Link::Recovering(_) => false,
-            Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => return self.hang_up(),
+            Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => {
+                return self.hang_up();
+            }
             Link::Open(session) => session.advance(core, disk),
         };
-        if self.asked_at.is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8)) {
+        if self
+            .asked_at
+            .is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8))
+        {
             self.asked_at = Some(now);
-            core.send(if may_serve { ToHub::Ask { asked_at: now } } else { ToHub::Ping });
+            core.send(if may_serve {
+                ToHub::Ask { asked_at: now }
+            } else {
+                ToHub::Ping
+            });
         }
     }
 
@@ -323,27 +357,52 @@ impl Site {
         self.core.records_missing
     }
 
-    /// The patients of whom the disk lacks something, given what it has `held`. Only a session can tell.
-    pub fn missing(&self, held: impl Fn(Pseudonym) -> Option<Holding>) -> Option<BTreeSet<Pseudonym>> {
-        let Link::Open(session) = &self.link else { return None };
+    /// The patients of whom the disk lacks something, given what it has `held`. Only a session can
+    /// tell.
+    pub fn missing(
+        &self,
+        held: impl Fn(Pseudonym) -> Option<Holding>,
+    ) -> Option<BTreeSet<Pseudonym>> {
+        let Link::Open(session) = &self.link else {
+            return None;
+        };
         Some(session.holdings.missing(held))
     }
 
-    /// The log index of the newest version, if it holds the site's latest contribution and nothing is owed.
+    /// The log index of the newest version, if it holds the site's latest contribution and nothing
+    /// is owed.
     pub fn settled_at(&self) -> Option<LogIndex> {
-        let Link::Open(session) = &self.link else { return None };
-        self.core.serving.newest().filter(|_| session.is_settled(&self.core))
+        let Link::Open(session) = &self.link else {
+            return None;
+        };
+        self.core
+            .serving
+            .newest()
+            .filter(|_| session.is_settled(&self.core))
     }
 }
 
 impl Core {
     /// Begins the kind of session that a welcome calls for.
-    fn begin(&mut self, welcome: Welcome, receipts: Vec<Receipt>, disk: &dyn Disk) -> Verdict<Link> {
+    fn begin(
+        &mut self,
+        welcome: Welcome,
+        receipts: Vec<Receipt>,
+        disk: &dyn Disk,
+    ) -> Verdict<Link> {
         let history = History::open(self, &welcome, receipts)?;
         let holdings = disk.holdings();
-        let listed: BTreeSet<Pseudonym> = welcome.roster.iter().map(|&(pseudonym, _)| pseudonym).collect();
-        let known: BTreeSet<Pseudonym> =
-            holdings.iter().map(|(pseudonym, _)| pseudonym).chain(&self.memory.roster).copied().collect();
+        let listed: BTreeSet<Pseudonym> = welcome
+            .roster
+            .iter()
+            .map(|&(pseudonym, _)| pseudonym)
+            .collect();
+        let known: BTreeSet<Pseudonym> = holdings
+            .iter()
+            .map(|(pseudonym, _)| pseudonym)
+            .chain(&self.memory.roster)
+            .copied()
+            .collect();
         let strays: Vec<Pseudonym> = known.difference(&listed).copied().collect();
         let diverged = !history.is_consistent();
         let must_restore = match welcome.removed {
@@ -351,11 +410,17 @@ impl Core {
             false => diverged || welcome.halted || !strays.is_empty(),
         };
         Ok(if must_restore || !welcome.vouched {
-            let strays = if welcome.removed && welcome.vouched { Vec::new() } else { strays };
+            let strays = if welcome.removed && welcome.vouched {
+                Vec::new()
+            } else {
+                strays
+            };
             Link::Recovering(Box::new(Recovery::open(self, history, &welcome, strays)))
         } else {
             self.recovery = None;
-            Link::Open(Box::new(Session::open(self, history, welcome, holdings, strays, disk)))
+            Link::Open(Box::new(Session::open(
+                self, history, welcome, holdings, strays, disk,
+            )))
         })
     }
 

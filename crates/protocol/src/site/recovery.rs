@@ -1,7 +1,8 @@
 //! A session in which a site gives the ledger all that it remembers, and does nothing else.
 //!
-//! Every site begins with one, because a new ledger may be one that was lost whole. It has another after a halt,
-//! and whenever it knows of a patient whom its roster in the ledger lacks. A crash at any step costs only time.
+//! Every site begins with one, because a new ledger may be one that was lost whole. It has another
+//! after a halt, and whenever it knows of a patient whom its roster in the ledger lacks. A crash at
+//! any step costs only time.
 
 use tamsin_transparency::Roster;
 
@@ -34,14 +35,32 @@ pub(super) struct Recovery {
 
 impl Recovery {
     /// `strays` are the patients whom the site knows of, and the welcome does not list.
-    pub(super) fn open(core: &mut Core, history: History, welcome: &Welcome, strays: Vec<Pseudonym>) -> Self {
+    pub(super) fn open(
+        core: &mut Core,
+        history: History,
+        welcome: &Welcome,
+        strays: Vec<Pseudonym>,
+    ) -> Self {
         core.serving.withdraw(&mut core.outputs);
         core.trouble = welcome.halted.then_some(Trouble::Halted);
         let mut roster = Roster::new(core.settings.incarnation.site.0);
-        roster.extend(&welcome.roster.iter().map(|(pseudonym, _)| pseudonym.0).collect::<Vec<_>>());
+        roster.extend(
+            &welcome
+                .roster
+                .iter()
+                .map(|(pseudonym, _)| pseudonym.0)
+                .collect::<Vec<_>>(),
+        );
         let (halted, requests) = (welcome.halted, Vec::new());
         core.outputs.push(Output::Recall);
-        Self { history, halted, roster, patients: strays, requests, step: Step::Recalling }
+        Self {
+            history,
+            halted,
+            roster,
+            patients: strays,
+            requests,
+            step: Step::Recalling,
+        }
     }
 
     pub(super) fn recalled(&mut self, core: &mut Core, requests: Vec<Receipt>) {
@@ -58,7 +77,9 @@ impl Recovery {
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save(requests.into_iter().map(Note::ErasureRequest).collect())
             }
-            (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => self.call_next(core),
+            (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => {
+                self.call_next(core)
+            }
             (ToSite::Reply(id, Reply::Done), &Step::Vouching(call)) if id == call => {
                 if core.recovery.take().is_some() {
                     self.history.adopt(core);
@@ -84,17 +105,27 @@ impl Recovery {
             Call::RestoreRequests(take_some(&mut self.requests))
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);
-            self.roster.extend(&pseudonyms.iter().map(|pseudonym| pseudonym.0).collect::<Vec<_>>());
+            self.roster.extend(
+                &pseudonyms
+                    .iter()
+                    .map(|pseudonym| pseudonym.0)
+                    .collect::<Vec<_>>(),
+            );
             let commitment = Commitment::sign(
                 self.roster.root(),
                 settings.incarnation.site,
                 &settings.origin,
                 &settings.signer,
             );
-            Call::RestoreRoster { pseudonyms, commitment }
+            Call::RestoreRoster {
+                pseudonyms,
+                commitment,
+            }
         } else {
             self.step = Step::Vouching(id);
-            Call::Vouch { excused: core.recovery.clone().unwrap_or_default() }
+            Call::Vouch {
+                excused: core.recovery.clone().unwrap_or_default(),
+            }
         };
         core.send(ToHub::Call(id, call));
     }

@@ -1,15 +1,17 @@
-//! What clients ask of the ledger through a site. A client request outlives sessions, so that a change of
-//! leader costs a client time and nothing else.
+//! What clients ask of the ledger through a site. A client request outlives sessions, so that a
+//! change of leader costs a client time and nothing else.
 
 use super::session::Session;
 use super::{Core, Output, Trouble};
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Call, CallId, Commitment, ConfigChange, Holding, Millis, Pseudonym, Query, Reply, ToHub};
+use crate::{
+    Call, CallId, Commitment, ConfigChange, Holding, Millis, Pseudonym, Query, Reply, ToHub,
+};
 
 /// How long a client request waits for a quorum.
 const DEADLINE_MS: Millis = 8_000;
-/// How long a session goes on after a refusal that calls for a new one. A site that is over its quota is refused
-/// in every session, and must have time to attest in each.
+/// How long a session goes on after a refusal that calls for a new one. A site that is over its
+/// quota is refused in every session, and must have time to attest in each.
 const LINGER_MS: Millis = 2_000;
 /// Client requests beyond this many are turned away.
 const REQUESTS_MAX: usize = 4_096;
@@ -32,7 +34,8 @@ pub enum ClientRequest {
 /// How a client request ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
-    /// The patients whose records may be written, each with what was last confirmed. The rest are erased.
+    /// The patients whose records may be written, each with what was last confirmed. The rest are
+    /// erased.
     Enrolled(Vec<(Pseudonym, Option<Holding>)>),
     /// What the hub replied, or why it did not.
     Reply(Reply),
@@ -43,7 +46,8 @@ pub(super) struct Pending {
     deadline: Millis,
 }
 
-/// The one enrolment in flight. There is only one, because each commits to the roster after the last.
+/// The one enrolment in flight. There is only one, because each commits to the roster after the
+/// last.
 pub(super) struct Enrolment {
     call: CallId,
     pseudonyms: Vec<Pseudonym>,
@@ -54,10 +58,19 @@ impl Core {
     pub(super) fn submit(&mut self, now: Millis, request: ClientRequest) -> CallId {
         let id = self.next_call();
         let wait_ms = match request {
-            ClientRequest::Query(Query::Erasures { wait: Some((_, wait_ms)), .. }) => wait_ms,
+            ClientRequest::Query(Query::Erasures {
+                wait: Some((_, wait_ms)),
+                ..
+            }) => wait_ms,
             _ => 0,
         };
-        self.requests.insert(id, Pending { request, deadline: now + DEADLINE_MS + wait_ms });
+        self.requests.insert(
+            id,
+            Pending {
+                request,
+                deadline: now + DEADLINE_MS + wait_ms,
+            },
+        );
         if self.requests.len() > REQUESTS_MAX {
             self.give_up(id, "too many requests are waiting for the ledger".into());
         }
@@ -69,11 +82,15 @@ impl Core {
             .trouble
             .clone()
             .filter(|trouble| !matches!(trouble, Trouble::Rejected(_) | Trouble::Removed));
-        let expired =
-            self.requests.iter().filter(|(_, pending)| blocker.is_some() || now >= pending.deadline);
+        let expired = self
+            .requests
+            .iter()
+            .filter(|(_, pending)| blocker.is_some() || now >= pending.deadline);
         for id in expired.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let reason =
-                blocker.as_ref().map_or("no quorum of hubs answered in time".into(), Trouble::to_string);
+            let reason = blocker.as_ref().map_or(
+                "no quorum of hubs answered in time".into(),
+                Trouble::to_string,
+            );
             self.give_up(id, reason);
         }
     }
@@ -96,14 +113,18 @@ impl Session {
         for (&id, pending) in core.requests.range(self.requests_sent + 1..) {
             calls.push(match &pending.request {
                 ClientRequest::Enrol(_) => continue,
-                ClientRequest::Confirm(holdings) => (id, Call::Confirm(self.holdings.confirm(holdings))),
+                ClientRequest::Confirm(holdings) => {
+                    (id, Call::Confirm(self.holdings.confirm(holdings)))
+                }
                 ClientRequest::Erase(pseudonyms) => (id, Call::Erase(pseudonyms.clone())),
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
             });
         }
         self.requests_sent = core.last_call;
-        calls.into_iter().for_each(|(id, call)| core.send(ToHub::Call(id, call)));
+        calls
+            .into_iter()
+            .for_each(|(id, call)| core.send(ToHub::Call(id, call)));
     }
 
     /// Enrols the patients of all waiting loads together.
@@ -116,7 +137,11 @@ impl Session {
             if let ClientRequest::Enrol(wanted) = &pending.request
                 && pseudonyms.len() + wanted.len() <= CALL_PATIENTS_MAX
             {
-                pseudonyms.extend(wanted.iter().filter(|&&pseudonym| self.holdings.is_unknown(pseudonym)));
+                pseudonyms.extend(
+                    wanted
+                        .iter()
+                        .filter(|&&pseudonym| self.holdings.is_unknown(pseudonym)),
+                );
                 requests.push(id);
             }
         }
@@ -125,23 +150,38 @@ impl Session {
         }
         pseudonyms.sort_unstable();
         pseudonyms.dedup();
-        // With nobody new there is still a round trip, which brings every pending erasure accepted before the load.
+        // With nobody new there is still a round trip, which brings every pending erasure accepted
+        // before the load.
         let call = if pseudonyms.is_empty() {
             Call::Confirm(Vec::new())
         } else {
             let (root, settings) = (self.holdings.root_with(&pseudonyms), &core.settings);
-            let commitment =
-                Commitment::sign(root, settings.incarnation.site, &settings.origin, &settings.signer);
-            Call::Enrol { pseudonyms: pseudonyms.clone(), commitment }
+            let commitment = Commitment::sign(
+                root,
+                settings.incarnation.site,
+                &settings.origin,
+                &settings.signer,
+            );
+            Call::Enrol {
+                pseudonyms: pseudonyms.clone(),
+                commitment,
+            }
         };
-        self.enrolment = Some(Enrolment { call: self.call(core, call), pseudonyms, requests });
+        self.enrolment = Some(Enrolment {
+            call: self.call(core, call),
+            pseudonyms,
+            requests,
+        });
     }
 
     pub(super) fn replied(&mut self, core: &mut Core, now: Millis, id: CallId, reply: Reply) {
         if let Some(enrolment) = self.enrolment.take_if(|enrolment| enrolment.call == id) {
             return self.enrolled(core, enrolment, reply);
         }
-        match (core.requests.get(&id).map(|pending| &pending.request), &reply) {
+        match (
+            core.requests.get(&id).map(|pending| &pending.request),
+            &reply,
+        ) {
             // It may rest on holdings that were refused. The next session sends it again.
             (Some(ClientRequest::Confirm(_)), _) if self.ends_at.is_some() => return,
             (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
@@ -152,11 +192,18 @@ impl Session {
             }
             _ => return core.finish(id, Outcome::Reply(reply)),
         }
-        // The head goes to disk before the client hears, so a ledger that loses this write is noticed. The
-        // receipts, which came just before the reply, go with it.
+        // The head goes to disk before the client hears, so a ledger that loses this write is
+        // noticed. The receipts, which came just before the reply, go with it.
         core.requests.remove(&id);
-        let head = core.memory.head.expect("a welcome leaves a site with a head");
-        core.outputs.push(Output::Save { head, notes: Vec::new(), then: Some((id, Outcome::Reply(reply))) });
+        let head = core
+            .memory
+            .head
+            .expect("a welcome leaves a site with a head");
+        core.outputs.push(Output::Save {
+            head,
+            notes: Vec::new(),
+            then: Some((id, Outcome::Reply(reply))),
+        });
     }
 
     fn enrolled(&mut self, core: &mut Core, enrolment: Enrolment, reply: Reply) {
@@ -168,8 +215,10 @@ impl Session {
                     core.save(notes);
                 }
                 for id in enrolment.requests {
-                    if let Some(Pending { request: ClientRequest::Enrol(pseudonyms), .. }) =
-                        core.requests.get(&id)
+                    if let Some(Pending {
+                        request: ClientRequest::Enrol(pseudonyms),
+                        ..
+                    }) = core.requests.get(&id)
                     {
                         let enrolled = self.holdings.enrolled(pseudonyms);
                         core.finish(id, Outcome::Enrolled(enrolled));
@@ -178,9 +227,10 @@ impl Session {
             }
             // The client requests stay, and the next enrolment goes without these patients.
             Reply::Erased(pseudonyms) => self.holdings.refuse(&pseudonyms),
-            refusal => {
-                enrolment.requests.into_iter().for_each(|id| core.finish(id, Outcome::Reply(refusal.clone())))
-            }
+            refusal => enrolment
+                .requests
+                .into_iter()
+                .for_each(|id| core.finish(id, Outcome::Reply(refusal.clone()))),
         }
     }
 }

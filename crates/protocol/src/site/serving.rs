@@ -17,15 +17,25 @@ pub(super) struct Serving {
 
 impl Serving {
     /// `watermark` is the highest that the site has seen, so every lease so far covers the version.
-    pub(super) fn install(&mut self, outputs: &mut Vec<Output>, version: Version, watermark: LogIndex) {
+    pub(super) fn install(
+        &mut self,
+        outputs: &mut Vec<Output>,
+        version: Version,
+        watermark: LogIndex,
+    ) {
         if version.log_index >= watermark && self.newest < Some(version.log_index) {
             self.newest = Some(version.log_index);
             self.in_use.push(version.log_index);
-            outputs.push(Output::Install { version, watermark, until: self.leased_until });
+            outputs.push(Output::Install {
+                version,
+                watermark,
+                until: self.leased_until,
+            });
         }
     }
 
-    /// A lease counts from the asking, because the site cannot know how long the grant was under way.
+    /// A lease counts from the asking, because the site cannot know how long the grant was under
+    /// way.
     pub(super) fn grant(
         &mut self,
         outputs: &mut Vec<Output>,
@@ -33,8 +43,13 @@ impl Serving {
         lease_ms: Millis,
         watermark: LogIndex,
     ) {
-        self.leased_until = self.leased_until.max(asked_at + lease_ms - lease_ms / DRIFT_DIVISOR);
-        outputs.push(Output::Extend { watermark, until: self.leased_until });
+        self.leased_until = self
+            .leased_until
+            .max(asked_at + lease_ms - lease_ms / DRIFT_DIVISOR);
+        outputs.push(Output::Extend {
+            watermark,
+            until: self.leased_until,
+        });
     }
 
     pub(super) fn withdraw(&mut self, outputs: &mut Vec<Output>) {

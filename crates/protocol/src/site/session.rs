@@ -12,8 +12,8 @@ use super::requests::Enrolment;
 use super::{Core, Disk, Output, Trouble};
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
-    Attestation, Call, CallId, Contribution, Digest, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt,
-    Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
+    Attestation, Call, CallId, Contribution, Digest, Holding, LogIndex, Millis, Pseudonym, Purge,
+    Receipt, Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// An error ends the session; with trouble, it also ends the lease.
@@ -26,8 +26,8 @@ pub(super) struct Session {
     halted: bool,
     /// The call that is restoring requests, and those that it has left for the next.
     restoring: Option<(CallId, Vec<Receipt>)>,
-    /// Set once the hub has refused holdings that this session counts as confirmed, which only a new welcome can
-    /// undo. Until then it takes no load, but goes on attesting.
+    /// Set once the hub has refused holdings that this session counts as confirmed, which only a
+    /// new welcome can undo. Until then it takes no load, but goes on attesting.
     pub(super) ends_at: Option<Millis>,
     /// Whether [`Memory::losses`](super::Memory::losses) has every loss that this session knows of.
     pub(super) losses_saved: bool,
@@ -36,7 +36,8 @@ pub(super) struct Session {
     /// The newest client request that this session has sent.
     pub(super) requests_sent: CallId,
     lease_ms: Millis,
-    /// Each order to the trainer, with the last pending erasure that it covers. Older ones cannot be offered.
+    /// Each order to the trainer, with the last pending erasure that it covers. Older ones cannot
+    /// be offered.
     batches: VecDeque<(u64, LogIndex)>,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     unsent_purges: Vec<Purge>,
@@ -59,9 +60,21 @@ impl Session {
         strays: Vec<Pseudonym>,
         disk: &dyn Disk,
     ) -> Self {
-        let Welcome { removed, halted, lease_ms, configuration, last_erasure, roster, .. } = welcome;
-        let (holdings, mut catch_up) =
-            Holdings::reconcile(core.settings.incarnation.site, core.settings.secret, &roster, on_disk);
+        let Welcome {
+            removed,
+            halted,
+            lease_ms,
+            configuration,
+            last_erasure,
+            roster,
+            ..
+        } = welcome;
+        let (holdings, mut catch_up) = Holdings::reconcile(
+            core.settings.incarnation.site,
+            core.settings.secret,
+            &roster,
+            on_disk,
+        );
         catch_up.to_erase.extend(strays);
         let plans = configuration.configuration.plans.clone();
         let mut session = Self {
@@ -85,17 +98,23 @@ impl Session {
             roster_snapshot: None,
         };
         core.trouble = None;
-        core.outputs.extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
+        core.outputs
+            .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
         session.batch(core, last_erasure, catch_up.to_erase);
-        let losses =
-            core.memory.losses.iter().map(|(pseudonym, seal)| (*pseudonym, seal.open(&core.settings.secret)));
+        let losses = core
+            .memory
+            .losses
+            .iter()
+            .map(|(pseudonym, seal)| (*pseudonym, seal.open(&core.settings.secret)));
         let news: Vec<_> = losses.chain(catch_up.unconfirmed).collect();
         if removed {
             // The ledger takes no more from it, but it still knows what it lacks.
             session.holdings.confirm(&news);
             session.leave(core);
-            // Without its operator it never adopts this history, so it cannot know what the ledger has back.
-            core.outputs.extend((!session.history.is_consistent()).then_some(Output::Recall));
+            // Without its operator it never adopts this history, so it cannot know what the ledger
+            // has back.
+            core.outputs
+                .extend((!session.history.is_consistent()).then_some(Output::Recall));
         } else {
             session.confirm(core, &news);
         }
@@ -107,25 +126,46 @@ impl Session {
         match message {
             ToSite::Head { head, proof } => return self.history.extend(core, head, &proof),
             ToSite::Grant { .. } | ToSite::Version { .. } if self.removed => {}
-            ToSite::Grant { asked_at, watermark, hubs_voting } => {
+            ToSite::Grant {
+                asked_at,
+                watermark,
+                hubs_voting,
+            } => {
                 core.hubs_voting = hubs_voting;
-                core.serving.grant(&mut core.outputs, asked_at.min(now), self.lease_ms, watermark);
-                // The newer the heads that sites have saved, the smaller a rollback that they can miss.
+                core.serving.grant(
+                    &mut core.outputs,
+                    asked_at.min(now),
+                    self.lease_ms,
+                    watermark,
+                );
+                // The newer the heads that sites have saved, the smaller a rollback that they can
+                // miss.
                 if core.saved != core.memory.head {
                     core.save(Vec::new());
                 }
             }
-            ToSite::Erase { log_index, requests } => {
-                let pseudonyms: Vec<Pseudonym> =
-                    requests.iter().map(|receipt| receipt.request.pseudonym).collect();
-                pseudonyms.iter().for_each(|&pseudonym| self.holdings.owe(pseudonym));
+            ToSite::Erase {
+                log_index,
+                requests,
+            } => {
+                let pseudonyms: Vec<Pseudonym> = requests
+                    .iter()
+                    .map(|receipt| receipt.request.pseudonym)
+                    .collect();
+                pseudonyms
+                    .iter()
+                    .for_each(|&pseudonym| self.holdings.owe(pseudonym));
                 self.batch(core, log_index, pseudonyms);
                 // A second copy, in case the site that took the requests loses its own.
                 core.save(requests.into_iter().map(Note::ErasureRequest).collect());
             }
-            ToSite::Receipts(requests) => core.save(requests.into_iter().map(Note::ErasureRequest).collect()),
+            ToSite::Receipts(requests) => {
+                core.save(requests.into_iter().map(Note::ErasureRequest).collect())
+            }
             ToSite::Attested(pseudonyms) => {
-                pseudonyms.iter().for_each(|&pseudonym| self.holdings.discharge(pseudonym));
+                pseudonyms
+                    .iter()
+                    .for_each(|&pseudonym| self.holdings.discharge(pseudonym));
                 core.outputs.push(Output::Attested(pseudonyms));
             }
             ToSite::Version { version, yours } => {
@@ -133,7 +173,8 @@ impl Session {
                 if yours.is_some() && matches!(core.trouble, Some(Trouble::Rejected(_))) {
                     core.trouble = None;
                 }
-                core.serving.install(&mut core.outputs, version, self.head().watermark);
+                core.serving
+                    .install(&mut core.outputs, version, self.head().watermark);
             }
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), self.holdings.root())),
             ToSite::Configured(signed) => {
@@ -177,8 +218,8 @@ impl Session {
     }
 
     fn look_for_losses(&mut self, core: &mut Core, disk: &dyn Disk) {
-        // Only a removed hospital has a session in a halt. Until that ends, the ledger may list patients as held
-        // whom it has rightly purged.
+        // Only a removed hospital has a session in a halt. Until that ends, the ledger may list
+        // patients as held whom it has rightly purged.
         if self.halted {
             return;
         }
@@ -196,7 +237,11 @@ impl Session {
         let (head, settings) = (self.head(), &core.settings);
         if self.cosigned_watermark < Some(head.watermark) && core.serving.has_left(head.watermark) {
             self.cosigned_watermark = Some(head.watermark);
-            core.send(ToHub::Cosign(SignedHead::sign(head, &settings.origin, &settings.signer)));
+            core.send(ToHub::Cosign(SignedHead::sign(
+                head,
+                &settings.origin,
+                &settings.signer,
+            )));
             core.save(Vec::new());
         }
     }
@@ -218,8 +263,9 @@ impl Session {
     }
 
     fn answer_roster_snapshot(&mut self, core: &mut Core) {
-        if let Some((head, root)) =
-            self.roster_snapshot.take_if(|(head, _)| core.caught_up && core.serving.has_left(head.watermark))
+        if let Some((head, root)) = self
+            .roster_snapshot
+            .take_if(|(head, _)| core.caught_up && core.serving.has_left(head.watermark))
         {
             let settings = &core.settings;
             let roster_signature = RosterSignature::sign(
@@ -249,11 +295,16 @@ impl Session {
     fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
         core.last_batch += 1;
         self.batches.push_back((core.last_batch, last_erasure));
-        core.outputs.push(Output::Erase { batch: core.last_batch, pseudonyms });
+        core.outputs.push(Output::Erase {
+            batch: core.last_batch,
+            pseudonyms,
+        });
     }
 
     fn last_erasure(&self) -> LogIndex {
-        self.batches.back().map_or(0, |&(_, last_erasure)| last_erasure)
+        self.batches
+            .back()
+            .map_or(0, |&(_, last_erasure)| last_erasure)
     }
 
     pub(super) fn contributed(&mut self, core: &Core, batch: u64, contribution: Arc<Contribution>) {
@@ -262,11 +313,16 @@ impl Session {
     }
 
     fn send_offer(&mut self, core: &mut Core) {
-        let Some((batch, contribution)) = self.unsent_offer.take().filter(|_| !self.removed) else { return };
+        let Some((batch, contribution)) = self.unsent_offer.take().filter(|_| !self.removed) else {
+            return;
+        };
         let covered = self.batches.partition_point(|&(given, _)| given <= batch);
         if covered > 0 {
             self.batches.drain(..covered - 1);
-            core.send(ToHub::Offer { applied: self.batches[0].1, contribution });
+            core.send(ToHub::Offer {
+                applied: self.batches[0].1,
+                contribution,
+            });
         }
     }
 
@@ -277,9 +333,11 @@ impl Session {
     fn send_attestations(&mut self, core: &mut Core) {
         let mut purges = std::mem::take(&mut self.unsent_purges);
         for Purge { pseudonyms, .. } in &mut purges {
-            let unowed: Vec<Pseudonym> =
-                pseudonyms.extract_if(.., |pseudonym| !self.holdings.is_owed(*pseudonym)).collect();
-            core.outputs.extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
+            let unowed: Vec<Pseudonym> = pseudonyms
+                .extract_if(.., |pseudonym| !self.holdings.is_owed(*pseudonym))
+                .collect();
+            core.outputs
+                .extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
             pseudonyms.retain(|&pseudonym| self.holdings.attest(pseudonym));
         }
         for batch in Attestation::batches(purges) {

@@ -67,7 +67,8 @@ pub struct Erasures {
     /// Where each ended, by the erasure's index, which takes far less room than its pseudonym.
     attestations: Map<(u32, SiteId), LogIndex>,
     pending: BTreeMap<SiteId, PendingErasures>,
-    /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing completes.
+    /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
+    /// completes.
     unknown_rosters: BTreeSet<SiteId>,
     /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
     tainted_slots: BTreeMap<usize, u16>,
@@ -76,8 +77,8 @@ pub struct Erasures {
 }
 
 impl Erasures {
-    /// Only a site that restores its roster can enrol patients who are erased. Their erasures gain a holder, and
-    /// are open again if they were complete.
+    /// Only a site that restores its roster can enrol patients who are erased. Their erasures gain
+    /// a holder, and are open again if they were complete.
     pub(super) fn enrol(&mut self, log_index: LogIndex, site: SiteId, pseudonyms: &[Pseudonym]) {
         let mut reopened = false;
         for &pseudonym in pseudonyms {
@@ -94,7 +95,9 @@ impl Erasures {
         }
         if reopened {
             let completed = std::mem::take(&mut self.completed);
-            let kept = completed.into_iter().filter(|&index| !self.open.contains(&(index as usize)));
+            let kept = completed
+                .into_iter()
+                .filter(|&index| !self.open.contains(&(index as usize)));
             kept.for_each(|index| self.completed.push_back(index));
         }
     }
@@ -105,7 +108,10 @@ impl Erasures {
 
     pub(super) fn trust_roster(&mut self, log_index: LogIndex, site: SiteId) {
         if self.unknown_rosters.remove(&site) && self.unknown_rosters.is_empty() {
-            self.open.clone().into_iter().for_each(|index| self.complete_if_done(log_index, index));
+            self.open
+                .clone()
+                .into_iter()
+                .for_each(|index| self.complete_if_done(log_index, index));
         }
     }
 
@@ -119,15 +125,26 @@ impl Erasures {
         &mut self,
         log_index: LogIndex,
         taken_at: SiteId,
-        ErasureRequest { pseudonym, accepted_ms }: ErasureRequest,
+        ErasureRequest {
+            pseudonym,
+            accepted_ms,
+        }: ErasureRequest,
     ) {
         if self.indexes.get(pseudonym).is_none() {
             let index = self.all.len();
-            self.indexes
-                .insert(pseudonym, u32::try_from(index).expect("memory runs out long before indexes"));
+            self.indexes.insert(
+                pseudonym,
+                u32::try_from(index).expect("memory runs out long before indexes"),
+            );
             self.open.insert(index);
-            let erasure =
-                Erasure { taken_at, accepted_ms, accepted: log_index, cleared: 0, fenced: 0, completed: 0 };
+            let erasure = Erasure {
+                taken_at,
+                accepted_ms,
+                accepted: log_index,
+                cleared: 0,
+                fenced: 0,
+                completed: 0,
+            };
             self.all.push_back((pseudonym, erasure));
         }
     }
@@ -137,7 +154,9 @@ impl Erasures {
         for index in self.assigned..self.all.len() {
             let (pseudonym, _) = self.all[index];
             let holders: Vec<SiteId> = self.waiting_for(pseudonym).collect();
-            holders.iter().for_each(|&site| self.add_pending(log_index, site, index));
+            holders
+                .iter()
+                .for_each(|&site| self.add_pending(log_index, site, index));
             if holders.is_empty() {
                 self.all[index].1.cleared = log_index;
                 self.all[index].1.fenced = log_index;
@@ -158,9 +177,12 @@ impl Erasures {
     /// The version at `log_index` owes nothing to the pending erasures of `site` up to `through`.
     pub(super) fn clear(&mut self, log_index: LogIndex, site: SiteId, through: LogIndex) {
         let uncleared = &mut self.pending.entry(site).or_default().uncleared;
-        while let Some((_, index)) = uncleared.pop_front_if(|(erased_at, _)| *erased_at <= through) {
-            let slots =
-                self.tainted_slots.get_mut(&index).expect("each uncleared pending erasure is counted");
+        while let Some((_, index)) = uncleared.pop_front_if(|(erased_at, _)| *erased_at <= through)
+        {
+            let slots = self
+                .tainted_slots
+                .get_mut(&index)
+                .expect("each uncleared pending erasure is counted");
             *slots -= 1;
             if *slots == 0 {
                 self.all[index].1.cleared = log_index;
@@ -170,7 +192,10 @@ impl Erasures {
     }
 
     pub(super) fn fence(&mut self, log_index: LogIndex, watermark: LogIndex) {
-        while let Some(index) = self.unfenced.pop_front_if(|index| self.all[*index].1.cleared <= watermark) {
+        while let Some(index) = self
+            .unfenced
+            .pop_front_if(|index| self.all[*index].1.cleared <= watermark)
+        {
             // One that has gained a holder since it was cleared comes by again.
             if self.tainted_slots.get(&index) == Some(&0) {
                 self.tainted_slots.remove(&index);
@@ -193,7 +218,8 @@ impl Erasures {
     fn complete_if_done(&mut self, log_index: LogIndex, index: usize) {
         let (pseudonym, erasure) = self.all[index];
         let fenced = erasure.fenced != 0 && !self.tainted_slots.contains_key(&index);
-        let purged = self.unknown_rosters.is_empty() && self.waiting_for(pseudonym).next().is_none();
+        let purged =
+            self.unknown_rosters.is_empty() && self.waiting_for(pseudonym).next().is_none();
         if fenced && purged && self.open.remove(&index) {
             self.all[index].1.completed = log_index;
             self.completed.push_back(index as u32);
@@ -201,7 +227,9 @@ impl Erasures {
     }
 
     fn index_of(&self, pseudonym: Pseudonym) -> usize {
-        self.indexes.get(pseudonym).expect("only accepted erasures take steps") as usize
+        self.indexes
+            .get(pseudonym)
+            .expect("only accepted erasures take steps") as usize
     }
 
     /// The indexes in [`Self::all`] of those not complete.
@@ -224,17 +252,24 @@ impl Erasures {
 
     /// The erasures that name `site`, and that it has not attested.
     pub(super) fn owed_by(&self, site: SiteId) -> impl Iterator<Item = (Pseudonym, Erasure)> {
-        self.pending.get(&site).into_iter().flat_map(|pending| &pending.owed).map(|&index| self.all[index])
+        self.pending
+            .get(&site)
+            .into_iter()
+            .flat_map(|pending| &pending.owed)
+            .map(|&index| self.all[index])
     }
 
-    /// The sites that have not vouched for their rosters: since the founding, or since the ledger lost entries.
+    /// The sites that have not vouched for their rosters: since the founding, or since the ledger
+    /// lost entries.
     pub fn unknown_rosters(&self) -> &BTreeSet<SiteId> {
         &self.unknown_rosters
     }
 
     /// The erasure of `pseudonym`, if one was accepted.
     pub fn get(&self, pseudonym: Pseudonym) -> Option<&Erasure> {
-        self.indexes.get(pseudonym).map(|index| &self.all[index as usize].1)
+        self.indexes
+            .get(pseudonym)
+            .map(|index| &self.all[index as usize].1)
     }
 
     /// All of them, in order of acceptance.
@@ -244,17 +279,26 @@ impl Erasures {
 
     /// Those not complete, in order of acceptance.
     pub fn open(&self) -> impl ExactSizeIterator<Item = (&Pseudonym, &Erasure)> {
-        self.open.iter().map(|&index| &self.all[index]).map(|(pseudonym, erasure)| (pseudonym, erasure))
+        self.open
+            .iter()
+            .map(|&index| &self.all[index])
+            .map(|(pseudonym, erasure)| (pseudonym, erasure))
     }
 
     /// Whether the holders of `pseudonym` are settled, so that no site may enrol it any more.
     pub fn is_assigned(&self, pseudonym: Pseudonym) -> bool {
-        self.indexes.get(pseudonym).is_some_and(|index| (index as usize) < self.assigned)
+        self.indexes
+            .get(pseudonym)
+            .is_some_and(|index| (index as usize) < self.assigned)
     }
 
-    /// The sites that have attested for `pseudonym`, in order, each with the log index of its attestation.
+    /// The sites that have attested for `pseudonym`, in order, each with the log index of its
+    /// attestation.
     pub fn attestations(&self, pseudonym: Pseudonym) -> impl Iterator<Item = (SiteId, LogIndex)> {
-        self.indexes.get(pseudonym).into_iter().flat_map(|index| by_site(&self.attestations, index))
+        self.indexes
+            .get(pseudonym)
+            .into_iter()
+            .flat_map(|index| by_site(&self.attestations, index))
     }
 
     /// The sites that have enrolled `pseudonym` and not attested.
@@ -273,7 +317,8 @@ impl Erasures {
     }
 
     fn has_attested(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
-        self.attestations(pseudonym).any(|(attester, _)| attester == site)
+        self.attestations(pseudonym)
+            .any(|(attester, _)| attester == site)
     }
 
     /// The log index of the last erasure that named `site`.
@@ -281,15 +326,21 @@ impl Erasures {
         self.pending.get(&site).map_or(0, |pending| pending.last)
     }
 
-    /// For each site that the entry just applied at `log_index` named, the patients that it must erase.
+    /// For each site that the entry just applied at `log_index` named, the patients that it must
+    /// erase.
     pub(crate) fn pending_at(
         &self,
         log_index: LogIndex,
     ) -> impl Iterator<Item = (SiteId, Vec<ErasureRequest>)> {
-        self.pending.iter().filter(move |(_, pending)| pending.last == log_index).map(
-            move |(&site, pending)| {
-                let newest =
-                    pending.uncleared.iter().rev().take_while(|(erased_at, _)| *erased_at == log_index);
+        self.pending
+            .iter()
+            .filter(move |(_, pending)| pending.last == log_index)
+            .map(move |(&site, pending)| {
+                let newest = pending
+                    .uncleared
+                    .iter()
+                    .rev()
+                    .take_while(|(erased_at, _)| *erased_at == log_index);
                 (
                     site,
                     newest
@@ -300,13 +351,15 @@ impl Erasures {
                         })
                         .collect(),
                 )
-            },
-        )
+            })
     }
 }
 
 /// Every site's entry for `key`.
-fn by_site<K: Ord + Copy, V: Copy>(map: &Map<(K, SiteId), V>, key: K) -> impl Iterator<Item = (SiteId, V)> {
+fn by_site<K: Ord + Copy, V: Copy>(
+    map: &Map<(K, SiteId), V>,
+    key: K,
+) -> impl Iterator<Item = (SiteId, V)> {
     let entries = map.starting_at((key, SiteId(0)));
     entries.map_while(move |((found, site), value)| (found == key).then_some((site, value)))
 }

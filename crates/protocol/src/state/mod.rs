@@ -17,9 +17,9 @@ use tamsin_transparency::{Hash, Head, Roster, Tree};
 
 use crate::overview::Coverage;
 use crate::{
-    Admission, Admitted, Commitment, ConfigChange, Digest, Entry, ErasureRequest, ErasureStatus, Event,
-    Genesis, Header, Incarnation, Invitation, LogIndex, Millis, Pseudonym, Publication, Revision,
-    RosterStatus, SiteId, SlotChange, Stage, TrainingPlans,
+    Admission, Admitted, Commitment, ConfigChange, Digest, Entry, ErasureRequest, ErasureStatus,
+    Event, Genesis, Header, Incarnation, Invitation, LogIndex, Millis, Pseudonym, Publication,
+    Revision, RosterStatus, SiteId, SlotChange, Stage, TrainingPlans,
 };
 
 /// A site's place in the newest version.
@@ -27,7 +27,8 @@ use crate::{
 pub struct Slot {
     /// The name of its contribution, unless that is withdrawn.
     pub contribution: Option<Digest>,
-    /// No version from now on owes anything to the site's pending erasures up to here. It never goes back.
+    /// No version from now on owes anything to the site's pending erasures up to here. It never
+    /// goes back.
     pub clean_through: LogIndex,
     /// How many shards the site had, as last heard.
     pub shards: u32,
@@ -100,7 +101,10 @@ impl State {
         let mut state = Self {
             origin: genesis.origin.clone(),
             lease_ms: genesis.lease_ms,
-            plans: TrainingPlans { serving: genesis.plan.clone(), candidate: None },
+            plans: TrainingPlans {
+                serving: genesis.plan.clone(),
+                candidate: None,
+            },
             revision: Revision::default(),
             configured: Head::default(),
             members: Vec::new(),
@@ -130,7 +134,10 @@ impl State {
         let log_index = self.last_index() + 1;
         let mut rosters = self.header.map(|header| header.rosters);
         for event in &entry.events {
-            if matches!(event, Event::Enrol { .. } | Event::Admit(_) | Event::Reinstate(_)) {
+            if matches!(
+                event,
+                Event::Enrol { .. } | Event::Admit(_) | Event::Reinstate(_)
+            ) {
                 rosters = None;
             }
             self.apply_event(log_index, event);
@@ -148,7 +155,11 @@ impl State {
             self.rosters_roots.push_back((log_index, header.rosters));
         }
         self.header = Some(header);
-        if entry.events.iter().any(|event| self.is_reconfigured_by(event)) {
+        if entry
+            .events
+            .iter()
+            .any(|event| self.is_reconfigured_by(event))
+        {
             self.configured = self.head();
         }
     }
@@ -160,18 +171,32 @@ impl State {
             Event::Lead { .. } | Event::Describe { .. } => {}
             Event::Join(incarnation) => _ = self.incarnations.insert(*incarnation),
             Event::Lapse(incarnation) => _ = self.incarnations.remove(incarnation),
-            Event::Enrol { site, pseudonyms, commitment } => {
+            Event::Enrol {
+                site,
+                pseudonyms,
+                commitment,
+            } => {
                 let member = self.member_mut(*site);
-                member.roster.extend(&pseudonyms.iter().map(|pseudonym| pseudonym.0).collect::<Vec<_>>());
+                member.roster.extend(
+                    &pseudonyms
+                        .iter()
+                        .map(|pseudonym| pseudonym.0)
+                        .collect::<Vec<_>>(),
+                );
                 member.commitment = Some(*commitment);
                 self.erasures.enrol(log_index, *site, pseudonyms);
             }
             Event::Confirm { site, seals } => {
-                seals.iter().for_each(|&(pseudonym, seal)| self.erasures.confirm(*site, pseudonym, seal));
+                seals
+                    .iter()
+                    .for_each(|&(pseudonym, seal)| self.erasures.confirm(*site, pseudonym, seal));
             }
             Event::Erase { site, requests, .. } => {
-                requests.iter().for_each(|&request| self.erasures.accept(log_index, *site, request));
-                // In a halt, versions from the lost history may still be leased, so nothing can be fenced.
+                requests
+                    .iter()
+                    .for_each(|&request| self.erasures.accept(log_index, *site, request));
+                // In a halt, versions from the lost history may still be leased, so nothing can be
+                // fenced.
                 if !self.is_halted() {
                     self.erasures.assign(log_index);
                 }
@@ -206,11 +231,15 @@ impl State {
     }
 
     fn admit(&mut self, admission: &Admission) -> Option<SiteId> {
-        self.admissible(admission).map(|key| self.add_member(key, Some(*admission)))
+        self.admissible(admission)
+            .map(|key| self.add_member(key, Some(*admission)))
     }
 
     fn add_member(&mut self, key: VerifyingKey, admission: Option<Admission>) -> SiteId {
-        let slot = Slot { shards: self.plans.serving.layout.shards, ..Slot::default() };
+        let slot = Slot {
+            shards: self.plans.serving.layout.shards,
+            ..Slot::default()
+        };
         let roster = Roster::new(self.members.len() as u16 + 1);
         self.members.push(Member {
             key,
@@ -228,7 +257,9 @@ impl State {
         self.versions.insert(publication.name, log_index);
         for &SlotChange { site, slot, .. } in &publication.changes {
             let member = self.member_mut(site);
-            member.contributions.push_back((log_index, slot.contribution));
+            member
+                .contributions
+                .push_back((log_index, slot.contribution));
             let before = std::mem::replace(&mut member.slot, slot);
             if slot.clean_through > before.clean_through {
                 self.watermark = log_index;
@@ -240,7 +271,10 @@ impl State {
     fn reconfigure(&mut self, by: SiteId, change: &ConfigChange) {
         match change {
             ConfigChange::Invite(invitation) => {
-                _ = self.invitations.entry(invitation.ticket).or_insert((by, *invitation))
+                _ = self
+                    .invitations
+                    .entry(invitation.ticket)
+                    .or_insert((by, *invitation))
             }
             ConfigChange::Remove(site) if self.member(*site).is_some() => {
                 self.member_mut(*site).removed = true
@@ -257,7 +291,10 @@ impl State {
     }
 
     fn revise(&mut self) -> &mut TrainingPlans {
-        self.revision = Revision { epoch: self.epoch(), changes: self.revision.changes + 1 };
+        self.revision = Revision {
+            epoch: self.epoch(),
+            changes: self.revision.changes + 1,
+        };
         &mut self.plans
     }
 
@@ -296,7 +333,9 @@ impl State {
 
     /// The site whose key this is, if it was ever admitted.
     pub fn site_of(&self, key: &[u8; 32]) -> Option<SiteId> {
-        self.members().find(|(_, member)| member.key.as_bytes() == key).map(|(site, _)| site)
+        self.members()
+            .find(|(_, member)| member.key.as_bytes() == key)
+            .map(|(site, _)| site)
     }
 
     /// Whether `site` was admitted, and has not been removed.
@@ -365,7 +404,12 @@ impl State {
 
     /// The ledger's head.
     pub fn head(&self) -> Head {
-        Head { size: self.tree.len(), root: self.tree.root(), watermark: self.watermark, epoch: self.epoch() }
+        Head {
+            size: self.tree.len(),
+            root: self.tree.root(),
+            watermark: self.watermark,
+            epoch: self.epoch(),
+        }
     }
 
     /// Whether this ledger extends `head`.
@@ -375,60 +419,95 @@ impl State {
 
     /// The wall time of the entry at `log_index`; nothing for log index zero.
     pub fn time_ms(&self, log_index: LogIndex) -> Option<u64> {
-        self.times_ms.get(log_index.checked_sub(1)? as usize).copied()
+        self.times_ms
+            .get(log_index.checked_sub(1)? as usize)
+            .copied()
     }
 
     /// What a client is told of the erasure of `pseudonym`.
     pub fn status(&self, pseudonym: Pseudonym) -> Option<ErasureStatus> {
         let erasure = self.erasures.get(pseudonym)?;
         // Wall clocks jump, but an erasure's times should still read in order.
-        let fenced_ms = self.time_ms(erasure.fenced).map(|time_ms| time_ms.max(erasure.accepted_ms));
+        let fenced_ms = self
+            .time_ms(erasure.fenced)
+            .map(|time_ms| time_ms.max(erasure.accepted_ms));
         let is_open = erasure.stage() < Stage::Complete;
-        let unknown: Vec<SiteId> =
-            self.erasures.unknown_rosters().iter().copied().filter(|_| is_open).collect();
-        let waiting_for: Vec<SiteId> =
-            self.erasures.waiting_for(pseudonym).merge(unknown.clone()).dedup().collect();
+        let unknown: Vec<SiteId> = self
+            .erasures
+            .unknown_rosters()
+            .iter()
+            .copied()
+            .filter(|_| is_open)
+            .collect();
+        let waiting_for: Vec<SiteId> = self
+            .erasures
+            .waiting_for(pseudonym)
+            .merge(unknown.clone())
+            .dedup()
+            .collect();
         Some(ErasureStatus {
             pseudonym,
             stage: erasure.stage(),
-            removed: waiting_for.iter().copied().filter(|&site| !self.belongs(site)).collect(),
+            removed: waiting_for
+                .iter()
+                .copied()
+                .filter(|&site| !self.belongs(site))
+                .collect(),
             unknown,
             waiting_for,
             accepted_ms: erasure.accepted_ms,
             fenced_ms,
-            completed_ms: self.time_ms(erasure.completed).and_then(|time_ms| fenced_ms.max(Some(time_ms))),
+            completed_ms: self
+                .time_ms(erasure.completed)
+                .and_then(|time_ms| fenced_ms.max(Some(time_ms))),
         })
     }
 
     /// The contributions in any version ever published.
     pub fn version(&self, name: Digest) -> Option<Vec<(SiteId, Digest)>> {
         let log_index = self.versions.get(name)?;
-        let slots = self.members().filter_map(|(site, member)| Some((site, member.slot_at(log_index)?.1?)));
+        let slots = self
+            .members()
+            .filter_map(|(site, member)| Some((site, member.slot_at(log_index)?.1?)));
         Some(slots.collect())
     }
 
-    /// The requests that `site` should keep and may not have, if it has seen the head at `log_index`: those that it
-    /// took, those whose patient it has held, and those that removed hospitals took.
+    /// The requests that `site` should keep and may not have, if it has seen the head at
+    /// `log_index`: those that it took, those whose patient it has held, and those that removed
+    /// hospitals took.
     ///
-    /// A head travels ahead of what its entry says, and a link can break between the two. So what the site has yet
-    /// to attest is always among them, however old.
+    /// A head travels ahead of what its entry says, and a link can break between the two. So what
+    /// the site has yet to attest is always among them, however old.
     pub fn requests_since(&self, log_index: LogIndex, site: SiteId) -> Vec<ErasureRequest> {
         let holds = |pseudonym: &Pseudonym| {
-            self.member(site).is_some_and(|member| member.roster.contains(&pseudonym.0))
+            self.member(site)
+                .is_some_and(|member| member.roster.contains(&pseudonym.0))
         };
-        let news = self.erasures_since(log_index).filter(|(pseudonym, erasure)| {
-            !self.belongs(erasure.taken_at)
-                || (erasure.accepted > log_index && (erasure.taken_at == site || holds(pseudonym)))
-        });
-        let owed = self.erasures.owed_by(site).filter(|(_, erasure)| erasure.accepted <= log_index);
+        let news = self
+            .erasures_since(log_index)
+            .filter(|(pseudonym, erasure)| {
+                !self.belongs(erasure.taken_at)
+                    || (erasure.accepted > log_index
+                        && (erasure.taken_at == site || holds(pseudonym)))
+            });
+        let owed = self
+            .erasures
+            .owed_by(site)
+            .filter(|(_, erasure)| erasure.accepted <= log_index);
         let wanted = news.chain(owed).unique_by(|&(pseudonym, _)| pseudonym);
         wanted
-            .map(|(pseudonym, erasure)| ErasureRequest { pseudonym, accepted_ms: erasure.accepted_ms })
+            .map(|(pseudonym, erasure)| ErasureRequest {
+                pseudonym,
+                accepted_ms: erasure.accepted_ms,
+            })
             .collect()
     }
 
     /// The erasures that may be news to a site that has seen the head at `log_index`, newest first.
-    pub(crate) fn erasures_since(&self, log_index: LogIndex) -> impl Iterator<Item = (Pseudonym, Erasure)> {
+    pub(crate) fn erasures_since(
+        &self,
+        log_index: LogIndex,
+    ) -> impl Iterator<Item = (Pseudonym, Erasure)> {
         let may_inherit =
             self.configured_at() >= log_index && self.members.iter().any(|member| member.removed);
         let all = self.erasures.all().iter().rev().copied();
@@ -437,15 +516,25 @@ impl State {
 
     /// The requests that `site` took.
     pub(crate) fn requests_of(&self, site: SiteId) -> Vec<ErasureRequest> {
-        let taken = self.erasures.all().iter().filter(|(_, erasure)| erasure.taken_at == site);
+        let taken = self
+            .erasures
+            .all()
+            .iter()
+            .filter(|(_, erasure)| erasure.taken_at == site);
         taken
-            .map(|&(pseudonym, erasure)| ErasureRequest { pseudonym, accepted_ms: erasure.accepted_ms })
+            .map(|&(pseudonym, erasure)| ErasureRequest {
+                pseudonym,
+                accepted_ms: erasure.accepted_ms,
+            })
             .collect()
     }
 
     /// Where each pseudonym of a site's roster stands.
     pub fn listings(&self, site: SiteId) -> Vec<(Pseudonym, RosterStatus)> {
-        let pseudonyms = self.member(site).into_iter().flat_map(|member| member.roster.iter());
+        let pseudonyms = self
+            .member(site)
+            .into_iter()
+            .flat_map(|member| member.roster.iter());
         pseudonyms
             .map(|bytes| Pseudonym(*bytes))
             .map(|pseudonym| (pseudonym, self.erasures.listing(site, pseudonym)))

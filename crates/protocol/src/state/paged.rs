@@ -1,14 +1,16 @@
-//! A map for what grows with the years. Its pages are shared between clones and copied on write, so a
-//! hub can hand its whole state to another thread in a few milliseconds.
+//! A map for what grows with the years. Its pages are shared between clones and copied on write, so
+//! a hub can hand its whole state to another thread in a few milliseconds.
 //!
-//! `imbl::OrdMap` does the same in one and a half times the memory or more: see `journal/libraries-or-handwork.md`.
+//! `imbl::OrdMap` does the same in one and a half times the memory or more: see
+//! `journal/libraries-or-handwork.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-/// Small enough that an insertion moves little, and large enough that a clone has few pages to count.
+/// Small enough that an insertion moves little, and large enough that a clone has few pages to
+/// count.
 const MAP_PAGE: usize = if cfg!(test) { 4 } else { 256 };
 /// A map's page grows by this many items at a time. Doubling would waste a third of it.
 const MAP_GROWTH: usize = 16;
@@ -29,7 +31,16 @@ struct Page<K, V> {
 
 impl<K: Ord, V> Default for Map<K, V> {
     fn default() -> Self {
-        Self { pages: [(None, Arc::new(Page { keys: Vec::new(), values: Vec::new() }))].into() }
+        Self {
+            pages: [(
+                None,
+                Arc::new(Page {
+                    keys: Vec::new(),
+                    values: Vec::new(),
+                }),
+            )]
+            .into(),
+        }
     }
 }
 
@@ -49,14 +60,19 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
         insert_tightly(keys, at, key);
         insert_tightly(values, at, value);
         if keys.len() == MAP_PAGE {
-            let upper = Page { keys: upper_half(keys), values: upper_half(values) };
+            let upper = Page {
+                keys: upper_half(keys),
+                values: upper_half(values),
+            };
             self.pages.insert(Some(upper.keys[0]), Arc::new(upper));
         }
     }
 
     pub(crate) fn remove(&mut self, key: K) {
         let (&least, page) = self.page_mut(key);
-        let Ok(at) = page.keys.binary_search(&key) else { return };
+        let Ok(at) = page.keys.binary_search(&key) else {
+            return;
+        };
         let Page { keys, values } = Arc::make_mut(page);
         remove_tightly(keys, at);
         remove_tightly(values, at);
@@ -67,18 +83,29 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
 
     /// The entries from `least` on, in order.
     pub(crate) fn starting_at(&self, least: K) -> impl Iterator<Item = (K, V)> {
-        self.pages.range(self.page(least).0..).flat_map(move |(_, page)| {
-            let start = page.keys.partition_point(|key| *key < least);
-            page.keys[start..].iter().copied().zip(page.values[start..].iter().copied())
-        })
+        self.pages
+            .range(self.page(least).0..)
+            .flat_map(move |(_, page)| {
+                let start = page.keys.partition_point(|key| *key < least);
+                page.keys[start..]
+                    .iter()
+                    .copied()
+                    .zip(page.values[start..].iter().copied())
+            })
     }
 
     fn page(&self, key: K) -> (&Option<K>, &Arc<Page<K, V>>) {
-        self.pages.range(..=Some(key)).next_back().expect("no key is below the first page")
+        self.pages
+            .range(..=Some(key))
+            .next_back()
+            .expect("no key is below the first page")
     }
 
     fn page_mut(&mut self, key: K) -> (&Option<K>, &mut Arc<Page<K, V>>) {
-        self.pages.range_mut(..=Some(key)).next_back().expect("no key is below the first page")
+        self.pages
+            .range_mut(..=Some(key))
+            .next_back()
+            .expect("no key is below the first page")
     }
 }
 
@@ -118,9 +145,15 @@ mod tests {
             }
             clones.push((map.clone(), expected.clone()));
         }
-        for ((map, expected), key) in clones.iter().flat_map(|pair| (0..103).map(move |key| (pair, key))) {
+        for ((map, expected), key) in clones
+            .iter()
+            .flat_map(|pair| (0..103).map(move |key| (pair, key)))
+        {
             assert_eq!(map.get(key), expected.get(&key).copied());
-            assert!(map.starting_at(key).eq(expected.range(key..).map(|(&key, &value)| (key, value))));
+            assert!(
+                map.starting_at(key)
+                    .eq(expected.range(key..).map(|(&key, &value)| (key, value)))
+            );
         }
     }
 }

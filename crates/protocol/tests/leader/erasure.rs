@@ -12,9 +12,16 @@ fn an_erasure_takes_three_writes_when_every_site_answers() {
     let erased_at = script.erase();
     script.offer(HOLDER, erased_at, "clean");
     script.cosign(HOLDER);
-    assert_eq!(script.stage(), Stage::Accepted, "the bystander may still serve the old version");
+    assert_eq!(
+        script.stage(),
+        Stage::Accepted,
+        "the bystander may still serve the old version"
+    );
     script.cosign(BYSTANDER);
-    assert_eq!((script.stage(), script.hub.state().last_index()), (Stage::Fenced, before + 3));
+    assert_eq!(
+        (script.stage(), script.hub.state().last_index()),
+        (Stage::Fenced, before + 3)
+    );
     script.attest(BYSTANDER);
     assert_eq!(script.stage(), Stage::Fenced, "only a holder's word counts");
     script.attest(HOLDER);
@@ -24,11 +31,25 @@ fn an_erasure_takes_three_writes_when_every_site_answers() {
 #[test]
 fn nothing_is_said_before_the_write_succeeds_and_nothing_at_all_if_it_is_overtaken() {
     let mut script = Script::new();
-    script.hub.receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
-    script.hub.receive(script.now, 2, ToHub::Ask { asked_at: script.now });
+    script
+        .hub
+        .receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
+    script.hub.receive(
+        script.now,
+        2,
+        ToHub::Ask {
+            asked_at: script.now,
+        },
+    );
     assert!(script.hub.next_write(script.now, 0).is_some());
     script.hub.overtaken(script.now);
-    assert!(script.hub.take_outputs().iter().all(|output| matches!(output, Output::Close(_))));
+    assert!(
+        script
+            .hub
+            .take_outputs()
+            .iter()
+            .all(|output| matches!(output, Output::Close(_)))
+    );
     assert_eq!(script.hub.state().status(PATIENT), None);
 }
 
@@ -95,7 +116,10 @@ fn an_erased_patient_cannot_be_enrolled() {
     let mut script = Script::new();
     script.erase();
     script.enrol(BYSTANDER, PATIENT);
-    assert_eq!(script.said.pop(), Some((BYSTANDER, ToSite::Reply(0, Reply::Erased(vec![PATIENT])))));
+    assert_eq!(
+        script.said.pop(),
+        Some((BYSTANDER, ToSite::Reply(0, Reply::Erased(vec![PATIENT]))))
+    );
 }
 
 #[test]
@@ -121,7 +145,9 @@ fn a_hub_that_has_watched_the_leader_takes_over_before_one_that_has_just_started
     let claims_at = |index, heartbeats| {
         let mut hub = hub(index, 3, 2, false);
         (0..heartbeats).for_each(|heartbeat| hub.observe(0, &[], heartbeat));
-        (0..LEASE_MS).find(|&now| hub.next_write(now, now).is_some()).unwrap()
+        (0..LEASE_MS)
+            .find(|&now| hub.next_write(now, now).is_some())
+            .unwrap()
     };
     assert!(claims_at(3, 20) < claims_at(1, 2));
 }

@@ -9,44 +9,85 @@ use crate::script::*;
 const ENTRY_BYTES_MAX: usize = 8 << 20;
 
 fn pseudonyms(batch: usize, count: usize) -> Vec<Pseudonym> {
-    (0..count).map(|index| Pseudonym(((batch as u128 + 1) << 64 | index as u128).to_le_bytes())).collect()
+    (0..count)
+        .map(|index| Pseudonym(((batch as u128 + 1) << 64 | index as u128).to_le_bytes()))
+        .collect()
 }
 
 fn purge(pseudonyms: Vec<Pseudonym>, slices: u32) -> Purge {
-    let retired = (1..=slices).map(|slices| ShardHead { slices, checkpoint: Digest::default() }).collect();
+    let retired = (1..=slices)
+        .map(|slices| ShardHead {
+            slices,
+            checkpoint: Digest::default(),
+        })
+        .collect();
     let (spec, layout) = (Digest::default(), Layout { shards: 1, slices });
     Purge {
         pseudonyms,
-        retirements: vec![Retirement { spec, layout, shard: 0, retired, replacements: Vec::new() }],
+        retirements: vec![Retirement {
+            spec,
+            layout,
+            shard: 0,
+            retired,
+            replacements: Vec::new(),
+        }],
     }
 }
 
 #[test]
 fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
     let mut script = Script::new();
-    script.call(BYSTANDER, Call::Reconfigure(ConfigChange::Remove(SiteId(HOLDER))));
+    script.call(
+        BYSTANDER,
+        Call::Reconfigure(ConfigChange::Remove(SiteId(HOLDER))),
+    );
     script.erase();
     script.pass(2 * LEASE_MS, &[BYSTANDER]);
     script.hello(HOLDER, 0, None);
     let before = script.entries.len();
-    let request = ErasureRequest { pseudonym: Pseudonym([9; 16]), accepted_ms: 1 };
-    let (new, commitment) = (pseudonyms(0, 1), script.commitment(HOLDER, &pseudonyms(0, 1)));
+    let request = ErasureRequest {
+        pseudonym: Pseudonym([9; 16]),
+        accepted_ms: 1,
+    };
+    let (new, commitment) = (
+        pseudonyms(0, 1),
+        script.commitment(HOLDER, &pseudonyms(0, 1)),
+    );
     for call in [
         Call::Erase(new.clone()),
-        Call::Enrol { pseudonyms: new.clone(), commitment },
-        Call::RestoreRoster { pseudonyms: new.clone(), commitment },
+        Call::Enrol {
+            pseudonyms: new.clone(),
+            commitment,
+        },
+        Call::RestoreRoster {
+            pseudonyms: new.clone(),
+            commitment,
+        },
         Call::Confirm(vec![(PATIENT, Holding::default().seal(&[0; 32]))]),
         Call::Query(Query::Network),
         Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))),
     ] {
         assert_eq!(script.call(HOLDER, call), Some(Reply::Removed));
     }
-    script.call(HOLDER, Call::RestoreRequests(vec![ReceiptKey([2; 32]).issue(request)]));
-    script.call(HOLDER, Call::Vouch { excused: Vec::new() });
+    script.call(
+        HOLDER,
+        Call::RestoreRequests(vec![ReceiptKey([2; 32]).issue(request)]),
+    );
+    script.call(
+        HOLDER,
+        Call::Vouch {
+            excused: Vec::new(),
+        },
+    );
     let attest = |script: &mut Script, purges: Vec<Purge>| {
         script.hello(HOLDER, 0, None);
-        let attested =
-            |Purge { pseudonyms, retirements }| Attested { pseudonyms, work: Work::Listed(retirements) };
+        let attested = |Purge {
+                            pseudonyms,
+                            retirements,
+                        }| Attested {
+            pseudonyms,
+            work: Work::Listed(retirements),
+        };
         let attestation = script.attestation(HOLDER, purges.into_iter().map(attested).collect());
         script.say(HOLDER, attestation);
         script.pass(100, &[BYSTANDER]);
@@ -64,80 +105,146 @@ fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
     }
     assert_eq!(script.entries.len(), before);
     (0..3).for_each(|_| attest(&mut script, vec![owed()]));
-    assert_eq!((script.stage(), script.entries.len()), (Stage::Complete, before + 1));
+    assert_eq!(
+        (script.stage(), script.entries.len()),
+        (Stage::Complete, before + 1)
+    );
 }
 
 #[test]
 fn a_member_that_floods_uses_up_its_own_quota_and_delays_no_other_request() {
     let mut script = Script::new();
     for batch in 0..20 {
-        script.hub.receive(script.now, 1, ToHub::Call(1, Call::Erase(pseudonyms(batch, CALL_PATIENTS_MAX))));
+        script.hub.receive(
+            script.now,
+            1,
+            ToHub::Call(1, Call::Erase(pseudonyms(batch, CALL_PATIENTS_MAX))),
+        );
     }
     let before = script.hub.state().last_index();
     assert_eq!(script.erase(), before + 1);
     assert!(
-        script.hub.state().erasures().open().len() == 1 && script.ledger_bytes() < QUOTA_BYTES as usize / 4
+        script.hub.state().erasures().open().len() == 1
+            && script.ledger_bytes() < QUOTA_BYTES as usize / 4
     );
-    let refused = |said: &&(u16, ToSite)| matches!(said, (HOLDER, ToSite::Reply(_, Reply::Unavailable(_))));
+    let refused =
+        |said: &&(u16, ToSite)| matches!(said, (HOLDER, ToSite::Reply(_, Reply::Unavailable(_))));
     assert_eq!(script.said.iter().filter(refused).count(), 11);
-    assert!(matches!(script.enrol(HOLDER, Pseudonym([9; 16])), Some(Reply::Unavailable(_))));
-    assert_eq!(script.enrol(BYSTANDER, Pseudonym([9; 16])), Some(Reply::Done));
+    assert!(matches!(
+        script.enrol(HOLDER, Pseudonym([9; 16])),
+        Some(Reply::Unavailable(_))
+    ));
+    assert_eq!(
+        script.enrol(BYSTANDER, Pseudonym([9; 16])),
+        Some(Reply::Done)
+    );
 }
 
 #[test]
 fn a_member_cannot_fill_the_ledger_with_contributions_and_its_erasures_complete_all_the_same() {
     let mut script = Script::new();
     for round in 0..200 {
-        script.say(HOLDER, offer(0, &round.to_string(), Layout::SHARDS_MAX as usize));
+        script.say(
+            HOLDER,
+            offer(0, &round.to_string(), Layout::SHARDS_MAX as usize),
+        );
         script.pass(250, &[HOLDER, BYSTANDER]);
     }
     assert!((QUOTA_BYTES / 2..QUOTA_BYTES).contains(&(script.ledger_bytes() as u64)));
 
     let erased_at = script.erase();
-    script.say(HOLDER, offer(erased_at, "clean", Layout::SHARDS_MAX as usize));
-    let (before, batch) =
-        (script.ledger_bytes(), Attestation::batches(vec![purge(vec![PATIENT], 15_000)]).remove(0));
+    script.say(
+        HOLDER,
+        offer(erased_at, "clean", Layout::SHARDS_MAX as usize),
+    );
+    let (before, batch) = (
+        script.ledger_bytes(),
+        Attestation::batches(vec![purge(vec![PATIENT], 15_000)]).remove(0),
+    );
     script.say(HOLDER, script.attestation(HOLDER, batch));
     script.pass(4 * LEASE_MS, &[HOLDER, BYSTANDER]);
     assert_eq!(script.stage(), Stage::Complete);
-    assert!(script.ledger_bytes() < before + 10_000, "the list is abridged");
+    assert!(
+        script.ledger_bytes() < before + 10_000,
+        "the list is abridged"
+    );
 }
 
 #[test]
 fn a_version_with_more_manifests_than_an_entry_takes_is_published_whole() {
     let sites: Vec<u16> = (1..=70).collect();
     let mut script = Script::founded(70);
-    sites
-        .iter()
-        .for_each(|&site| script.hub.receive(0, site.into(), offer(0, "", Layout::SHARDS_MAX as usize)));
+    sites.iter().for_each(|&site| {
+        script
+            .hub
+            .receive(0, site.into(), offer(0, "", Layout::SHARDS_MAX as usize))
+    });
     script.pass(500, &sites);
     assert!(script.ledger_bytes() > 32 << 20);
-    assert!(script.entries.iter().all(|entry| encoded_bytes(entry) < ENTRY_BYTES_MAX));
+    assert!(
+        script
+            .entries
+            .iter()
+            .all(|entry| encoded_bytes(entry) < ENTRY_BYTES_MAX)
+    );
     for site in sites.into_iter().map(SiteId) {
-        let (log_index, _) = script.hub.state().member(site).unwrap().slot_at(LogIndex::MAX).unwrap();
+        let (log_index, _) = script
+            .hub
+            .state()
+            .member(site)
+            .unwrap()
+            .slot_at(LogIndex::MAX)
+            .unwrap();
         let read = |log_index| Ok::<_, ()>(script.entries[log_index as usize - 1].clone());
-        assert_eq!(Entry::manifest_at(log_index, site, read).unwrap().unwrap().shards.len(), 16_384);
+        assert_eq!(
+            Entry::manifest_at(log_index, site, read)
+                .unwrap()
+                .unwrap()
+                .shards
+                .len(),
+            16_384
+        );
     }
 }
 
 #[test]
 fn purges_of_any_size_are_attested_in_batches_that_the_hub_takes() {
-    let mut purges: Vec<Purge> = (0..300).map(|batch| purge(pseudonyms(batch, 3), 1_500)).collect();
-    purges.extend([purge(pseudonyms(300, 200_000), 15_000), purge(pseudonyms(301, 1), Layout::SLICES_MAX)]);
+    let mut purges: Vec<Purge> = (0..300)
+        .map(|batch| purge(pseudonyms(batch, 3), 1_500))
+        .collect();
+    purges.extend([
+        purge(pseudonyms(300, 200_000), 15_000),
+        purge(pseudonyms(301, 1), Layout::SLICES_MAX),
+    ]);
     let batches = Attestation::batches(purges.clone());
     assert!(
-        batches.iter().all(|batch| batch.iter().map(encoded_bytes).sum::<usize>() <= Attestation::BYTES_MAX)
+        batches
+            .iter()
+            .all(|batch| batch.iter().map(encoded_bytes).sum::<usize>() <= Attestation::BYTES_MAX)
     );
 
     let leaves = |pseudonyms: &[Pseudonym], work: Digest| {
-        pseudonyms.iter().map(|&pseudonym| (pseudonym, work)).collect::<Vec<_>>()
+        pseudonyms
+            .iter()
+            .map(|&pseudonym| (pseudonym, work))
+            .collect::<Vec<_>>()
     };
     let attested = batches.iter().flatten();
-    assert_eq!(attested.clone().filter(|purge| matches!(purge.work, Work::Abridged(_))).count(), 1);
+    assert_eq!(
+        attested
+            .clone()
+            .filter(|purge| matches!(purge.work, Work::Abridged(_)))
+            .count(),
+        1
+    );
     let expected = purges
         .into_iter()
         .flat_map(|purge| leaves(&purge.pseudonyms, Work::Listed(purge.retirements).digest()));
-    assert!(attested.flat_map(|purge| leaves(&purge.pseudonyms, purge.work.digest())).eq(expected));
+    assert!(
+        attested
+            .flat_map(|purge| leaves(&purge.pseudonyms, purge.work.digest()))
+            .eq(expected)
+    );
 }
 
 #[test]
@@ -145,17 +252,35 @@ fn a_member_cannot_hold_the_leader_with_questions_that_are_short_to_ask_and_long
     let mut script = Script::new();
     for batch in 0..3 {
         let pseudonyms = pseudonyms(batch, CALL_PATIENTS_MAX);
-        script.call(HOLDER, Call::Enrol { commitment: script.commitment(HOLDER, &pseudonyms), pseudonyms });
+        script.call(
+            HOLDER,
+            Call::Enrol {
+                commitment: script.commitment(HOLDER, &pseudonyms),
+                pseudonyms,
+            },
+        );
     }
-    let extract = Query::Proof(Wanted::Extract { nonce: Digest::default() });
+    let extract = Query::Proof(Wanted::Extract {
+        nonce: Digest::default(),
+    });
     for (query, most) in [(Query::Network, 64), (extract, 1)] {
-        (0..1_000)
-            .for_each(|id| script.hub.receive(script.now, 1, ToHub::Call(id, Call::Query(query.clone()))));
+        (0..1_000).for_each(|id| {
+            script
+                .hub
+                .receive(script.now, 1, ToHub::Call(id, Call::Query(query.clone())))
+        });
         script.hub.next_write(script.now, script.now).unwrap();
         script.hub.written(script.now);
-        let answers =
-            script.hub.take_outputs().iter().filter(|out| matches!(out, Output::Answer(..))).count();
-        assert!((1..=most).contains(&answers), "{answers} of {query:?} after one write");
+        let answers = script
+            .hub
+            .take_outputs()
+            .iter()
+            .filter(|out| matches!(out, Output::Answer(..)))
+            .count();
+        assert!(
+            (1..=most).contains(&answers),
+            "{answers} of {query:?} after one write"
+        );
         script.write_all();
     }
 }
@@ -165,11 +290,24 @@ fn a_removed_hospital_cannot_keep_the_leader_busy_with_listing_its_roster() {
     let mut script = Script::new();
     for batch in 0..4 {
         let pseudonyms = pseudonyms(batch, CALL_PATIENTS_MAX);
-        script.call(HOLDER, Call::Enrol { commitment: script.commitment(HOLDER, &pseudonyms), pseudonyms });
+        script.call(
+            HOLDER,
+            Call::Enrol {
+                commitment: script.commitment(HOLDER, &pseudonyms),
+                pseudonyms,
+            },
+        );
     }
-    script.call(BYSTANDER, Call::Reconfigure(ConfigChange::Remove(SiteId(HOLDER))));
-    let is_welcomed =
-        |script: &mut Script| script.said.drain(..).any(|said| matches!(said, (HOLDER, ToSite::Welcome(_))));
+    script.call(
+        BYSTANDER,
+        Call::Reconfigure(ConfigChange::Remove(SiteId(HOLDER))),
+    );
+    let is_welcomed = |script: &mut Script| {
+        script
+            .said
+            .drain(..)
+            .any(|said| matches!(said, (HOLDER, ToSite::Welcome(_))))
+    };
     let welcomed = (0..100).filter(|_| {
         script.hello(HOLDER, 0, None);
         is_welcomed(&mut script)
@@ -185,15 +323,26 @@ fn a_member_cannot_hold_up_versions_by_proposing_candidates() {
     script.enrol(BYSTANDER, Pseudonym([9; 16]));
     script.call(BYSTANDER, Call::Erase(vec![Pseudonym([9; 16])]));
     script.offer(BYSTANDER, script.hub.state().last_index(), "clean");
-    let plan =
-        TrainingPlan { spec: ModelSpec { seed: 1, ..spec() }, layout: Layout { shards: 1, slices: 1 } };
+    let plan = TrainingPlan {
+        spec: ModelSpec { seed: 1, ..spec() },
+        layout: Layout {
+            shards: 1,
+            slices: 1,
+        },
+    };
     // It keeps its slot, and leaves the leader with no offer that could fill it.
-    script.call(BYSTANDER, Call::Reconfigure(ConfigChange::Propose(plan.clone())));
+    script.call(
+        BYSTANDER,
+        Call::Reconfigure(ConfigChange::Propose(plan.clone())),
+    );
     script.offer(BYSTANDER, 0, "stale");
     let erased_at = script.erase();
     script.offer(HOLDER, erased_at, "clean");
     for _ in 0..30 {
-        script.call(BYSTANDER, Call::Reconfigure(ConfigChange::Propose(plan.clone())));
+        script.call(
+            BYSTANDER,
+            Call::Reconfigure(ConfigChange::Propose(plan.clone())),
+        );
         script.pass(1_000, &[HOLDER, BYSTANDER]);
     }
     assert_eq!(script.stage(), Stage::Fenced);

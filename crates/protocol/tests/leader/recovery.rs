@@ -5,10 +5,16 @@ use tamsin_protocol::*;
 use crate::script::*;
 
 fn vouch(script: &mut Script, site: u16, excused: &[u16]) {
-    script.call(site, Call::Vouch { excused: excused.iter().copied().map(SiteId).collect() });
+    script.call(
+        site,
+        Call::Vouch {
+            excused: excused.iter().copied().map(SiteId).collect(),
+        },
+    );
 }
 
-/// The ledger goes back to before the holder enrolled the patient, and is recovered without the holder.
+/// The ledger goes back to before the holder enrolled the patient, and is recovered without the
+/// holder.
 fn recovered_without_the_holder() -> (Script, Hello) {
     let mut lost = Script::founded(2);
     let backup = lost.entries.clone();
@@ -29,17 +35,30 @@ fn a_site_that_a_recovery_left_out_holds_everyone_until_it_has_restored_its_rost
     script.call(BYSTANDER, Call::Erase(vec![PATIENT, stranger]));
     script.pass(10 * LEASE_MS, &[BYSTANDER]);
     let status = |script: &Script, pseudonym| {
-        script.hub.state().status(pseudonym).map(|is| (is.stage, is.waiting_for))
+        script
+            .hub
+            .state()
+            .status(pseudonym)
+            .map(|is| (is.stage, is.waiting_for))
     };
-    assert_eq!(status(&script, PATIENT), Some((Stage::Fenced, vec![SiteId(HOLDER)])));
+    assert_eq!(
+        status(&script, PATIENT),
+        Some((Stage::Fenced, vec![SiteId(HOLDER)]))
+    );
     assert_eq!(status(&script, stranger), status(&script, PATIENT));
 
     script.show(memory);
-    assert!(!script.hub.state().is_halted(), "the loss that it knows of is known");
+    assert!(
+        !script.hub.state().is_halted(),
+        "the loss that it knows of is known"
+    );
     script.restore(HOLDER, PATIENT);
     vouch(&mut script, HOLDER, &[]);
     assert_eq!(status(&script, stranger), Some((Stage::Complete, vec![])));
-    assert_eq!(status(&script, PATIENT), Some((Stage::Fenced, vec![SiteId(HOLDER)])));
+    assert_eq!(
+        status(&script, PATIENT),
+        Some((Stage::Fenced, vec![SiteId(HOLDER)]))
+    );
     script.attest(HOLDER);
     script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
     assert_eq!(script.stage(), Stage::Complete);
@@ -68,14 +87,24 @@ fn a_complete_erasure_opens_again_when_a_holder_turns_up() {
     assert_eq!(script.hub.overview(script.now, 0).backlog().complete, 0);
     script.attest(HOLDER);
     script.pass(2 * LEASE_MS, &[HOLDER, BYSTANDER]);
-    assert_eq!((script.stage(), script.hub.overview(script.now, 0).backlog().complete), (Stage::Complete, 1));
+    assert_eq!(
+        (
+            script.stage(),
+            script.hub.overview(script.now, 0).backlog().complete
+        ),
+        (Stage::Complete, 1)
+    );
 }
 
 #[test]
 fn a_halt_outlasts_every_lease_even_if_all_vouch_at_once() {
     let (lost, mut script) = (Script::new(), Script::started(2, &[], false));
-    [HOLDER, BYSTANDER].into_iter().for_each(|site| script.show(lost.memory(site)));
-    [HOLDER, BYSTANDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
+    [HOLDER, BYSTANDER]
+        .into_iter()
+        .for_each(|site| script.show(lost.memory(site)));
+    [HOLDER, BYSTANDER]
+        .into_iter()
+        .for_each(|site| vouch(&mut script, site, &[]));
     script.pass(LEASE_MS - 50, &[]);
     assert!(script.hub.state().is_halted());
     script.pass(50, &[]);
@@ -86,35 +115,68 @@ fn a_halt_outlasts_every_lease_even_if_all_vouch_at_once() {
 fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
     let mut lost = Script::new();
     let before_its_removal = lost.memory(HOLDER);
-    let plan =
-        TrainingPlan { spec: ModelSpec { seed: 1, ..spec() }, layout: Layout { shards: 1, slices: 1 } };
-    for change in [ConfigChange::Remove(SiteId(HOLDER)), ConfigChange::Propose(plan), ConfigChange::Switch] {
-        assert_eq!(lost.call(BYSTANDER, Call::Reconfigure(change)), Some(Reply::Done));
+    let plan = TrainingPlan {
+        spec: ModelSpec { seed: 1, ..spec() },
+        layout: Layout {
+            shards: 1,
+            slices: 1,
+        },
+    };
+    for change in [
+        ConfigChange::Remove(SiteId(HOLDER)),
+        ConfigChange::Propose(plan),
+        ConfigChange::Switch,
+    ] {
+        assert_eq!(
+            lost.call(BYSTANDER, Call::Reconfigure(change)),
+            Some(Reply::Done)
+        );
     }
     let mut script = Script::started(2, &[], false);
-    let [victim, taken] =
-        [9, 10].map(|number| ErasureRequest { pseudonym: Pseudonym([number; 16]), accepted_ms: 1 });
+    let [victim, taken] = [9, 10].map(|number| ErasureRequest {
+        pseudonym: Pseudonym([number; 16]),
+        accepted_ms: 1,
+    });
     let receipts = vec![ReceiptKey([2; 32]).issue(victim), RECEIPT_KEY.issue(taken)];
     script.show(before_its_removal.clone());
-    assert_eq!(script.call(HOLDER, Call::RestoreRequests(receipts.clone())), None);
+    assert_eq!(
+        script.call(HOLDER, Call::RestoreRequests(receipts.clone())),
+        None
+    );
     script.show(lost.memory(BYSTANDER));
     script.show(before_its_removal.clone());
     assert_eq!(script.hub.state().plans(), lost.hub.state().plans());
-    assert_eq!(script.call(HOLDER, Call::RestoreRequests(receipts)), Some(Reply::Done));
-    let accepted = [victim, taken].map(|request| script.hub.state().status(request.pseudonym).is_some());
+    assert_eq!(
+        script.call(HOLDER, Call::RestoreRequests(receipts)),
+        Some(Reply::Done)
+    );
+    let accepted =
+        [victim, taken].map(|request| script.hub.state().status(request.pseudonym).is_some());
     assert_eq!(accepted, [false, true], "only a hub's receipt counts");
 
     // It may say whom it holds, once, and speaks for nobody else.
     assert_eq!(script.restore(HOLDER, PATIENT), Some(Reply::Done));
     vouch(&mut script, HOLDER, &[BYSTANDER]);
-    assert_eq!(script.restore(HOLDER, Pseudonym([9; 16])), Some(Reply::Removed));
-    assert_eq!(Vec::from_iter(script.hub.state().awaited()), [SiteId(BYSTANDER)]);
+    assert_eq!(
+        script.restore(HOLDER, Pseudonym([9; 16])),
+        Some(Reply::Removed)
+    );
+    assert_eq!(
+        Vec::from_iter(script.hub.state().awaited()),
+        [SiteId(BYSTANDER)]
+    );
 
     vouch(&mut script, BYSTANDER, &[]);
     script.pass(LEASE_MS, &[]);
     let log_index = script.hub.state().last_index();
     script.show(before_its_removal);
-    assert_eq!((script.hub.state().is_halted(), script.hub.state().last_index()), (false, log_index));
+    assert_eq!(
+        (
+            script.hub.state().is_halted(),
+            script.hub.state().last_index()
+        ),
+        (false, log_index)
+    );
 }
 
 #[test]
@@ -124,7 +186,10 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     let away = script.head(99);
     script.hub.disconnect(3);
     script.said.clear();
-    script.call(HOLDER, Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))));
+    script.call(
+        HOLDER,
+        Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))),
+    );
     script.hello(3, 0, Some(away));
     let heirs = script.said.iter().filter(|(_, message)| match message {
         ToSite::Receipts(receipts) => receipts[0].request.pseudonym == PATIENT,
@@ -166,13 +231,20 @@ fn a_holder_gets_its_copy_of_a_request_even_if_its_link_broke_between_the_head_a
 #[test]
 fn a_holder_that_is_away_when_a_halt_ends_gets_its_copy_of_the_restored_requests() {
     let (lost, mut script) = (Script::new(), Script::started(2, &[], false));
-    [HOLDER, BYSTANDER].into_iter().for_each(|site| script.show(lost.memory(site)));
+    [HOLDER, BYSTANDER]
+        .into_iter()
+        .for_each(|site| script.show(lost.memory(site)));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest { pseudonym: PATIENT, accepted_ms: 1 })]),
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest {
+            pseudonym: PATIENT,
+            accepted_ms: 1,
+        })]),
     );
     script.restore(HOLDER, PATIENT);
-    [BYSTANDER, HOLDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
+    [BYSTANDER, HOLDER]
+        .into_iter()
+        .for_each(|site| vouch(&mut script, site, &[]));
     script.hub.disconnect(HOLDER.into());
     script.pass(LEASE_MS + 500, &[]);
     assert_eq!(requests_in_welcome(&mut script, HOLDER), [PATIENT]);
@@ -183,7 +255,10 @@ fn members_inherit_the_requests_of_a_hospital_whose_removal_comes_back_late() {
     let mut lost = Script::founded(3);
     lost.erase();
     let mut script = Script::started(3, &lost.entries, false);
-    lost.call(HOLDER, Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))));
+    lost.call(
+        HOLDER,
+        Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))),
+    );
     script.hello(3, 0, None);
     script.pass(LEASE_MS + 500, &[]);
     script.show(lost.memory(HOLDER));
@@ -197,12 +272,16 @@ fn a_member_that_keeps_showing_a_lost_head_holds_up_no_version() {
     script.enrol(BYSTANDER, PATIENT);
     script.offer(BYSTANDER, 0, "with the patient");
     script.pass(1_000, &[BYSTANDER]);
-    script.hub.receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
+    script
+        .hub
+        .receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
     // A hello arrives before each of the leader's turns.
     for link in 100..2_000 {
         script.now += 20;
         script.hub.connect(link, key(HOLDER).verifying_key());
-        script.hub.receive(script.now, link, ToHub::Hello(memory.clone()));
+        script
+            .hub
+            .receive(script.now, link, ToHub::Hello(memory.clone()));
         script.hub.receive(script.now, 2, ToHub::Ping);
         script.write_once();
     }
@@ -221,15 +300,23 @@ fn a_member_pays_for_vouching_again_and_again() {
     }
     let before = script.entries.len();
     for _ in 0..20 {
-        script.show(Hello { recovering: true, ..memory.clone() });
+        script.show(Hello {
+            recovering: true,
+            ..memory.clone()
+        });
         vouch(&mut script, HOLDER, &[]);
     }
-    assert!(script.entries.len() <= before + 4, "{} entries", script.entries.len() - before);
+    assert!(
+        script.entries.len() <= before + 4,
+        "{} entries",
+        script.entries.len() - before
+    );
 }
 
 #[test]
 fn no_version_from_before_a_halt_is_served_after_it() {
-    // The patient is fenced while the holder is down. That is lost, and the holder's contribution serves again.
+    // The patient is fenced while the holder is down. That is lost, and the holder's contribution
+    // serves again.
     let (mut lost, mut script) = (Script::new(), Script::new());
     lost.erase();
     lost.pass(2 * LEASE_MS, &[BYSTANDER]);
@@ -237,17 +324,28 @@ fn no_version_from_before_a_halt_is_served_after_it() {
     script.show(lost.memory(BYSTANDER));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest { pseudonym: PATIENT, accepted_ms: 1 })]),
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest {
+            pseudonym: PATIENT,
+            accepted_ms: 1,
+        })]),
     );
     script.hello(HOLDER, 0, None);
-    [HOLDER, BYSTANDER].into_iter().for_each(|site| vouch(&mut script, site, &[]));
+    [HOLDER, BYSTANDER]
+        .into_iter()
+        .for_each(|site| vouch(&mut script, site, &[]));
     script.pass(LEASE_MS, &[HOLDER, BYSTANDER]);
     assert!(!script.hub.state().is_halted());
 
     let resumed = script.hub.state().last_index();
     script.said.clear();
-    [HOLDER, BYSTANDER].into_iter().for_each(|site| script.hello(site, 0, None));
-    script.offer(HOLDER, script.hub.state().erasures().last_erasure(SiteId(HOLDER)), "clean");
+    [HOLDER, BYSTANDER]
+        .into_iter()
+        .for_each(|site| script.hello(site, 0, None));
+    script.offer(
+        HOLDER,
+        script.hub.state().erasures().last_erasure(SiteId(HOLDER)),
+        "clean",
+    );
     script.offer(BYSTANDER, 0, "without");
     let log_indexes = script.said.iter().filter_map(|said| match said {
         (_, ToSite::Version { version, .. }) => Some(version.log_index),

@@ -18,14 +18,25 @@ pub fn key(number: u16) -> SigningKey {
 }
 
 pub fn spec() -> ModelSpec {
-    ModelSpec { learner: "any".into(), seed: 0, features: String::new(), settings: String::new() }
+    ModelSpec {
+        learner: "any".into(),
+        seed: 0,
+        features: String::new(),
+        settings: String::new(),
+    }
 }
 
 pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
     let genesis = Genesis {
         origin: "test".into(),
         sites: (1..=sites).map(|site| key(site).verifying_key()).collect(),
-        plan: TrainingPlan { spec: spec(), layout: Layout { shards: 1, slices: 1 } },
+        plan: TrainingPlan {
+            spec: spec(),
+            layout: Layout {
+                shards: 1,
+                slices: 1,
+            },
+        },
         lease_ms: LEASE_MS,
     };
     let state = State::new(&genesis);
@@ -46,9 +57,26 @@ pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
 }
 
 pub fn offer(applied: LogIndex, content: &str, shards: usize) -> ToHub {
-    let shards = vec![ShardHead { slices: 1, checkpoint: Digest::of("test", &[content.as_bytes()]) }; shards];
-    let manifest = Manifest { spec: spec().name(), shards, rows_serving: 1, rows_held: 1 };
-    ToHub::Offer { applied, contribution: Arc::new(Contribution { manifest, parts: vec![] }) }
+    let shards = vec![
+        ShardHead {
+            slices: 1,
+            checkpoint: Digest::of("test", &[content.as_bytes()])
+        };
+        shards
+    ];
+    let manifest = Manifest {
+        spec: spec().name(),
+        shards,
+        rows_serving: 1,
+        rows_held: 1,
+    };
+    ToHub::Offer {
+        applied,
+        contribution: Arc::new(Contribution {
+            manifest,
+            parts: vec![],
+        }),
+    }
 }
 
 /// A leader with two sites. Site 1 holds the patient. Link numbers are site numbers.
@@ -71,8 +99,12 @@ impl Script {
 
     /// A hub that starts cold on these entries.
     pub fn started(sites: u16, entries: &[Entry], restored: bool) -> Self {
-        let mut script =
-            Self { hub: hub(1, 1, sites, restored), now: 0, said: Vec::new(), entries: entries.to_vec() };
+        let mut script = Self {
+            hub: hub(1, 1, sites, restored),
+            now: 0,
+            said: Vec::new(),
+            entries: entries.to_vec(),
+        };
         script.hub.observe(0, entries, 0);
         script.write_all();
         script
@@ -82,7 +114,14 @@ impl Script {
     pub fn founded(sites: u16) -> Self {
         let mut script = Self::started(sites, &[], true);
         (1..=sites).for_each(|site| script.hello(site, 0, None));
-        (1..=sites).for_each(|site| _ = script.call(site, Call::Vouch { excused: Vec::new() }));
+        (1..=sites).for_each(|site| {
+            _ = script.call(
+                site,
+                Call::Vouch {
+                    excused: Vec::new(),
+                },
+            )
+        });
         script
     }
 
@@ -121,16 +160,25 @@ impl Script {
     pub fn pass(&mut self, duration_ms: Millis, awake: &[u16]) {
         for _ in 0..duration_ms / 50 {
             self.now += 50;
-            awake
-                .iter()
-                .for_each(|&site| self.hub.receive(self.now, site.into(), ToHub::Ask { asked_at: self.now }));
+            awake.iter().for_each(|&site| {
+                self.hub
+                    .receive(self.now, site.into(), ToHub::Ask { asked_at: self.now })
+            });
             self.write_all();
         }
     }
 
     pub fn hello(&mut self, site: u16, run: u64, head: Option<SignedHead>) {
-        let incarnation = Incarnation { site: SiteId(site), run };
-        self.show(Hello { incarnation, head, configuration: None, recovering: false });
+        let incarnation = Incarnation {
+            site: SiteId(site),
+            run,
+        };
+        self.show(Hello {
+            incarnation,
+            head,
+            configuration: None,
+            recovering: false,
+        });
     }
 
     pub fn show(&mut self, hello: Hello) {
@@ -140,11 +188,16 @@ impl Script {
         self.say(site, ToHub::Hello(hello));
     }
 
-    /// What `site` would show if it knew all that this hub does, and an operator had told it to recover.
+    /// What `site` would show if it knew all that this hub does, and an operator had told it to
+    /// recover.
     pub fn memory(&self, site: u16) -> Hello {
         let signer: tamsin_protocol::Signer = Box::new(key(99));
-        let configuration = SignedConfiguration::sign(self.hub.state().configuration(), "test", &signer);
-        let incarnation = Incarnation { site: SiteId(site), run: 0 };
+        let configuration =
+            SignedConfiguration::sign(self.hub.state().configuration(), "test", &signer);
+        let incarnation = Incarnation {
+            site: SiteId(site),
+            run: 0,
+        };
         Hello {
             incarnation,
             head: Some(self.head(99)),
@@ -165,14 +218,26 @@ impl Script {
 
     pub fn commitment(&self, site: u16, pseudonyms: &[Pseudonym]) -> Commitment {
         let added: Vec<_> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
-        let root = self.hub.state().member(SiteId(site)).unwrap().roster.root_with(&added);
-        Commitment { root, signature: key(site).sign(b"links check this") }
+        let root = self
+            .hub
+            .state()
+            .member(SiteId(site))
+            .unwrap()
+            .roster
+            .root_with(&added);
+        Commitment {
+            root,
+            signature: key(site).sign(b"links check this"),
+        }
     }
 
     pub fn enrol(&mut self, site: u16, pseudonym: Pseudonym) -> Option<Reply> {
         self.call(
             site,
-            Call::Enrol { pseudonyms: vec![pseudonym], commitment: self.commitment(site, &[pseudonym]) },
+            Call::Enrol {
+                pseudonyms: vec![pseudonym],
+                commitment: self.commitment(site, &[pseudonym]),
+            },
         )
     }
 
@@ -201,7 +266,10 @@ impl Script {
     }
 
     pub fn head(&self, signer: u16) -> SignedHead {
-        SignedHead { head: self.hub.state().head(), signature: key(signer).sign(b"links check this") }
+        SignedHead {
+            head: self.hub.state().head(),
+            signature: key(signer).sign(b"links check this"),
+        }
     }
 
     pub fn cosign(&mut self, site: u16) {
@@ -211,13 +279,24 @@ impl Script {
     pub fn attest(&mut self, site: u16) {
         self.say(
             site,
-            self.attestation(site, vec![Attested { pseudonyms: vec![PATIENT], work: Work::Listed(vec![]) }]),
+            self.attestation(
+                site,
+                vec![Attested {
+                    pseudonyms: vec![PATIENT],
+                    work: Work::Listed(vec![]),
+                }],
+            ),
         );
     }
 
     pub fn attestation(&self, site: u16, purges: Vec<Attested>) -> ToHub {
         let SignedHead { head, signature } = self.head(site);
-        ToHub::Attest(Attestation { head, root: Attestation::tree(&purges).root(), purges, signature })
+        ToHub::Attest(Attestation {
+            head,
+            root: Attestation::tree(&purges).root(),
+            purges,
+            signature,
+        })
     }
 
     pub fn stage(&self) -> Stage {
@@ -225,6 +304,12 @@ impl Script {
     }
 
     pub fn is_included(&self, site: u16) -> bool {
-        self.hub.state().member(SiteId(site)).unwrap().slot.contribution.is_some()
+        self.hub
+            .state()
+            .member(SiteId(site))
+            .unwrap()
+            .slot
+            .contribution
+            .is_some()
     }
 }

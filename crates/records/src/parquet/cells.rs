@@ -23,9 +23,15 @@ pub(super) enum Meaning {
 impl Meaning {
     pub(super) fn of(column: &ColumnDescriptor) -> Self {
         use ConvertedType as C;
-        match (column.physical_type(), column.converted_type(), column.logical_type_ref()) {
+        match (
+            column.physical_type(),
+            column.converted_type(),
+            column.logical_type_ref(),
+        ) {
             (Type::BYTE_ARRAY, C::NONE | C::UTF8 | C::ENUM, _) => Self::Text,
-            (_, C::DECIMAL, _) => Self::Decimal { divisor: 10_f64.powi(column.type_scale()) },
+            (_, C::DECIMAL, _) => Self::Decimal {
+                divisor: 10_f64.powi(column.type_scale()),
+            },
             (_, C::UINT_8 | C::UINT_16 | C::UINT_32 | C::UINT_64, _) => Self::Unsigned,
             (_, C::INT_8 | C::INT_16 | C::INT_32 | C::INT_64, _) => Self::Number,
             (_, _, Some(LogicalType::Float16)) => Self::Half,
@@ -56,21 +62,28 @@ pub(super) fn read(reader: &mut ColumnReader, meaning: Meaning, count: usize) ->
         (Meaning::Text, _) => Cell::Text(value),
         (Meaning::Half, &[low, high]) => Cell::Number(half::f16::from_le_bytes([low, high]).into()),
         (Meaning::Decimal { divisor }, [first, rest @ ..]) if rest.len() < size_of::<i128>() => {
-            let unscaled =
-                rest.iter().fold(i128::from(*first as i8), |sum, &byte| (sum << 8) | i128::from(byte));
+            let unscaled = rest.iter().fold(i128::from(*first as i8), |sum, &byte| {
+                (sum << 8) | i128::from(byte)
+            });
             Cell::Number(unscaled as f64 / divisor)
         }
         _ => Cell::Other,
     };
     match reader {
         ColumnReader::BoolColumnReader(r) => read_as(r, count, |value| Cell::Number(value.into())),
-        ColumnReader::Int32ColumnReader(r) => read_as(r, count, |v| integer(v.into(), (v as u32).into())),
-        ColumnReader::Int64ColumnReader(r) => read_as(r, count, |v| integer(v as f64, v as u64 as f64)),
+        ColumnReader::Int32ColumnReader(r) => {
+            read_as(r, count, |v| integer(v.into(), (v as u32).into()))
+        }
+        ColumnReader::Int64ColumnReader(r) => {
+            read_as(r, count, |v| integer(v as f64, v as u64 as f64))
+        }
         ColumnReader::Int96ColumnReader(r) => read_as(r, count, |_| Cell::Other),
         ColumnReader::FloatColumnReader(r) => read_as(r, count, |value| Cell::Number(value.into())),
         ColumnReader::DoubleColumnReader(r) => read_as(r, count, Cell::Number),
         ColumnReader::ByteArrayColumnReader(r) => read_as(r, count, bytes),
-        ColumnReader::FixedLenByteArrayColumnReader(r) => read_as(r, count, |value| bytes(value.into())),
+        ColumnReader::FixedLenByteArrayColumnReader(r) => {
+            read_as(r, count, |value| bytes(value.into()))
+        }
     }
 }
 
@@ -80,14 +93,26 @@ fn read_as<T: DataType>(
     convert: impl Fn(T::T) -> Cell,
 ) -> Result<Vec<Cell>> {
     let (mut levels, mut values) = (Vec::new(), Vec::new());
-    if reader.read_records(count, Some(&mut levels), None, &mut values)?.0 != count {
-        return Err(ParquetError::EOF("a column is shorter than its row group".into()));
+    if reader
+        .read_records(count, Some(&mut levels), None, &mut values)?
+        .0
+        != count
+    {
+        return Err(ParquetError::EOF(
+            "a column is shorter than its row group".into(),
+        ));
     }
     // A column that cannot be null has no levels.
     levels.resize(count, 1);
     let mut values = values.into_iter();
     Ok(levels
         .iter()
-        .map(|&level| if level == 0 { Cell::Null } else { values.next().map_or(Cell::Other, &convert) })
+        .map(|&level| {
+            if level == 0 {
+                Cell::Null
+            } else {
+                values.next().map_or(Cell::Other, &convert)
+            }
+        })
         .collect())
 }

@@ -1,4 +1,5 @@
-//! Parquet, through the library's column readers and writers. Arrow would only be a copy in between.
+//! Parquet, through the library's column readers and writers. Arrow would only be a copy in
+//! between.
 
 mod cells;
 mod read;

@@ -20,7 +20,8 @@ thread_local! {
     static DECODING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
-/// Whether a panic on this thread will become [`Error::Parquet`], so that a panic hook should let it pass.
+/// Whether a panic on this thread will become [`Error::Parquet`], so that a panic hook should let
+/// it pass.
 pub fn panic_is_contained() -> bool {
     DECODING.get()
 }
@@ -39,20 +40,30 @@ pub(crate) fn scan_request(
     sink: &mut impl FnMut(Record) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let file = decode(|| SerializedFileReader::new(body))?;
-    let chunks = file.metadata().row_groups().iter().flat_map(|group| group.columns());
-    let inflated_bytes =
-        chunks.fold(0_i64, |sum, chunk| sum.saturating_add(chunk.uncompressed_size().max(0)));
-    if file.metadata().file_metadata().num_rows() > ROWS_MAX as i64 || inflated_bytes > INFLATED_BYTES_MAX {
+    let chunks = file
+        .metadata()
+        .row_groups()
+        .iter()
+        .flat_map(|group| group.columns());
+    let inflated_bytes = chunks.fold(0_i64, |sum, chunk| {
+        sum.saturating_add(chunk.uncompressed_size().max(0))
+    });
+    if file.metadata().file_metadata().num_rows() > ROWS_MAX as i64
+        || inflated_bytes > INFLATED_BYTES_MAX
+    {
         return Err(Error::TooLarge);
     }
     scan(&file, labels, sink)
 }
 
-/// Makes the library do all that [`parse`](crate::parse) would make it do, and keeps nothing. Some bodies end the
-/// process instead, by exhausting its memory or stack, so this is for a process that can be spared.
+/// Makes the library do all that [`parse`](crate::parse) would make it do, and keeps nothing. Some
+/// bodies end the process instead, by exhausting its memory or stack, so this is for a process that
+/// can be spared.
 pub fn rehearse_parquet(body: Bytes) {
     let mut rows = 0..ROWS_MAX;
-    _ = scan_request(body, Labels::Optional, &mut |_| rows.next().map(drop).ok_or(Error::TooLarge));
+    _ = scan_request(body, Labels::Optional, &mut |_| {
+        rows.next().map(drop).ok_or(Error::TooLarge)
+    });
 }
 
 pub(crate) fn scan_file<E: From<Error>>(
@@ -69,17 +80,28 @@ fn scan<E: From<Error>>(
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
     let columns = columns_of(file, labels)?;
-    let mut run =
-        Run { rows: vec![Row::empty(0); RUN_ROWS], patients: Vec::new(), encounters: Vec::new(), first: 1 };
+    let mut run = Run {
+        rows: vec![Row::empty(0); RUN_ROWS],
+        patients: Vec::new(),
+        encounters: Vec::new(),
+        first: 1,
+    };
     for index in 0..file.num_row_groups() {
         let group = decode(|| file.get_row_group(index))?;
-        let mut readers: Vec<_> =
-            decode(|| (0..columns.len()).map(|at| group.get_column_reader(at)).collect())?;
+        let mut readers: Vec<_> = decode(|| {
+            (0..columns.len())
+                .map(|at| group.get_column_reader(at))
+                .collect()
+        })?;
         let mut left = usize::try_from(group.metadata().num_rows()).map_err(|_| Error::Parquet)?;
         while left > 0 {
             let count = left.min(RUN_ROWS);
             for (reader, &(column, meaning)) in readers.iter_mut().zip(&columns) {
-                run.fill(column, decode(|| cells::read(reader, meaning, count))?, labels)?;
+                run.fill(
+                    column,
+                    decode(|| cells::read(reader, meaning, count))?,
+                    labels,
+                )?;
             }
             run.drain(sink)?;
             left -= count;
@@ -91,7 +113,11 @@ fn scan<E: From<Error>>(
 fn columns_of(file: &impl FileReader, labels: Labels) -> Result<Vec<(Column, Meaning)>, Error> {
     let schema = file.metadata().file_metadata().schema_descr();
     let fields = schema.root_schema().get_fields();
-    let columns = resolve(&fields.iter().map(|field| field.name()).collect::<Vec<_>>(), &KEY, labels)?;
+    let columns = resolve(
+        &fields.iter().map(|field| field.name()).collect::<Vec<_>>(),
+        &KEY,
+        labels,
+    )?;
     let flat = |at: usize| fields[at].is_primitive() && schema.column(at).max_rep_level() == 0;
     (columns.into_iter().enumerate())
         .map(|(at, column)| match flat(at) {
@@ -102,7 +128,11 @@ fn columns_of(file: &impl FileReader, labels: Labels) -> Result<Vec<(Column, Mea
 }
 
 fn wrong_type(column: Column) -> Fault {
-    if matches!(column, Column::Patient | Column::Encounter) { Fault::NotText } else { Fault::NotNumber }
+    if matches!(column, Column::Patient | Column::Encounter) {
+        Fault::NotText
+    } else {
+        Fault::NotNumber
+    }
 }
 
 /// Consecutive rows, filled column by column.
@@ -133,11 +163,20 @@ impl Run {
         Ok(())
     }
 
-    fn drain<E: From<Error>>(&mut self, sink: &mut impl FnMut(Record) -> Result<(), E>) -> Result<(), E> {
-        for ((patient, encounter), row) in self.patients.iter().zip(&self.encounters).zip(&self.rows) {
+    fn drain<E: From<Error>>(
+        &mut self,
+        sink: &mut impl FnMut(Record) -> Result<(), E>,
+    ) -> Result<(), E> {
+        for ((patient, encounter), row) in
+            self.patients.iter().zip(&self.encounters).zip(&self.rows)
+        {
             let patient = id(patient, Column::Patient, self.first)?;
             let encounter = id(encounter, Column::Encounter, self.first)?;
-            sink(Record { patient, encounter, row })?;
+            sink(Record {
+                patient,
+                encounter,
+                row,
+            })?;
             self.first += 1;
         }
         Ok(())

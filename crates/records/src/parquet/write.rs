@@ -31,18 +31,33 @@ impl<W: Write + Send> ParquetWriter<W> {
             Column::Measurement(_) => format!("optional float {column};"),
             Column::Label => format!("optional int32 {column};"),
         });
-        let schema = parse_message_type(&format!("message records {{ {} }}", fields.collect::<String>()))?;
+        let schema = parse_message_type(&format!(
+            "message records {{ {} }}",
+            fields.collect::<String>()
+        ))?;
         let properties = WriterProperties::builder()
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
             .set_statistics_enabled(EnabledStatistics::None);
-        let file = SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties.build()))?;
-        Ok(Self { file, patients: Vec::new(), encounters: Vec::new(), rows: Vec::new() })
+        let file =
+            SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties.build()))?;
+        Ok(Self {
+            file,
+            patients: Vec::new(),
+            encounters: Vec::new(),
+            rows: Vec::new(),
+        })
     }
 
     /// Adds one record.
     pub fn write(&mut self, record: Record) -> io::Result<()> {
-        for (ids, id) in [(&mut self.patients, record.patient), (&mut self.encounters, record.encounter)] {
-            let same = ids.last().filter(|last| last.data() == id.as_bytes()).cloned();
+        for (ids, id) in [
+            (&mut self.patients, record.patient),
+            (&mut self.encounters, record.encounter),
+        ] {
+            let same = ids
+                .last()
+                .filter(|last| last.data() == id.as_bytes())
+                .cloned();
             ids.push(same.unwrap_or_else(|| id.into()));
         }
         self.rows.push(*record.row);
@@ -68,14 +83,20 @@ impl<W: Write + Send> ParquetWriter<W> {
             let writer = group.next_column()?.expect("the schema has every column");
             let rows = self.rows.iter();
             match column {
-                Column::Patient => write::<ByteArrayType>(writer, self.patients.drain(..).map(Some)),
-                Column::Encounter => write::<ByteArrayType>(writer, self.encounters.drain(..).map(Some)),
+                Column::Patient => {
+                    write::<ByteArrayType>(writer, self.patients.drain(..).map(Some))
+                }
+                Column::Encounter => {
+                    write::<ByteArrayType>(writer, self.encounters.drain(..).map(Some))
+                }
                 Column::Hour => write::<Int64Type>(writer, rows.map(|row| Some(row.hour.into()))),
                 Column::Measurement(at) => write::<FloatType>(
                     writer,
                     rows.map(|row| Some(row.values[at]).filter(|value| !value.is_nan())),
                 ),
-                Column::Label => write::<Int32Type>(writer, rows.map(|row| row.label.map(i32::from))),
+                Column::Label => {
+                    write::<Int32Type>(writer, rows.map(|row| row.label.map(i32::from)))
+                }
             }?;
         }
         self.rows.clear();
@@ -88,7 +109,12 @@ fn write<T: DataType>(
     cells: impl Iterator<Item = Option<T::T>>,
 ) -> Result<()> {
     let mut levels = Vec::new();
-    let values: Vec<_> = cells.inspect(|cell| levels.push(i16::from(cell.is_some()))).flatten().collect();
-    writer.typed::<T>().write_batch(&values, Some(&levels), None)?;
+    let values: Vec<_> = cells
+        .inspect(|cell| levels.push(i16::from(cell.is_some())))
+        .flatten()
+        .collect();
+    writer
+        .typed::<T>()
+        .write_batch(&values, Some(&levels), None)?;
     writer.close()
 }

@@ -14,6 +14,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut script = Vec::new();
-    clap_complete::generate(args.shell, &mut crate::Cli::command(), "tamsin", &mut script);
+    clap_complete::generate(
+        args.shell,
+        &mut crate::Cli::command(),
+        "tamsin",
+        &mut script,
+    );
     Ok(std::io::stdout().write_all(&script)?)
 }

@@ -21,8 +21,9 @@ const STAYS_A_REQUEST: usize = 200;
 
 /// Judge the served model on patients that it was not trained on
 ///
-/// Reports AUROC, AUPRC, calibration, and the 2019 PhysioNet challenge's utility and the alert rate at a
-/// threshold, with intervals from resampling patients. The HTML and the JSON also have them by hospital, sex and age.
+/// Reports AUROC, AUPRC, calibration, and the 2019 PhysioNet challenge's utility and the alert rate
+/// at a threshold, with intervals from resampling patients. The HTML and the JSON also have them by
+/// hospital, sex and age.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tamsin evaluate net records/held-out.parquet --retrain --html report.html"
@@ -39,9 +40,11 @@ pub struct Args {
     /// How many times to resample the patients
     #[arg(long, value_name = "N", default_value_t = 400, value_parser = clap::value_parser!(u32).range(40..=100_000))]
     resamples: u32,
-    /// Compare with the same federation retrained from nothing, and with the same learner on all records pooled
+    /// Compare with the same federation retrained from nothing, and with the same learner on all
+    /// records pooled
     ///
-    /// This reads every site's records, so it is for test federations: SITE must be the folder of all the nodes.
+    /// This reads every site's records, so it is for test federations: SITE must be the folder of
+    /// all the nodes.
     #[arg(long)]
     retrain: bool,
     /// Write a report with plots
@@ -54,26 +57,63 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let Args { target, threshold, resamples, .. } = args;
-    ensure!((0.0..=1.0).contains(&threshold), "the threshold is a risk, from 0 to 1");
+    let Args {
+        target,
+        threshold,
+        resamples,
+        ..
+    } = args;
+    ensure!(
+        (0.0..=1.0).contains(&threshold),
+        "the threshold is a risk, from 0 to 1"
+    );
     let mut cohort = Cohort::default();
     for path in &args.held_out {
-        let stays = read_file(path, Labels::Required).with_context(|| path.display().to_string())?.stays;
-        cohort.add(path.file_stem().unwrap_or(path.as_os_str()).to_string_lossy().into(), stays);
+        let stays = read_file(path, Labels::Required)
+            .with_context(|| path.display().to_string())?
+            .stays;
+        cohort.add(
+            path.file_stem()
+                .unwrap_or(path.as_os_str())
+                .to_string_lossy()
+                .into(),
+            stays,
+        );
     }
     let site = target.site().await?;
     let (version, risks) = ask(&site, cohort.stays()).await?;
-    let mut models = vec![Scored { name: "served".into(), risks }];
+    let mut models = vec![Scored {
+        name: "served".into(),
+        risks,
+    }];
     if args.retrain {
         let plan = retry(PATIENCE, || site.model()).await?.serving.plan.into();
         let records = Records::read(target.folder(), plan)?;
-        for (name, model) in [("retrained", records.retrained()?), ("pooled", records.pooled()?)] {
-            let risks = cohort.stays().par_iter().flat_map_iter(|stay| model.risks(&stay.rows)).collect();
-            models.push(Scored { name: name.into(), risks });
+        for (name, model) in [
+            ("retrained", records.retrained()?),
+            ("pooled", records.pooled()?),
+        ] {
+            let risks = cohort
+                .stays()
+                .par_iter()
+                .flat_map_iter(|stay| model.risks(&stay.rows))
+                .collect();
+            models.push(Scored {
+                name: name.into(),
+                risks,
+            });
         }
     }
 
-    let evaluation = evaluate(&cohort, version.to_string(), &models, Settings { threshold, resamples });
+    let evaluation = evaluate(
+        &cohort,
+        version.to_string(),
+        &models,
+        Settings {
+            threshold,
+            resamples,
+        },
+    );
     if args.json {
         println!("{}", serde_json::to_string(&evaluation)?);
     } else {
@@ -113,28 +153,48 @@ struct Records {
 
 impl Records {
     fn read(folder: &Path, TrainingPlan { spec, layout }: TrainingPlan) -> Result<Self> {
-        let sites =
-            Client::sites(folder).context("--retrain needs SITE to be the folder that `tamsin init` made")?;
-        let configs = sites.iter().map(|site| SiteConfig::open(&folder.join(site.name())));
+        let sites = Client::sites(folder)
+            .context("--retrain needs SITE to be the folder that `tamsin init` made")?;
+        let configs = sites
+            .iter()
+            .map(|site| SiteConfig::open(&folder.join(site.name())));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         // One learner for all, so that they share its workers.
-        let learner = tamsin_worker::learner(&spec, configs.first().map(|config| config.folder.as_path()))?;
+        let learner =
+            tamsin_worker::learner(&spec, configs.first().map(|config| config.folder.as_path()))?;
         let inspect = |config: &SiteConfig| {
             let layout = config.layout.unwrap_or(layout);
-            let plan =
-                tamsin_unlearn::TrainingPlan { spec: spec.clone(), learner: Arc::clone(&learner), layout };
+            let plan = tamsin_unlearn::TrainingPlan {
+                spec: spec.clone(),
+                learner: Arc::clone(&learner),
+                layout,
+            };
             let shards: Vec<u32> = (0..layout.shards).collect();
-            Ok(Inspection::read(&tamsin_site::engine_settings(config), plan, &shards)?)
+            Ok(Inspection::read(
+                &tamsin_site::engine_settings(config),
+                plan,
+                &shards,
+            )?)
         };
         let sites = configs.par_iter().map(inspect).collect::<Result<_>>()?;
-        Ok(Self { spec, learner, sites })
+        Ok(Self {
+            spec,
+            learner,
+            sites,
+        })
     }
 
     fn retrained(&self) -> Result<Arc<dyn Model>> {
         let bar = progress::bar("records retrained", None);
         let contribute = |site: &Inspection| Ok(Arc::new(site.contribution(|rows| bar.inc(rows))?));
-        let contributions = self.sites.par_iter().map(contribute).collect::<Result<Vec<_>>>()?;
-        Ok(self.learner.model(&self.learner.merger().merge(&contributions)?)?)
+        let contributions = self
+            .sites
+            .par_iter()
+            .map(contribute)
+            .collect::<Result<Vec<_>>>()?;
+        Ok(self
+            .learner
+            .model(&self.learner.merger().merge(&contributions)?)?)
     }
 
     fn pooled(&self) -> Result<Arc<dyn Model>> {

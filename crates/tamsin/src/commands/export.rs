@@ -41,9 +41,23 @@ fn moment(text: &str) -> Result<Timestamp> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { target, from, to, csv, json }: Args) -> Result<()> {
-    let (from, to) = (from.unwrap_or(Timestamp(0)), to.unwrap_or_else(Timestamp::now));
-    ensure!(from < to, "the period is empty; --to is the first moment after it");
+pub async fn run(
+    Args {
+        target,
+        from,
+        to,
+        csv,
+        json,
+    }: Args,
+) -> Result<()> {
+    let (from, to) = (
+        from.unwrap_or(Timestamp(0)),
+        to.unwrap_or_else(Timestamp::now),
+    );
+    ensure!(
+        from < to,
+        "the period is empty; --to is the first moment after it"
+    );
     let site = target.site().await?;
     let path = format!("/v1/erasures/export?from={from}&to={to}");
     let account: Account = retry(PATIENCE, || site.get(&path)).await?;
@@ -56,14 +70,27 @@ pub async fn run(Args { target, from, to, csv, json }: Args) -> Result<()> {
         println!("{}", serde_json::to_string(&account)?);
         return Ok(());
     }
-    let Account { received, completed, completed_late, overdue, waits, as_of, .. } = account;
+    let Account {
+        received,
+        completed,
+        completed_late,
+        overdue,
+        waits,
+        as_of,
+        ..
+    } = account;
     println!("Requests from {from} to {to}, as of {as_of}");
     println!("  received   {received}");
     println!("  completed  {completed} ({completed_late} after their 72 hours)");
     println!("  open       {} ({overdue} overdue)", received - completed);
-    if let Some(Percentiles { median_ms, p99_ms, longest_ms }) = waits {
-        let [median, p99, longest] =
-            [median_ms, p99_ms, longest_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
+    if let Some(Percentiles {
+        median_ms,
+        p99_ms,
+        longest_ms,
+    }) = waits
+    {
+        let [median, p99, longest] = [median_ms, p99_ms, longest_ms]
+            .map(|ms| humantime::format_duration(Duration::from_millis(ms)));
         println!("  waits      median {median}, 99th percentile {p99}, longest {longest}");
     }
     Ok(())

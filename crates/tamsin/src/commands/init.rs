@@ -15,7 +15,8 @@ use crate::training_plan::PlanArgs;
 /// Found a federation: make a folder of settings and keys for each node
 ///
 /// The folders are named site-1, ... and hub-1, ..., and each can be copied alone to its machine.
-/// DIR/cluster.json tells clients where the nodes are, and DIR/trust.json is all that an auditor needs.
+/// DIR/cluster.json tells clients where the nodes are, and DIR/trust.json is all that an auditor
+/// needs.
 #[derive(clap::Args)]
 pub struct Args {
     /// A new or empty folder
@@ -41,7 +42,8 @@ pub struct Args {
     /// Use the pseudonym key and the sites' secrets of the federation in DIR, as a test's twin must
     #[arg(long, value_name = "DIR", hide = true)]
     twin_of: Option<PathBuf>,
-    /// Keep only each shard's last checkpoint, or one after every slice [default: what suits the learner]
+    /// Keep only each shard's last checkpoint, or one after every slice [default: what suits the
+    /// learner]
     #[arg(long, help_heading = "Model", value_parser = keep())]
     checkpoints: Option<Keep>,
     #[command(flatten, next_help_heading = "Model")]
@@ -52,7 +54,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { dir, sites, hubs, lease, base_port, hosts, etcd, twin_of, checkpoints, .. } = args;
+    let Args {
+        dir,
+        sites,
+        hubs,
+        lease,
+        base_port,
+        hosts,
+        etcd,
+        twin_of,
+        checkpoints,
+        ..
+    } = args;
     let TrainingPlan { spec, layout } = args.plan.plan(None)?;
     let learner = tamsin_worker::learner(&spec, None)?;
     anyhow::ensure!(
@@ -60,11 +73,23 @@ pub fn run(args: Args) -> Result<()> {
         "{} erases by replaying slices, so it needs --checkpoints every-slice",
         spec.learner
     );
-    let plan = Plan { sites, hubs, layout, checkpoints, spec, lease, base_port, hosts, etcd, twin_of };
+    let plan = Plan {
+        sites,
+        hubs,
+        layout,
+        checkpoints,
+        spec,
+        lease,
+        base_port,
+        hosts,
+        etcd,
+        twin_of,
+    };
     let directory = tamsin_node::init(&dir, &plan)?;
     if let Some(worker) = &args.plan.worker {
         let identity = Identity::in_spec(&plan.spec)?;
-        (1..=sites).try_for_each(|site| worker.install(&dir.join(SiteId(site).to_string()), &identity))?;
+        (1..=sites)
+            .try_for_each(|site| worker.install(&dir.join(SiteId(site).to_string()), &identity))?;
     }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&directory)?);
@@ -81,7 +106,9 @@ pub fn run(args: Args) -> Result<()> {
     if plan.hosts.is_empty() {
         println!("Start it with `tamsin up {dir}`.");
     } else {
-        println!("Move each node's folder to its machine, and start it there with `tamsin run FOLDER`.");
+        println!(
+            "Move each node's folder to its machine, and start it there with `tamsin run FOLDER`."
+        );
     }
     Ok(())
 }
@@ -92,6 +119,8 @@ fn keep() -> impl TypedValueParser<Value = Keep> {
 }
 
 fn node_and_host(text: &str) -> Result<(String, Host)> {
-    let (node, host) = text.split_once('=').context("expected something like site-1=icu.example.org")?;
+    let (node, host) = text
+        .split_once('=')
+        .context("expected something like site-1=icu.example.org")?;
     Ok((node.into(), host.parse()?))
 }

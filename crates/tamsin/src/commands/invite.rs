@@ -14,7 +14,8 @@ use crate::target::{PATIENCE, Target};
 
 /// Invite one hospital to join the running federation
 ///
-/// Send it the file by a channel that you trust. Whoever has the file can join, once, with `tamsin join`.
+/// Send it the file by a channel that you trust. Whoever has the file can join, once, with
+/// `tamsin join`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -31,16 +32,37 @@ pub struct Args {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { target, output, valid_for, json }: Args) -> Result<()> {
-    let (site, request) =
-        (target.site().await?, InvitationRequest { valid_for_seconds: valid_for.as_secs() });
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&output);
+pub async fn run(
+    Args {
+        target,
+        output,
+        valid_for,
+        json,
+    }: Args,
+) -> Result<()> {
+    let (site, request) = (
+        target.site().await?,
+        InvitationRequest {
+            valid_for_seconds: valid_for.as_secs(),
+        },
+    );
+    let file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(&output);
     let file = file.with_context(|| format!("cannot create {}", output.display()))?;
-    let issued = retry(PATIENCE, || site.post::<InvitationFile>("/v1/invitations", &request)).await;
+    let issued = retry(PATIENCE, || {
+        site.post::<InvitationFile>("/v1/invitations", &request)
+    })
+    .await;
     let invitation = issued.inspect_err(|_| _ = fs::remove_file(&output))?;
     serde_json::to_writer_pretty(file, &invitation)?;
 
-    let (output, expires_at) = (output.display(), humantime::format_rfc3339_seconds(invitation.expires_at));
+    let (output, expires_at) = (
+        output.display(),
+        humantime::format_rfc3339_seconds(invitation.expires_at),
+    );
     if json {
         let (file, expires_at) = (output.to_string(), expires_at.to_string());
         println!(

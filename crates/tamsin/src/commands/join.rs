@@ -9,7 +9,8 @@ use crate::exit::Exit;
 
 /// Make a new hospital's keys, and enrol it in a running federation
 ///
-/// Its own keys are made here and never leave this machine. DIR is laid out as by `tamsin init`, with one site.
+/// Its own keys are made here and never leave this machine. DIR is laid out as by `tamsin init`,
+/// with one site.
 #[derive(clap::Args)]
 pub struct Args {
     /// A new or empty folder
@@ -17,7 +18,8 @@ pub struct Args {
     /// The file that `tamsin invite` wrote at another hospital
     #[arg(long, value_name = "FILE")]
     invitation: PathBuf,
-    /// The DNS name or IP address by which clients reach this machine. It then listens on every interface
+    /// The DNS name or IP address by which clients reach this machine. It then listens on every
+    /// interface
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1")]
     host: Host,
     /// The port for clients
@@ -29,7 +31,15 @@ pub struct Args {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { dir, invitation, host, port, json }: Args) -> Result<()> {
+pub async fn run(
+    Args {
+        dir,
+        invitation,
+        host,
+        port,
+        json,
+    }: Args,
+) -> Result<()> {
     let invitation = InvitationFile::read(&invitation)?;
     let directory = match tamsin_node::join(&dir, &invitation, host, port).await {
         Err(error @ Error::Unreachable(_)) => return Err(Exit::TryAgain(error.to_string()).into()),
@@ -39,8 +49,14 @@ pub async fn run(Args { dir, invitation, host, port, json }: Args) -> Result<()>
         println!("{}", serde_json::to_string_pretty(&directory)?);
     } else {
         let Listing { name, url, .. } = &directory.nodes[0];
-        println!("Joined as {name}, on the invitation of {}.", invitation.issued_by);
-        println!("Start it with `tamsin run {}`; it will serve at {url}.", dir.join(name).display());
+        println!(
+            "Joined as {name}, on the invitation of {}.",
+            invitation.issued_by
+        );
+        println!(
+            "Start it with `tamsin run {}`; it will serve at {url}.",
+            dir.join(name).display()
+        );
     }
     Ok(())
 }

@@ -25,8 +25,8 @@ pub struct Args {
 enum Action {
     /// Find out whether a learner is exact; exits 0 only if it is
     ///
-    /// Trains on synthetic records twice, after another shard, and from checkpoints in a fresh process,
-    /// and says what differed.
+    /// Trains on synthetic records twice, after another shard, and from checkpoints in a fresh
+    /// process, and says what differed.
     Check {
         /// Starts a worker, such as "python -m tamsin.worker my_learner.py"
         #[arg(value_name = "COMMAND", value_parser = launch)]
@@ -40,7 +40,8 @@ enum Action {
     },
     /// Let sites run a learner, by noting the command in their workers.toml. They need no restart
     Install {
-        /// Starts a worker from the present directory, such as "srun python -m tamsin.worker my_learner.py"
+        /// Starts a worker from the present directory, such as "srun python -m tamsin.worker
+        /// my_learner.py"
         #[arg(value_name = "COMMAND", value_parser = launch)]
         worker: Launch,
         /// The folders of sites on this machine
@@ -54,12 +55,23 @@ enum Action {
 
 pub fn run(args: Args) -> Result<()> {
     match args.action {
-        Action::Check { worker, features, json } => {
-            check(&worker, &self::features(features.as_deref())?, json)
-        }
-        Action::Install { worker, sites, features } => {
-            sites.iter().try_for_each(|site| SiteConfig::open(site).map(drop))?;
-            let identity = Identity::of(&worker, &Features::parse(&self::features(features.as_deref())?)?)?;
+        Action::Check {
+            worker,
+            features,
+            json,
+        } => check(&worker, &self::features(features.as_deref())?, json),
+        Action::Install {
+            worker,
+            sites,
+            features,
+        } => {
+            sites
+                .iter()
+                .try_for_each(|site| SiteConfig::open(site).map(drop))?;
+            let identity = Identity::of(
+                &worker,
+                &Features::parse(&self::features(features.as_deref())?)?,
+            )?;
             for site in &sites {
                 worker.install(site, &identity)?;
                 println!("{} can now train {}", site.display(), identity.label());
@@ -73,10 +85,16 @@ fn check(worker: &Launch, features: &str, json: bool) -> Result<()> {
     let (identity, findings) = trials(worker, features)?;
     let exact = findings.iter().all(|finding| finding.fault.is_none());
     if json {
-        println!("{:#}", serde_json::json!({"exact": exact, "identity": identity, "findings": findings}));
+        println!(
+            "{:#}",
+            serde_json::json!({"exact": exact, "identity": identity, "findings": findings})
+        );
     } else {
         println!("{}", identity.label());
-        identity.fingerprint.iter().for_each(|(item, value)| println!("  {item:24} {value:.16}"));
+        identity
+            .fingerprint
+            .iter()
+            .for_each(|(item, value)| println!("  {item:24} {value:.16}"));
         for finding in findings {
             match finding.fault {
                 None => println!("ok      {}", finding.trial),
@@ -91,28 +109,45 @@ fn check(worker: &Launch, features: &str, json: bool) -> Result<()> {
 /// Who the worker is, provided that it passes the check.
 pub fn vet(worker: &Launch, features: &str) -> Result<Identity> {
     let (identity, findings) = trials(worker, features)?;
-    match findings.into_iter().find_map(|finding| Some((finding.trial, finding.fault?))) {
-        Some((trial, fault)) => anyhow::bail!("the learner failed the trial that it {trial}: {fault}"),
+    match findings
+        .into_iter()
+        .find_map(|finding| Some((finding.trial, finding.fault?)))
+    {
+        Some((trial, fault)) => {
+            anyhow::bail!("the learner failed the trial that it {trial}: {fault}")
+        }
         None => Ok(identity),
     }
 }
 
 fn trials(worker: &Launch, features: &str) -> Result<(Identity, Vec<tamsin_worker::Finding>)> {
     let population = Population::new(Settings::new(1, 1));
-    let stays: Vec<_> = (0..CHECK_STAYS).map(|number| population.held_out(number).rows).collect();
+    let stays: Vec<_> = (0..CHECK_STAYS)
+        .map(|number| population.held_out(number).rows)
+        .collect();
     let stays: Vec<_> = stays.iter().map(Vec::as_slice).collect();
     eprintln!("Checking that the learner is exact...");
-    Ok(tamsin_worker::check(worker, &Features::parse(features)?, &stays)?)
+    Ok(tamsin_worker::check(
+        worker,
+        &Features::parse(features)?,
+        &stays,
+    )?)
 }
 
 /// Reads a command as a shell would split it, to be run from the present directory.
 pub fn launch(text: &str) -> Result<Launch> {
     let command = shlex::split(text).context("a quote is not closed")?;
-    Ok(Launch { command, directory: std::env::current_dir()?, timeout: DEFAULT_TIMEOUT })
+    Ok(Launch {
+        command,
+        directory: std::env::current_dir()?,
+        timeout: DEFAULT_TIMEOUT,
+    })
 }
 
 /// The text of a features file, or of the one that ships with Tamsin.
 pub fn features(path: Option<&Path>) -> Result<String> {
-    let Some(path) = path else { return Ok(DEFAULT_FEATURES.into()) };
+    let Some(path) = path else {
+        return Ok(DEFAULT_FEATURES.into());
+    };
     std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -21,8 +21,9 @@ const REQUEST_BYTES: usize = 8 << 20;
 
 /// Send records to a hospital's site: CSV, Parquet, PhysioNet .psv or a FHIR bulk export
 ///
-/// Everything is checked before anything is sent, so bad input changes nothing. Loading again is harmless.
-/// Given a whole federation, each file or folder named site-1, site-2, ... goes to the site of that name.
+/// Everything is checked before anything is sent, so bad input changes nothing. Loading again is
+/// harmless. Given a whole federation, each file or folder named site-1, site-2, ... goes to the
+/// site of that name.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin load net/site-1 icu.parquet training_setA/
@@ -37,7 +38,8 @@ pub struct Args {
     /// Read FHIR NDJSON, labelled by this CSV file of patient_id,encounter_id,sepsis_onset
     #[arg(long, value_name = "FILE")]
     fhir_labels: Option<PathBuf>,
-    /// Your own LOINC codes and units [default: the site folder's fhir.toml, or else those that ship]
+    /// Your own LOINC codes and units [default: the site folder's fhir.toml, or else those that
+    /// ship]
     #[arg(long, value_name = "FILE", requires = "fhir_labels")]
     fhir_mapping: Option<PathBuf>,
     /// Print the result as JSON
@@ -65,11 +67,17 @@ pub fn run(args: Args) -> Result<()> {
             };
             vec![Source::Stays(read_fhir(&args.paths, labels, &mapping)?)]
         }
-        None => share_out(&args.paths, &sites)?.into_iter().map(Source::Files).collect(),
+        None => share_out(&args.paths, &sites)?
+            .into_iter()
+            .map(Source::Files)
+            .collect(),
     };
 
     let bar = progress::bar("records checked", None);
-    let rows = sources.par_iter().map(|source| source.check(&bar)).sum::<Result<u64>>();
+    let rows = sources
+        .par_iter()
+        .map(|source| source.check(&bar))
+        .sum::<Result<u64>>();
     bar.finish_and_clear();
     let bar = progress::bar("records loaded", Some(rows.context("nothing was loaded")?));
     let runtime = Runtime::new()?;
@@ -78,7 +86,12 @@ pub fn run(args: Args) -> Result<()> {
         source.each(|record| upload.push(record))?;
         upload.finish()
     };
-    let loads = sites.par_iter().zip(&sources).with_max_len(1).map(upload).collect::<Result<Vec<_>>>();
+    let loads = sites
+        .par_iter()
+        .zip(&sources)
+        .with_max_len(1)
+        .map(upload)
+        .collect::<Result<Vec<_>>>();
     bar.finish_and_clear();
 
     let total = loads
@@ -88,7 +101,11 @@ pub fn run(args: Args) -> Result<()> {
     if args.json {
         println!("{}", serde_json::to_string(&total)?);
     } else {
-        let LoadReply { stored, unchanged, suppressed } = total;
+        let LoadReply {
+            stored,
+            unchanged,
+            suppressed,
+        } = total;
         println!(
             "{stored} records stored, {unchanged} unchanged, {suppressed} suppressed because the patient was erased."
         );
@@ -116,12 +133,21 @@ fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
         );
         for file in files {
             let owner = |part: &Path| {
-                sites.iter().position(|site| part.file_stem().is_some_and(|stem| stem == site.name()))
+                sites
+                    .iter()
+                    .position(|site| part.file_stem().is_some_and(|stem| stem == site.name()))
             };
             let within = file.ancestors().take_while(|part| part.starts_with(path));
-            match if sites.len() == 1 { Some(0) } else { within.filter_map(owner).next() } {
+            match if sites.len() == 1 {
+                Some(0)
+            } else {
+                within.filter_map(owner).next()
+            } {
                 Some(site) => shares[site].push(file),
-                None => eprintln!("Skipping {}, which is not named after a site.", file.display()),
+                None => eprintln!(
+                    "Skipping {}, which is not named after a site.",
+                    file.display()
+                ),
             }
         }
     }
@@ -137,8 +163,14 @@ fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: &Mapping) -> Result<Vec<
     for path in paths {
         match path.read_dir() {
             Ok(entries) => {
-                let is_ndjson = |file: &PathBuf| file.extension().is_some_and(|ending| ending == "ndjson");
-                files.extend(entries.flatten().map(|entry| entry.path()).filter(is_ndjson));
+                let is_ndjson =
+                    |file: &PathBuf| file.extension().is_some_and(|ending| ending == "ndjson");
+                files.extend(
+                    entries
+                        .flatten()
+                        .map(|entry| entry.path())
+                        .filter(is_ndjson),
+                );
             }
             Err(_) => files.push(path.clone()),
         }
@@ -156,7 +188,9 @@ fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: &Mapping) -> Result<Vec<
         eprintln!("Skipping values whose code is not in the mapping, or that are not numbers:");
         let mut skipped = Vec::from_iter(export.skipped_codes);
         skipped.sort_by_key(|(_, count)| Reverse(*count));
-        skipped.iter().for_each(|(code, count)| eprintln!("{count:>10}  {code}"));
+        skipped
+            .iter()
+            .for_each(|(code, count)| eprintln!("{count:>10}  {code}"));
         ensure!(
             !export.stays.is_empty(),
             "nothing was loaded: every value was skipped; add your codes to fhir.toml, and name it with --fhir-mapping"
@@ -177,7 +211,9 @@ impl Source {
 
     fn each(&self, mut sink: impl FnMut(Record) -> Result<()>) -> Result<()> {
         match self {
-            Self::Files(files) => files.iter().try_for_each(|file| scan(file, Labels::Required, &mut sink)),
+            Self::Files(files) => files
+                .iter()
+                .try_for_each(|file| scan(file, Labels::Required, &mut sink)),
             Self::Stays(stays) => stays.iter().flat_map(Stay::records).try_for_each(sink),
         }
     }
@@ -196,13 +232,26 @@ struct Upload<'a> {
 impl<'a> Upload<'a> {
     fn new(site: &'a Client, runtime: &'a Runtime, bar: &'a ProgressBar) -> Result<Self> {
         let body = CsvWriter::new(Vec::new())?;
-        Ok(Self { site, runtime, bar, body, last_patient: String::new(), total: LoadReply::default() })
+        Ok(Self {
+            site,
+            runtime,
+            bar,
+            body,
+            last_patient: String::new(),
+            total: LoadReply::default(),
+        })
     }
 
     fn push(&mut self, record: Record) -> Result<()> {
         // A patient's records travel together if they can, so that the site trains on them once.
         let same_patient = record.patient == self.last_patient;
-        if self.body.output().len() > if same_patient { BODY_BYTES_MAX / 2 } else { REQUEST_BYTES } {
+        if self.body.output().len()
+            > if same_patient {
+                BODY_BYTES_MAX / 2
+            } else {
+                REQUEST_BYTES
+            }
+        {
             self.send()?;
         }
         if !same_patient {
@@ -212,9 +261,13 @@ impl<'a> Upload<'a> {
     }
 
     fn send(&mut self) -> Result<()> {
-        let body = Bytes::from(std::mem::replace(&mut self.body, CsvWriter::new(Vec::new())?).finish()?);
-        let loaded = self.runtime.block_on(retry(PATIENCE, || self.site.load(Format::Csv, body.clone())))?;
-        self.bar.inc(loaded.stored + loaded.unchanged + loaded.suppressed);
+        let body =
+            Bytes::from(std::mem::replace(&mut self.body, CsvWriter::new(Vec::new())?).finish()?);
+        let loaded = self.runtime.block_on(retry(PATIENCE, || {
+            self.site.load(Format::Csv, body.clone())
+        }))?;
+        self.bar
+            .inc(loaded.stored + loaded.unchanged + loaded.suppressed);
         self.total = add(self.total, loaded);
         Ok(())
     }

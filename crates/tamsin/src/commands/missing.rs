@@ -12,8 +12,8 @@ use crate::target::{PATIENCE, Target};
 
 /// Say which patients' records a site has lost, so that they can be sent again
 ///
-/// A site keeps no ids, so give it all that the source has. It prints those of whom it lacks a row or a
-/// correction, one a line.
+/// A site keeps no ids, so give it all that the source has. It prints those of whom it lacks a row
+/// or a correction, one a line.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin missing net/site-1 --file everyone.txt > resend.txt
@@ -24,7 +24,8 @@ pub struct Args {
     /// The patients' ids
     #[arg(required_unless_present_any = ["file", "write_off_all"])]
     patients: Vec<String>,
-    /// A file with one id a line, or - for standard input. This keeps ids out of your shell's history
+    /// A file with one id a line, or - for standard input. This keeps ids out of your shell's
+    /// history
     #[arg(long)]
     file: Option<PathBuf>,
     /// Give up what is missing of these patients, because the source has deleted or changed it
@@ -37,8 +38,9 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let patients =
-        (!args.write_off_all).then(|| ids::read(&args.patients, args.file.as_deref())).transpose()?;
+    let patients = (!args.write_off_all)
+        .then(|| ids::read(&args.patients, args.file.as_deref()))
+        .transpose()?;
     let site = args.target.site().await?;
     let mut written_off = 0;
     match patients {
@@ -58,12 +60,19 @@ async fn list(site: &Client, patients: &[PatientId]) -> Result<()> {
     let (mut listed, mut total) = (0, 0);
     for some in patients.chunks(IDS_MAX) {
         let reply = retry(PATIENCE, || site.missing(some)).await?;
-        for (patient, _) in some.iter().zip(reply.missing).filter(|(_, missing)| *missing) {
+        for (patient, _) in some
+            .iter()
+            .zip(reply.missing)
+            .filter(|(_, missing)| *missing)
+        {
             println!("{}", patient.expose());
             listed += 1;
         }
         total = reply.patients_missing;
     }
-    eprintln!("{} lacks records of {total} patients, of whom {listed} are listed.", site.name());
+    eprintln!(
+        "{} lacks records of {total} patients, of whom {listed} are listed.",
+        site.name()
+    );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is the command's help, and a
-//! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their work.
+//! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their
+//! work.
 
 mod audit;
 mod completions;

@@ -17,8 +17,8 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 
 /// Change the learner, features or seed of a live federation
 ///
-/// A candidate trains beside the model that serves, every erasure applies to both, and nothing changes for
-/// patients until you switch.
+/// A candidate trains beside the model that serves, every erasure applies to both, and nothing
+/// changes for patients until you switch.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tamsin model propose net --features new.toml\n  tamsin model switch net --wait"
@@ -83,7 +83,11 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Result<Model> {
-    let spec = now.candidate.as_ref().context("there is no candidate; see `tamsin model propose`")?.spec;
+    let spec = now
+        .candidate
+        .as_ref()
+        .context("there is no candidate; see `tamsin model propose`")?
+        .spec;
     let bar = progress::bar("sites ready", Some(now.waiting_for.len() as u64));
     while let Some(first) = now.waiting_for.first().filter(|_| !force) {
         let holdup = format!("{}: {}", first.site, first.reason);
@@ -97,7 +101,11 @@ async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Resul
         bar.set_message(holdup);
         tokio::time::sleep(POLL_EVERY).await;
         now = retry(PATIENCE, || site.model()).await?;
-        bar.set_position(bar.length().unwrap_or(0).saturating_sub(now.waiting_for.len() as u64));
+        bar.set_position(
+            bar.length()
+                .unwrap_or(0)
+                .saturating_sub(now.waiting_for.len() as u64),
+        );
     }
     bar.finish_and_clear();
     Ok(retry(PATIENCE, || site.switch(Switch { spec, force })).await?)
@@ -105,7 +113,9 @@ async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Resul
 
 fn print(model: &Model) {
     println!("serving    {}", describe(&model.serving));
-    let Some(candidate) = &model.candidate else { return };
+    let Some(candidate) = &model.candidate else {
+        return;
+    };
     println!("candidate  {}", describe(candidate));
     for straggler in &model.waiting_for {
         println!("  {:9}{}", straggler.site, straggler.reason);
@@ -118,5 +128,8 @@ fn print(model: &Model) {
 fn describe(named: &NamedPlan) -> String {
     let TrainingPlan { spec, layout } = named.plan.clone().into();
     let learner = Identity::in_spec(&spec).map_or(spec.learner, |identity| identity.label());
-    format!("{:?}  {learner}, seed {}, {} x {}", named.spec, spec.seed, layout.shards, layout.slices)
+    format!(
+        "{:?}  {learner}, seed {}, {} x {}",
+        named.spec, spec.seed, layout.shards, layout.slices
+    )
 }

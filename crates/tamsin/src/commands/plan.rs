@@ -12,14 +12,16 @@ use tamsin_unlearn::{Forecast, Scenario};
 
 use crate::progress;
 
-/// The accuracy promise: AUROC stays within this many points of the same learner on all records pooled.
+/// The accuracy promise: AUROC stays within this many points of the same learner on all records
+/// pooled.
 const AUROC_COST_MAX: f64 = 1.0;
 const SIMULATED_DAYS: f64 = 14.0;
 const REQUESTS_MAX: u64 = 200_000;
 const RECORDS_A_PATIENT: u64 = 40;
 
 const SLICES: [u32; 3] = [1, 4, 50];
-/// `mlp` on real intensive-care records, by records a shard and then by [`SLICES`]; see docs/slow-models.md.
+/// `mlp` on real intensive-care records, by records a shard and then by [`SLICES`]; see
+/// docs/slow-models.md.
 const MLP_POOLED_AUROC: f64 = 82.4;
 const MLP_AUROC: [(u64, [f64; 3]); 4] = [
     (75_000, [83.0, 80.7, 79.3]),
@@ -34,9 +36,9 @@ const UNMEASURED_SHARD_RECORDS: [u64; 3] = [300, 100, 40];
 
 /// Find the layout and the cores with which erasures meet their deadline
 ///
-/// Runs the sites' own scheduler on simulated time, through two weeks of requests and one storm, for a range
-/// of layouts. Hospitals are taken to be alike; to plan for one of unusual size, give --sites 1 and its own
-/// share of the records and requests.
+/// Runs the sites' own scheduler on simulated time, through two weeks of requests and one storm,
+/// for a range of layouts. Hospitals are taken to be alike; to plan for one of unusual size, give
+/// --sites 1 and its own share of the records and requests.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tamsin plan --full-retrain 3days\n  \
     tamsin plan --learner mlp --records 500M --sites 400 --speed 2000 --requests-a-day 45k")]
@@ -125,15 +127,30 @@ pub fn run(args: Args) -> Result<()> {
         args.requests_a_day.max(args.storm) <= REQUESTS_MAX,
         "at most {REQUESTS_MAX} requests a day, or in a storm"
     );
-    let choices = if args.learner == Learner::Ridge { vec![args.subtracting()] } else { args.replaying() };
-    // Accuracy comes first, as far as the promise goes; then the fewest cores; then the largest shards.
-    let excess = |choice: &Choice| choice.auroc_cost.map_or(f64::INFINITY, |cost| cost.max(AUROC_COST_MAX));
+    let choices = if args.learner == Learner::Ridge {
+        vec![args.subtracting()]
+    } else {
+        args.replaying()
+    };
+    // Accuracy comes first, as far as the promise goes; then the fewest cores; then the largest
+    // shards.
+    let excess = |choice: &Choice| {
+        choice
+            .auroc_cost
+            .map_or(f64::INFINITY, |cost| cost.max(AUROC_COST_MAX))
+    };
     let able = choices.iter().filter(|choice| choice.keeps_up);
-    let recommended =
-        able.min_by(|a, b| excess(a).total_cmp(&excess(b)).then(a.cores.cmp(&b.cores))).copied();
-    let meets_both_promises =
-        recommended.map_or(Some(false), |it| it.auroc_cost.map(|cost| cost <= AUROC_COST_MAX));
-    let plan = Plan { choices, recommended, meets_both_promises };
+    let recommended = able
+        .min_by(|a, b| excess(a).total_cmp(&excess(b)).then(a.cores.cmp(&b.cores)))
+        .copied();
+    let meets_both_promises = recommended.map_or(Some(false), |it| {
+        it.auroc_cost.map(|cost| cost <= AUROC_COST_MAX)
+    });
+    let plan = Plan {
+        choices,
+        recommended,
+        meets_both_promises,
+    };
     if args.json {
         println!("{}", serde_json::to_string_pretty(&plan)?);
     } else {
@@ -151,17 +168,21 @@ impl Args {
     /// How long one core takes to train one hospital's records.
     fn core_hours(&self) -> f64 {
         hours(self.full_retrain.unwrap_or_default())
-            + self.speed.map_or(0.0, |speed| self.site_records() as f64 / speed / 3600.0)
+            + self
+                .speed
+                .map_or(0.0, |speed| self.site_records() as f64 / speed / 3600.0)
     }
 
     fn deadline_hours(&self) -> f64 {
         hours(self.deadline)
     }
 
-    /// Only the erased patients' own records are fed to the learner. At worst the storm comes all at once.
+    /// Only the erased patients' own records are fed to the learner. At worst the storm comes all
+    /// at once.
     fn subtracting(&self) -> Choice {
         let layout = tamsin_learn::default_layout("ridge");
-        let share = f64::from(self.hospitals_a_patient).min(self.sites.into()) * RECORDS_A_PATIENT as f64
+        let share = f64::from(self.hospitals_a_patient).min(self.sites.into())
+            * RECORDS_A_PATIENT as f64
             / self.records as f64;
         let on = |cores: u32| {
             let request_hours = share * self.core_hours() / f64::from(cores);
@@ -184,15 +205,22 @@ impl Args {
     fn replaying(&self) -> Vec<Choice> {
         let measured = MLP_AUROC.map(|(records, aurocs)| (records, Some(aurocs)));
         let mut layouts = Vec::new();
-        for (records, aurocs) in
-            measured.into_iter().chain(UNMEASURED_SHARD_RECORDS.map(|records| (records, None)))
+        for (records, aurocs) in measured
+            .into_iter()
+            .chain(UNMEASURED_SHARD_RECORDS.map(|records| (records, None)))
         {
             for (column, slices) in SLICES.into_iter().enumerate() {
-                let layout =
-                    Layout { shards: (self.site_records() / records).try_into().unwrap_or(0), slices };
+                let layout = Layout {
+                    shards: (self.site_records() / records).try_into().unwrap_or(0),
+                    slices,
+                };
                 let auroc_cost = match self.learner {
-                    Learner::Mlp => aurocs
-                        .map(|aurocs| (10.0 * (MLP_POOLED_AUROC - aurocs[column])).round().max(0.0) / 10.0),
+                    Learner::Mlp => aurocs.map(|aurocs| {
+                        (10.0 * (MLP_POOLED_AUROC - aurocs[column]))
+                            .round()
+                            .max(0.0)
+                            / 10.0
+                    }),
                     Learner::Other => None,
                     Learner::Ridge | Learner::RidgeEverySlice => Some(RIDGE_AUROC_COST),
                 };
@@ -206,14 +234,23 @@ impl Args {
         let choose = |(layout, auroc_cost)| {
             self.on_fewest_cores(layout, |cores| self.simulate(layout, cores, auroc_cost))
         };
-        layouts.into_par_iter().map(choose).inspect(|_| bar.inc(1)).collect()
+        layouts
+            .into_par_iter()
+            .map(choose)
+            .inspect(|_| bar.inc(1))
+            .collect()
     }
 
     fn on_fewest_cores(&self, layout: Layout, on: impl Fn(u32) -> Choice) -> Choice {
         // A shard trains on one core.
         let most = layout.shards.min(self.max_cores.into());
-        let fewer = (0..).map(|doublings| 1 << doublings).take_while(|&cores| cores < most);
-        fewer.map(&on).find(|choice| choice.keeps_up).unwrap_or_else(|| on(most))
+        let fewer = (0..)
+            .map(|doublings| 1 << doublings)
+            .take_while(|&cores| cores < most);
+        fewer
+            .map(&on)
+            .find(|choice| choice.keeps_up)
+            .unwrap_or_else(|| on(most))
     }
 
     fn simulate(&self, layout: Layout, cores: u32, auroc_cost: Option<f64>) -> Choice {
@@ -229,16 +266,32 @@ impl Args {
             storm_hours: 1.0,
             seed: 0,
         };
-        let Forecast { longest_wait_hours, least_serving, .. } = scenario.forecast();
+        let Forecast {
+            longest_wait_hours,
+            least_serving,
+            ..
+        } = scenario.forecast();
         let keeps_up =
             longest_wait_hours <= self.deadline_hours() && least_serving >= self.min_serving.into();
-        Choice { layout, cores, keeps_up, longest_wait_hours, least_serving: Some(least_serving), auroc_cost }
+        Choice {
+            layout,
+            cores,
+            keeps_up,
+            longest_wait_hours,
+            least_serving: Some(least_serving),
+            auroc_cost,
+        }
     }
 
     fn verdict(&self, plan: &Plan) -> String {
         let deadline = wait(self.deadline_hours());
-        let Some(Choice { layout: Layout { shards, slices }, cores, longest_wait_hours, auroc_cost, .. }) =
-            plan.recommended
+        let Some(Choice {
+            layout: Layout { shards, slices },
+            cores,
+            longest_wait_hours,
+            auroc_cost,
+            ..
+        }) = plan.recommended
         else {
             return format!(
                 "No layout meets {deadline} with {:.0}% of the data serving on {} cores. Allow more with --max-cores.",
@@ -276,8 +329,13 @@ fn print_table(choices: &[Choice]) {
             choice.layout.slices,
             choice.cores,
             wait(choice.longest_wait_hours),
-            choice.least_serving.map_or("-".into(), |share| format!("{:.0}%", (100.0 * share).floor())),
-            choice.auroc_cost.map_or("not measured".into(), |cost| format!("{cost:.1}")),
+            choice.least_serving.map_or("-".into(), |share| format!(
+                "{:.0}%",
+                (100.0 * share).floor()
+            )),
+            choice
+                .auroc_cost
+                .map_or("not measured".into(), |cost| format!("{cost:.1}")),
             if choice.keeps_up { "yes" } else { "no" },
         );
     }

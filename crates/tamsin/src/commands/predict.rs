@@ -16,8 +16,8 @@ const STAYS_A_REQUEST: usize = 500;
 
 /// Ask a site for the risk of sepsis
 ///
-/// Given JSON for one stay, prints the risk at its last hour. Given records (CSV, Parquet or .psv), prints a
-/// table with a risk for each hour of each stay. A site stores nothing of either.
+/// Given JSON for one stay, prints the risk at its last hour. Given records (CSV, Parquet or .psv),
+/// prints a table with a risk for each hour of each stay. A site stores nothing of either.
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
   echo '{"hours": [{"hour": 1, "HR": 118, "Temp": 39.1}]}' | tamsin predict net/site-1 --explain
@@ -59,7 +59,10 @@ pub async fn run(args: Args) -> Result<()> {
     }
     println!("risk     {:.2}%", 100.0 * prediction.risk);
     println!("version  {}", prediction.model_version);
-    println!("shards   {} of {} serving", prediction.shards_serving, prediction.shards_total);
+    println!(
+        "shards   {} of {} serving",
+        prediction.shards_serving, prediction.shards_total
+    );
     for driver in prediction.drivers.unwrap_or_default() {
         println!("  {:+.2}  {}", driver.effect, driver.measurement);
     }
@@ -81,9 +84,20 @@ async fn table(site: &Client, file: &Path, json: bool) -> Result<()> {
     let mut table = csv::Writer::from_writer(io::stdout());
     for stays in batch.stays.chunks(STAYS_A_REQUEST) {
         let answer = retry(PATIENCE, || site.predict_stays(stays)).await?;
-        for (record, &risk) in stays.iter().flat_map(|stay| stay.records()).zip(&answer.risks) {
-            let (patient_id, encounter_id, hour) = (record.patient, record.encounter, record.row.hour);
-            let line = Line { patient_id, encounter_id, hour, risk, model_version: answer.model_version };
+        for (record, &risk) in stays
+            .iter()
+            .flat_map(|stay| stay.records())
+            .zip(&answer.risks)
+        {
+            let (patient_id, encounter_id, hour) =
+                (record.patient, record.encounter, record.row.hour);
+            let line = Line {
+                patient_id,
+                encounter_id,
+                hour,
+                risk,
+                model_version: answer.model_version,
+            };
             match json {
                 true => writeln!(io::stdout(), "{}", serde_json::to_string(&line)?)?,
                 false => table.serialize(line)?,

@@ -8,8 +8,9 @@ use crate::target::{PATIENCE, Target};
 
 /// Remove a hospital from the federation. This cannot be undone
 ///
-/// Its contribution is withdrawn, and it serves no more predictions. It still owes the erasure of every patient
-/// whom it holds: such requests stay open, with that reason, until its site runs and attests them.
+/// Its contribution is withdrawn, and it serves no more predictions. It still owes the erasure of
+/// every patient whom it holds: such requests stay open, with that reason, until its site runs and
+/// attests them.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tamsin remove net/site-1 site-7 --yes")]
 pub struct Args {
@@ -26,14 +27,26 @@ pub struct Args {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { target, hospital, yes, json }: Args) -> Result<()> {
-    ensure!(yes, "this removes {hospital} for good; add --yes if you mean it");
+pub async fn run(
+    Args {
+        target,
+        hospital,
+        yes,
+        json,
+    }: Args,
+) -> Result<()> {
+    ensure!(
+        yes,
+        "this removes {hospital} for good; add --yes if you mean it"
+    );
     let site = target.site().await?;
     retry(PATIENCE, || site.remove(hospital)).await?;
     if json {
         println!("{}", serde_json::json!({"removed": hospital.to_string()}));
     } else {
-        println!("Removed {hospital}. Erasures of its patients complete only while its site keeps running.");
+        println!(
+            "Removed {hospital}. Erasures of its patients complete only while its site keeps running."
+        );
     }
     Ok(())
 }

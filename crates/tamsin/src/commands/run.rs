@@ -28,17 +28,30 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(parent) = args.parent {
         set_parent_process_death_signal(Some(Signal::TERM))?;
-        anyhow::ensure!(Pid::as_raw(getppid()) == parent, "the process that started this node has ended");
+        anyhow::ensure!(
+            Pid::as_raw(getppid()) == parent,
+            "the process that started this node has ended"
+        );
     }
     let node = Node::open(&args.node)?;
-    let threads_max = if matches!(node, Node::Hub(_)) { HUB_THREADS_MAX } else { SITE_THREADS_MAX };
+    let threads_max = if matches!(node, Node::Hub(_)) {
+        HUB_THREADS_MAX
+    } else {
+        SITE_THREADS_MAX
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(available_parallelism().map_or(1, usize::from).min(threads_max))
+        .worker_threads(
+            available_parallelism()
+                .map_or(1, usize::from)
+                .min(threads_max),
+        )
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (mut terminate, mut interrupt) = (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        );
         tokio::select! {
             failure = serve(node) => failure,
             _ = terminate.recv() => Ok(()),

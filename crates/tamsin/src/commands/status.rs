@@ -18,8 +18,8 @@ const AT_RISK_MS: u64 = DEADLINE_MS * 2 / 3;
 
 /// Say whether anything is late, and why
 ///
-/// Exits with 4 if an erasure is overdue, near its deadline or waiting for a hospital that is away, or if a
-/// site that was asked is in trouble.
+/// Exits with 4 if an erasure is overdue, near its deadline or waiting for a hospital that is away,
+/// or if a site that was asked is in trouble.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -31,9 +31,17 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let sites: Vec<_> = args.target.sites()?.iter().map(|site| site.with_timeout(TIMEOUT)).collect();
+    let sites: Vec<_> = args
+        .target
+        .sites()?
+        .iter()
+        .map(|site| site.with_timeout(TIMEOUT))
+        .collect();
     let (mut statuses, mut failures, mut informant) = (Vec::new(), Vec::new(), None::<&Client>);
-    for (site, answer) in sites.iter().zip(join_all(sites.iter().map(Client::status)).await) {
+    for (site, answer) in sites
+        .iter()
+        .zip(join_all(sites.iter().map(Client::status)).await)
+    {
         match answer {
             Ok(status) => {
                 if informant.is_none() || status.serving {
@@ -44,7 +52,9 @@ pub async fn run(args: Args) -> Result<()> {
             Err(error) => failures.push(error),
         }
     }
-    let Some(informant) = informant else { return Err(failures.swap_remove(0).into()) };
+    let Some(informant) = informant else {
+        return Err(failures.swap_remove(0).into());
+    };
     let network = informant.get::<Network>("/v1/network").await;
 
     let blind = |error| vec![format!("Cannot tell whether any erasure is late: {error}")];
@@ -53,7 +63,10 @@ pub async fn run(args: Args) -> Result<()> {
     concerns.extend(failures.iter().map(Error::to_string));
     let network = network.ok();
     if args.json {
-        println!("{}", json!({ "concerns": concerns, "network": network, "sites": statuses }));
+        println!(
+            "{}",
+            json!({ "concerns": concerns, "network": network, "sites": statuses })
+        );
     } else {
         print(&concerns, network.as_ref(), &statuses);
     }
@@ -66,8 +79,10 @@ pub async fn run(args: Args) -> Result<()> {
 
 fn network_concerns(network: &Network) -> Vec<String> {
     let mut concerns = Vec::new();
-    let age_ms =
-        network.backlog.oldest_accepted_at.map_or(0, |oldest| network.as_of.0.saturating_sub(oldest.0));
+    let age_ms = network
+        .backlog
+        .oldest_accepted_at
+        .map_or(0, |oldest| network.as_of.0.saturating_sub(oldest.0));
     if network.backlog.overdue > 0 {
         let late = span(age_ms.saturating_sub(DEADLINE_MS));
         concerns.push(format!(
@@ -75,23 +90,41 @@ fn network_concerns(network: &Network) -> Vec<String> {
             erasures(network.backlog.overdue)
         ));
     } else if age_ms > AT_RISK_MS {
-        concerns
-            .push(format!("The oldest open erasure has {} left.", span(DEADLINE_MS.saturating_sub(age_ms))));
+        concerns.push(format!(
+            "The oldest open erasure has {} left.",
+            span(DEADLINE_MS.saturating_sub(age_ms))
+        ));
     }
-    for SiteOverview { site, state, silent_ms, erasures_owed, .. } in &network.sites {
+    for SiteOverview {
+        site,
+        state,
+        silent_ms,
+        erasures_owed,
+        ..
+    } in &network.sites
+    {
         let why = match state {
             _ if *erasures_owed == 0 => continue,
             Presence::Away => {
-                format!("has been silent for {}. Start it, and it catches up by itself", span(*silent_ms))
+                format!(
+                    "has been silent for {}. Start it, and it catches up by itself",
+                    span(*silent_ms)
+                )
             }
             Presence::Removed => "was removed. It must run once more, to purge and attest".into(),
             Presence::Online if age_ms > AT_RISK_MS => "is up. Ask for its own status".into(),
             Presence::Online => continue,
         };
-        concerns.push(format!("{} waiting for {site}, which {why}.", erasures(*erasures_owed)));
+        concerns.push(format!(
+            "{} waiting for {site}, which {why}.",
+            erasures(*erasures_owed)
+        ));
     }
     if network.hubs_voting < network.hubs {
-        concerns.push(format!("Only {} of {} hubs are voting.", network.hubs_voting, network.hubs));
+        concerns.push(format!(
+            "Only {} of {} hubs are voting.",
+            network.hubs_voting, network.hubs
+        ));
     }
     concerns
 }
@@ -99,7 +132,10 @@ fn network_concerns(network: &Network) -> Vec<String> {
 fn site_concerns(status: &Status) -> Vec<String> {
     let site = &status.site;
     // A federation that has no records yet has nothing to serve, and that is no fault.
-    let refusal = status.refusal.as_ref().filter(|_| status.records > 0 || status.hubs_voting == 0);
+    let refusal = status
+        .refusal
+        .as_ref()
+        .filter(|_| status.records > 0 || status.hubs_voting == 0);
     let concerns = [
         refusal.map(|reason| format!("{site} refuses predictions: {reason}.")),
         status.trouble.as_ref().map(|trouble| format!("{site} is in trouble: {trouble}.")),
@@ -113,15 +149,45 @@ fn site_concerns(status: &Status) -> Vec<String> {
 }
 
 fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
-    println!("{}", if concerns.is_empty() { "Nothing is late.".into() } else { concerns.join("\n") });
-    let Some(Network { backlog, sites, hubs, hubs_voting, .. }) = network else { return };
-    println!("\nerasures  {} open, {} complete", backlog.open, backlog.complete);
+    println!(
+        "{}",
+        if concerns.is_empty() {
+            "Nothing is late.".into()
+        } else {
+            concerns.join("\n")
+        }
+    );
+    let Some(Network {
+        backlog,
+        sites,
+        hubs,
+        hubs_voting,
+        ..
+    }) = network
+    else {
+        return;
+    };
+    println!(
+        "\nerasures  {} open, {} complete",
+        backlog.open, backlog.complete
+    );
     println!("hubs      {hubs_voting} of {hubs} voting");
     if let Some(version) = statuses.iter().find_map(|status| status.model_version) {
         println!("version   {version}");
     }
-    println!("\n{:<10}{:<10}{:>12}{:>10}{:>15}", "SITE", "STATE", "RECORDS", "IN MODEL", "ERASURES OWED");
-    for SiteOverview { site, state, records, records_serving, erasures_owed, .. } in sites {
+    println!(
+        "\n{:<10}{:<10}{:>12}{:>10}{:>15}",
+        "SITE", "STATE", "RECORDS", "IN MODEL", "ERASURES OWED"
+    );
+    for SiteOverview {
+        site,
+        state,
+        records,
+        records_serving,
+        erasures_owed,
+        ..
+    } in sites
+    {
         let own = statuses.iter().find(|status| status.site == *site);
         let state = match state {
             Presence::Online if own.is_some_and(|status| !status.settled) => "busy",
@@ -129,14 +195,19 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             Presence::Away => "away",
             Presence::Removed => "removed",
         };
-        let share =
-            (100 * records_serving).checked_div(*records).map_or("-".into(), |percent| format!("{percent}%"));
+        let share = (100 * records_serving)
+            .checked_div(*records)
+            .map_or("-".into(), |percent| format!("{percent}%"));
         println!("{site:<10}{state:<10}{records:>12}{share:>10}{erasures_owed:>15}");
     }
 }
 
 fn erasures(count: u64) -> String {
-    if count == 1 { "1 erasure is".into() } else { format!("{count} erasures are") }
+    if count == 1 {
+        "1 erasure is".into()
+    } else {
+        format!("{count} erasures are")
+    }
 }
 
 /// To the second when short, and to the minute when long.
@@ -155,9 +226,20 @@ mod tests {
     fn lateness_comes_first_and_names_its_cause() {
         const HOUR_MS: u64 = 3_600_000;
         let concerns = |hours: u64, state| {
-            let (overdue, oldest_accepted_at) = (if hours > 72 { 2 } else { 0 }, Some(Timestamp(0)));
-            let backlog = Backlog { open: 2, overdue, blocked: 0, complete: 0, oldest_accepted_at };
-            let shards = ShardCounts { serving: 0, rolled_back: 0, withdrawn: 0 };
+            let (overdue, oldest_accepted_at) =
+                (if hours > 72 { 2 } else { 0 }, Some(Timestamp(0)));
+            let backlog = Backlog {
+                open: 2,
+                overdue,
+                blocked: 0,
+                complete: 0,
+                oldest_accepted_at,
+            };
+            let shards = ShardCounts {
+                serving: 0,
+                rolled_back: 0,
+                withdrawn: 0,
+            };
             let (site, silent_ms) = ("site-3".into(), 5 * HOUR_MS);
             let sites = vec![SiteOverview {
                 site,
@@ -169,10 +251,20 @@ mod tests {
                 erasures_owed: 2,
             }];
             let as_of = Timestamp(hours * HOUR_MS);
-            network_concerns(&Network { as_of, hubs: 1, hubs_voting: 1, backlog, sites, waits: Vec::new() })
+            network_concerns(&Network {
+                as_of,
+                hubs: 1,
+                hubs_voting: 1,
+                backlog,
+                sites,
+                waits: Vec::new(),
+            })
         };
         assert!(concerns(1, Presence::Online).is_empty());
-        assert_eq!(concerns(60, Presence::Online)[0], "The oldest open erasure has 12h left.");
+        assert_eq!(
+            concerns(60, Presence::Online)[0],
+            "The oldest open erasure has 12h left."
+        );
         assert_eq!(
             concerns(75, Presence::Away),
             [

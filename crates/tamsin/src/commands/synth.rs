@@ -15,7 +15,9 @@ use crate::progress;
 
 /// Make synthetic intensive-care records, one file for each hospital
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tamsin synth records --sites 40 --records 12M --held-out 10000")]
+#[command(
+    after_help = "Example:\n  tamsin synth records --sites 40 --records 12M --held-out 10000"
+)]
 pub struct Args {
     /// A new or empty folder for site-1.parquet, site-2.parquet, ...
     out: PathBuf,
@@ -41,7 +43,10 @@ enum Format {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let out = args.out.display();
     std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {out}"))?;
-    ensure!(args.out.read_dir()?.next().is_none(), "{out} is not empty; name a new folder");
+    ensure!(
+        args.out.read_dir()?.next().is_none(),
+        "{out} is not empty; name a new folder"
+    );
 
     let settings = args.population.settings();
     let population = Population::new(settings);
@@ -50,18 +55,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         write(&args.out.join(name), args.format, stays)
             .with_context(|| format!("cannot write {name} in {out}"))
     };
-    (0..settings.hospitals).into_par_iter().with_max_len(1).try_for_each(|hospital| {
-        let mut stays = population.stays_at(hospital).inspect(|stay| bar.inc(stay.rows.len() as u64));
-        save(&format!("site-{}", hospital + 1), &mut stays)
-    })?;
+    (0..settings.hospitals)
+        .into_par_iter()
+        .with_max_len(1)
+        .try_for_each(|hospital| {
+            let mut stays = population
+                .stays_at(hospital)
+                .inspect(|stay| bar.inc(stay.rows.len() as u64));
+            save(&format!("site-{}", hospital + 1), &mut stays)
+        })?;
     if args.held_out > 0 {
-        save("held-out", &mut (0..args.held_out).map(|number| population.held_out(number)))?;
+        save(
+            "held-out",
+            &mut (0..args.held_out).map(|number| population.held_out(number)),
+        )?;
     }
     bar.finish_and_clear();
 
     let (sites, records, patients) = (settings.hospitals, settings.records, population.patients());
     if args.json {
-        println!("{}", serde_json::json!({ "sites": sites, "records": records, "patients": patients }));
+        println!(
+            "{}",
+            serde_json::json!({ "sites": sites, "records": records, "patients": patients })
+        );
     } else {
         println!("Wrote {records} records of {patients} patients at {sites} hospitals to {out}.");
     }

@@ -9,7 +9,8 @@ use tamsin_node::access::{self, Role};
 
 /// Say who may call a site, and for what
 ///
-/// Run it on the site's machine. A change is in force, at a running site too, once the command returns.
+/// Run it on the site's machine. A change is in force, at a running site too, once the command
+/// returns.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -28,7 +29,12 @@ enum Action {
         /// Who will bear it. Logs show this name as who asked
         name: String,
         /// What it may be used for: predict, load, erase, audit or admin
-        #[arg(long = "role", value_name = "ROLE,..", value_delimiter = ',', required = true)]
+        #[arg(
+            long = "role",
+            value_name = "ROLE,..",
+            value_delimiter = ',',
+            required = true
+        )]
         roles: Vec<Role>,
     },
     /// Show the names and roles of the tokens in force
@@ -46,7 +52,8 @@ enum Action {
 }
 
 pub fn run(Args { action, json }: Args) -> Result<()> {
-    let (Action::Create { site, .. } | Action::List { site } | Action::Revoke { site, .. }) = &action;
+    let (Action::Create { site, .. } | Action::List { site } | Action::Revoke { site, .. }) =
+        &action;
     let folder = SiteConfig::open(site)?.folder;
     let (result, text) = match action {
         Action::Create { name, roles, .. } => {

@@ -20,8 +20,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Run every node of a federation on this machine, each as its own process
 ///
-/// Their logs appear here, each line under its node's name. If one node ends, that is reported and the
-/// others go on. Ctrl-C stops them all.
+/// Their logs appear here, each line under its node's name. If one node ends, that is reported and
+/// the others go on. Ctrl-C stops them all.
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder made by `tamsin init`
@@ -35,13 +35,22 @@ pub async fn run(Args { dir }: Args) -> Result<()> {
         Node::open(&dir.join(&node.name))
             .with_context(|| format!("{} cannot start, so no node was started", node.name))?;
     }
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
     let (stop, stopping) = watch::channel(false);
     let mut nodes = JoinSet::new();
     // Hubs come last in the directory, and sites that find them listening need not try again.
     for node in directory.nodes.into_iter().rev() {
-        let child = start(&dir.join(&node.name)).with_context(|| format!("cannot start {}", node.name))?;
-        println!("{:<9} {}  process {}", node.name, node.url, child.id().unwrap_or_default());
+        let child =
+            start(&dir.join(&node.name)).with_context(|| format!("cannot start {}", node.name))?;
+        println!(
+            "{:<9} {}  process {}",
+            node.name,
+            node.url,
+            child.id().unwrap_or_default()
+        );
         let stopping = stopping.clone();
         nodes.spawn(async move { (tend(&node.name, child, stopping).await, node.name) });
     }
@@ -81,8 +90,15 @@ fn start(folder: &Path) -> Result<Child> {
 }
 
 /// Relays a node's log until it ends, by itself or because we are `stopping`.
-async fn tend(name: &str, mut child: Child, mut stopping: watch::Receiver<bool>) -> Result<ExitStatus> {
-    let relay = tokio::spawn(relay(name.into(), child.stderr.take().context("the node has no log")?));
+async fn tend(
+    name: &str,
+    mut child: Child,
+    mut stopping: watch::Receiver<bool>,
+) -> Result<ExitStatus> {
+    let relay = tokio::spawn(relay(
+        name.into(),
+        child.stderr.take().context("the node has no log")?,
+    ));
     tokio::select! {
         _ = child.wait() => {}
         _ = stopping.changed() => {

@@ -9,8 +9,8 @@ use tamsin_node::Trust;
 
 /// Check an erasure certificate or an audit report, offline
 ///
-/// Says in plain words what the file proves and what it takes on trust. Exits with 0 only for a valid
-/// certificate, or a valid report of an audit that passed.
+/// Says in plain words what the file proves and what it takes on trust. Exits with 0 only for a
+/// valid certificate, or a valid report of an audit that passed.
 #[derive(clap::Args)]
 pub struct Args {
     /// The certificate or report
@@ -18,8 +18,8 @@ pub struct Args {
     /// The federation's public keys: the trust.json that `tamsin init` wrote
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
-    /// Also fail if any hospital was silent, so that the hub had to speak for its roster, or if the ledger has
-    /// lost part of the erasure's history
+    /// Also fail if any hospital was silent, so that the hub had to speak for its roster, or if the
+    /// ledger has lost part of the erasure's history
     #[arg(long)]
     strict: bool,
     /// Print the result as JSON
@@ -27,23 +27,40 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(Args { file, trust, strict, json }: Args) -> Result<()> {
+pub fn run(
+    Args {
+        file,
+        trust,
+        strict,
+        json,
+    }: Args,
+) -> Result<()> {
     let trust = Trust::read(&trust)?;
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let outcome = tamsin_proof::verify(&bytes, &trust);
     match &outcome {
-        Ok(explanation) if json => println!("{}", json!({"valid": true, "explanation": explanation})),
+        Ok(explanation) if json => {
+            println!("{}", json!({"valid": true, "explanation": explanation}))
+        }
         Ok(explanation) => println!("{explanation}"),
-        Err(reason) if json => println!("{}", json!({"valid": false, "reason": reason.to_string()})),
+        Err(reason) if json => {
+            println!("{}", json!({"valid": false, "reason": reason.to_string()}))
+        }
         Err(_) => {}
     }
     let explanation = outcome.with_context(|| format!("{} is not valid", file.display()))?;
-    ensure!(explanation.favourable, "the report is genuine, and says that the audit failed");
+    ensure!(
+        explanation.favourable,
+        "the report is genuine, and says that the audit failed"
+    );
     ensure!(
         !strict || explanation.silent.is_empty(),
         "{} did not confirm their rosters; fetch the certificate again once they are back",
         explanation.silent.join(", ")
     );
-    ensure!(!(strict && explanation.recovered), "the ledger has lost part of this erasure's history");
+    ensure!(
+        !(strict && explanation.recovered),
+        "the ledger has lost part of this erasure's history"
+    );
     Ok(())
 }

@@ -1,5 +1,5 @@
-//! `tamsin audit`, at honest sites and at dishonest ones. The binary has no way to cheat, so the tests do
-//! to a site's files what a cheating one would.
+//! `tamsin audit`, at honest sites and at dishonest ones. The binary has no way to cheat, so the
+//! tests do to a site's files what a cheating one would.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,12 +17,21 @@ fn replaying() -> Spec {
     Spec::new(3).with(["--learner=mlp", "--shards=3", "--slices=2"])
 }
 
-/// Audits site 1. Returns the exit code and what was said, having checked that `verify` says the same.
+/// Audits site 1. Returns the exit code and what was said, having checked that `verify` says the
+/// same.
 async fn audit(cluster: &Cluster, flags: &[&str]) -> (i32, String) {
     let file = cluster.scratch().join("report.json");
     let mut command = cluster.command();
-    command.arg("audit").arg(cluster.dir().join("site-1")).arg("--report").arg(&file).args(flags);
-    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+    command
+        .arg("audit")
+        .arg(cluster.dir().join("site-1"))
+        .arg("--report")
+        .arg(&file)
+        .args(flags);
+    let output = tokio::task::spawn_blocking(move || command.output())
+        .await
+        .unwrap()
+        .unwrap();
     let said = String::from_utf8_lossy(&output.stdout).into_owned();
     assert!(said.contains("The signed report is"), "{output:?}");
     let report: Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
@@ -36,14 +45,20 @@ async fn audit(cluster: &Cluster, flags: &[&str]) -> (i32, String) {
 
 async fn expect(cluster: &Cluster, flags: &[&str], code: i32, phrase: &str) {
     let (given, said) = audit(cluster, flags).await;
-    assert!(given == code && said.contains(phrase), "exit {given}, and no {phrase:?} in:\n{said}");
+    assert!(
+        given == code && said.contains(phrase),
+        "exit {given}, and no {phrase:?} in:\n{said}"
+    );
 }
 
 /// The files in one of site 1's folders.
 fn files(cluster: &Cluster, folder: &str) -> BTreeMap<PathBuf, Vec<u8>> {
-    let paths =
-        fs::read_dir(cluster.dir().join("site-1/data").join(folder)).unwrap().map(|it| it.unwrap().path());
-    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    let paths = fs::read_dir(cluster.dir().join("site-1/data").join(folder))
+        .unwrap()
+        .map(|it| it.unwrap().path());
+    paths
+        .map(|path| (path.clone(), fs::read(path).unwrap()))
+        .collect()
 }
 
 #[tokio::test]
@@ -62,7 +77,13 @@ async fn an_honest_site_passes_in_every_scope_until_it_keeps_a_retired_checkpoin
     let (path, retired) = before.iter().rfind(|(path, _)| !path.exists()).unwrap();
     fs::write(path, retired)?;
     for flags in [&of_certificate[..], &[]] {
-        expect(&cluster, flags, 1, "1 checkpoint that its records do not give").await;
+        expect(
+            &cluster,
+            flags,
+            1,
+            "1 checkpoint that its records do not give",
+        )
+        .await;
     }
     Ok(())
 }
@@ -72,19 +93,39 @@ async fn a_site_that_attests_without_retraining_is_caught() -> Result<()> {
     let (cluster, stays) =
         federation(Spec::new(3).with(["--learner=mlp", "--shards=1", "--slices=2"])).await?;
     let head = async || -> Result<String> {
-        let slots = cluster.site(1).version(cluster.settle().await?).await?.sites;
-        Ok(cluster.site(1).contribution(slots[0].contribution).await?.shards[0].checkpoint.to_string())
+        let slots = cluster
+            .site(1)
+            .version(cluster.settle().await?)
+            .await?
+            .sites;
+        Ok(cluster
+            .site(1)
+            .contribution(slots[0].contribution)
+            .await?
+            .shards[0]
+            .checkpoint
+            .to_string())
     };
     let named = |digest: &str| {
-        files(&cluster, "checkpoints").into_iter().find(|(path, _)| path.to_string_lossy().contains(digest))
+        files(&cluster, "checkpoints")
+            .into_iter()
+            .find(|(path, _)| path.to_string_lossy().contains(digest))
     };
     let tainted = head().await?;
     let (_, old_state) = named(&tainted).unwrap();
     erased(&cluster, &stays[0].patient).await?;
-    // The hub notices a checkpoint with more records than the site claims, so a careful cheat evens the count.
-    let mut stand_in = Stay { patient: PatientId::new("stand-in").unwrap(), ..stays[0].clone() };
-    // An exact copy that fell in the patient's own place would make the old checkpoint an honest one.
-    stand_in.rows.iter_mut().for_each(|row| row.label = row.label.map(|label| !label));
+    // The hub notices a checkpoint with more records than the site claims, so a careful cheat evens
+    // the count.
+    let mut stand_in = Stay {
+        patient: PatientId::new("stand-in").unwrap(),
+        ..stays[0].clone()
+    };
+    // An exact copy that fell in the patient's own place would make the old checkpoint an honest
+    // one.
+    stand_in
+        .rows
+        .iter_mut()
+        .for_each(|row| row.label = row.label.map(|label| !label));
     load(cluster.site(1), &[stand_in]).await?;
     let clean = head().await?;
     assert_ne!(clean, tainted);
@@ -97,7 +138,13 @@ async fn a_site_that_attests_without_retraining_is_caught() -> Result<()> {
     cluster.start_all().await?;
     assert_eq!(head().await?, tainted);
 
-    expect(&cluster, &[], 1, "Shard 0: the checkpoint in the ledger is not").await;
+    expect(
+        &cluster,
+        &[],
+        1,
+        "Shard 0: the checkpoint in the ledger is not",
+    )
+    .await;
     Ok(())
 }
 
@@ -109,8 +156,16 @@ async fn a_site_that_keeps_the_records_is_caught_whichever_shards_are_drawn() ->
     cluster.settle().await?;
     expect(&cluster, &[], 0, "Passed").await;
 
-    before.iter().try_for_each(|(path, bytes)| fs::write(path, bytes))?;
-    expect(&cluster, &["--sample=1"], 1, "1 patient whom it attested it had erased").await;
+    before
+        .iter()
+        .try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    expect(
+        &cluster,
+        &["--sample=1"],
+        1,
+        "1 patient whom it attested it had erased",
+    )
+    .await;
     Ok(())
 }
 
@@ -123,8 +178,9 @@ async fn loads_and_erasures_raise_no_false_alarm() -> Result<()> {
         let (loaded, mut stock) = tokio::sync::mpsc::channel(100);
         let loads = async {
             for first in (1_000..).step_by(20) {
-                let mut stays: Vec<Stay> =
-                    (first..first + 20).map(|number| population.held_out(number)).collect();
+                let mut stays: Vec<Stay> = (first..first + 20)
+                    .map(|number| population.held_out(number))
+                    .collect();
                 load(cluster.site(1), &stays).await?;
                 stays[0].rows[0].label = stays[0].rows[0].label.map(|label| !label);
                 load(cluster.site(1), &stays[..1]).await?;

@@ -31,14 +31,24 @@ pub async fn erased(cluster: &Cluster, patient: &PatientId) -> Result<Pseudonym>
 }
 
 pub async fn certificate(site: &Client, id: Pseudonym) -> Result<Value> {
-    Ok(serde_json::from_slice(&retry(PATIENCE, || site.certificate(id)).await?)?)
+    Ok(serde_json::from_slice(
+        &retry(PATIENCE, || site.certificate(id)).await?,
+    )?)
 }
 
 pub fn verify(cluster: &Cluster, document: &Value, flags: &[&str]) -> Output {
     let file = cluster.scratch().join("document.json");
     fs::write(&file, document.to_string()).unwrap();
     let trust = cluster.dir().join("trust.json");
-    cluster.command().arg("verify").arg(file).arg("--trust").arg(trust).args(flags).output().unwrap()
+    cluster
+        .command()
+        .arg("verify")
+        .arg(file)
+        .arg("--trust")
+        .arg(trust)
+        .args(flags)
+        .output()
+        .unwrap()
 }
 
 pub async fn text(site: &Client, path: &str) -> Result<String> {
@@ -62,46 +72,87 @@ async fn a_certificate_agrees_with_the_status_and_verifies_with_every_node_gone(
         federation(Spec::new(3).with(["--learner=mlp", "--shards=2", "--slices=3"])).await?;
     let before = cluster.settle().await?;
     let slots = cluster.site(1).version(before).await?.sites;
-    let shard = cluster.site(1).placements(&[stays[0].patient.clone()]).await?[0][0].shard as usize;
-    let tainted = cluster.site(1).contribution(slots[0].contribution).await?.shards[shard].checkpoint;
+    let shard = cluster
+        .site(1)
+        .placements(&[stays[0].patient.clone()])
+        .await?[0][0]
+        .shard as usize;
+    let tainted = cluster
+        .site(1)
+        .contribution(slots[0].contribution)
+        .await?
+        .shards[shard]
+        .checkpoint;
 
     let id = erased(&cluster, &stays[0].patient).await?;
-    let slots = cluster.site(1).version(cluster.settle().await?).await?.sites;
-    let clean = cluster.site(1).contribution(slots[0].contribution).await?.shards[shard].checkpoint;
+    let slots = cluster
+        .site(1)
+        .version(cluster.settle().await?)
+        .await?
+        .sites;
+    let clean = cluster
+        .site(1)
+        .contribution(slots[0].contribution)
+        .await?
+        .shards[shard]
+        .checkpoint;
     let status = serde_json::to_value(cluster.site(2).erasure(id).await?)?;
     let mut certificate = unanimous(&cluster, id).await?;
-    let page = text(cluster.site(2), &format!("/v1/erasures/{id}/certificate.html")).await?;
+    let page = text(
+        cluster.site(2),
+        &format!("/v1/erasures/{id}/certificate.html"),
+    )
+    .await?;
     cluster.kill_all();
 
-    let (summary, holder) =
-        (&certificate["content"]["summary"], &certificate["content"]["evidence"]["holders"][0]);
+    let (summary, holder) = (
+        &certificate["content"]["summary"],
+        &certificate["content"]["evidence"]["holders"][0],
+    );
     assert_eq!(summary["holders"], json!(["site-1", "site-3"]));
     assert_ne!(summary["first_clean_version"], json!(before));
     for field in ["id", "accepted_at", "fenced_at", "completed_at"] {
         assert_eq!(summary[field], status[field]);
     }
-    let last =
-        |list: &str| holder["retirements"][0][list].as_array().unwrap().last().unwrap()["checkpoint"].clone();
-    assert_eq!([last("retired"), last("replacements")], [json!(tainted), json!(clean)]);
-    assert!(page.contains(&id.to_string()) && page.contains("site-1, site-3") && !page.contains("http"));
+    let last = |list: &str| {
+        holder["retirements"][0][list]
+            .as_array()
+            .unwrap()
+            .last()
+            .unwrap()["checkpoint"]
+            .clone()
+    };
+    assert_eq!(
+        [last("retired"), last("replacements")],
+        [json!(tainted), json!(clean)]
+    );
+    assert!(
+        page.contains(&id.to_string()) && page.contains("site-1, site-3") && !page.contains("http")
+    );
     assert!(!(certificate.to_string() + &page).contains(stays[0].patient.expose()));
 
     let verdict = verify(&cluster, &certificate, &["--strict"]);
     assert!(verdict.status.success(), "{verdict:?}");
     assert!(String::from_utf8(verdict.stdout)?.contains("held by site-1, site-3 and no other"));
-    certificate["content"]["evidence"]["holders"].as_array_mut().unwrap().pop();
+    certificate["content"]["evidence"]["holders"]
+        .as_array_mut()
+        .unwrap()
+        .pop();
     assert_eq!(verify(&cluster, &certificate, &[]).status.code(), Some(1));
     Ok(())
 }
 
 #[tokio::test]
-async fn a_silent_holder_withholds_the_certificate_and_a_silent_bystander_is_named_in_it() -> Result<()> {
+async fn a_silent_holder_withholds_the_certificate_and_a_silent_bystander_is_named_in_it()
+-> Result<()> {
     let (cluster, stays) = federation(Spec::new(3)).await?;
     cluster.pause("site-3");
     let blocked = erase(cluster.site(1), &[stays[0].patient.clone()]).await?[0];
     let id = erased(&cluster, &stays[1].patient).await?;
     for (id, status) in [(blocked, 409), (Pseudonym::default(), 404)] {
-        let refusal = retry(PATIENCE, || cluster.site(2).certificate(id)).await.unwrap_err();
+        let refusal = retry(PATIENCE, || cluster.site(2).certificate(id))
+            .await
+            .unwrap_err();
         assert_eq!(refusal.status(), Some(status));
     }
 
@@ -118,7 +169,11 @@ async fn a_silent_holder_withholds_the_certificate_and_a_silent_bystander_is_nam
     complete(cluster.site(2), &[blocked]).await?;
     let unknown = erased(&cluster, &PatientId::new("nobody").unwrap()).await?;
     for id in [id, blocked, unknown] {
-        assert!(verify(&cluster, &unanimous(&cluster, id).await?, &["--strict"]).status.success());
+        assert!(
+            verify(&cluster, &unanimous(&cluster, id).await?, &["--strict"])
+                .status
+                .success()
+        );
     }
     Ok(())
 }
@@ -129,8 +184,9 @@ async fn an_export_accounts_for_exactly_the_requests_of_its_period() -> Result<(
     let accepted = async |id| anyhow::Ok(cluster.site(1).erasure(id).await?.accepted_at);
     erased(&cluster, &stays[1].patient).await?;
     // More than the hub gives in one page.
-    let many: Vec<PatientId> =
-        (0..12_000).filter_map(|number| PatientId::new(format!("nobody-{number}"))).collect();
+    let many: Vec<PatientId> = (0..12_000)
+        .filter_map(|number| PatientId::new(format!("nobody-{number}")))
+        .collect();
     let from = accepted(erase(cluster.site(1), &many).await?[0]).await?;
     cluster.kill("site-3");
     let blocked = erase(cluster.site(1), &[stays[0].patient.clone()]).await?[0];
@@ -139,9 +195,17 @@ async fn an_export_accounts_for_exactly_the_requests_of_its_period() -> Result<(
 
     let file = cluster.scratch().join("export.csv");
     let mut export = cluster.command();
-    export.arg("export").arg(cluster.dir().join("site-2")).arg("--json").arg("--csv").arg(&file);
+    export
+        .arg("export")
+        .arg(cluster.dir().join("site-2"))
+        .arg("--json")
+        .arg("--csv")
+        .arg(&file);
     let account: Value = serde_json::from_slice(
-        &export.args([format!("--from={from}"), format!("--to={to}")]).output()?.stdout,
+        &export
+            .args([format!("--from={from}"), format!("--to={to}")])
+            .output()?
+            .stdout,
     )?;
     assert_eq!(
         ["received", "completed", "overdue"].map(|field| account[field].as_u64()),
@@ -150,7 +214,9 @@ async fn an_export_accounts_for_exactly_the_requests_of_its_period() -> Result<(
     let lines = fs::read_to_string(file)?;
     assert_eq!(lines.lines().count(), 1 + 12_002);
     assert!(
-        lines.lines().any(|line| line.starts_with(&blocked.to_string()) && line.ends_with(",,false,site-3"))
+        lines
+            .lines()
+            .any(|line| line.starts_with(&blocked.to_string()) && line.ends_with(",,false,site-3"))
     );
     Ok(())
 }

@@ -10,11 +10,24 @@ use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 use crate::support::{LARGER_LAYOUT, MLP, Region, SUBTRACTING};
 
 /// Runs `tamsin COMMAND.. DIR FLAGS..`, and returns its exit code and what it printed.
-pub async fn tamsin(cluster: &Cluster, command: &[&str], flags: &[&str]) -> Result<(Option<i32>, String)> {
+pub async fn tamsin(
+    cluster: &Cluster,
+    command: &[&str],
+    flags: &[&str],
+) -> Result<(Option<i32>, String)> {
     let mut tamsin = tokio::process::Command::from(cluster.command());
-    let output =
-        tamsin.current_dir(cluster.scratch()).args(command).arg(cluster.dir()).args(flags).output().await?;
-    let printed = if output.status.success() { output.stdout } else { output.stderr };
+    let output = tamsin
+        .current_dir(cluster.scratch())
+        .args(command)
+        .arg(cluster.dir())
+        .args(flags)
+        .output()
+        .await?;
+    let printed = if output.status.success() {
+        output.stdout
+    } else {
+        output.stderr
+    };
     Ok((output.status.code(), String::from_utf8(printed)?))
 }
 
@@ -28,7 +41,12 @@ pub async fn model(cluster: &Cluster, action: &str, flags: &[&str]) -> Result<()
 #[tokio::test]
 async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
     let cluster = Region::launch_larger(Spec::new(3)).await?;
-    let candidate = ["--learner=mlp", "--seed=7", LARGER_LAYOUT[0], LARGER_LAYOUT[1]];
+    let candidate = [
+        "--learner=mlp",
+        "--seed=7",
+        LARGER_LAYOUT[0],
+        LARGER_LAYOUT[1],
+    ];
     let before = cluster.settle().await?;
     model(&cluster, "propose", &candidate).await?;
     assert_eq!(cluster.settle().await?, before);
@@ -55,12 +73,19 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
     let predict = async {
         while !switched.load(Ordering::Relaxed) {
             let prediction = cluster.site(3).predict(&stay.rows).await?;
-            ensure!(prediction.shards_serving == prediction.shards_total, "a gap in serving: {prediction:?}");
+            ensure!(
+                prediction.shards_serving == prediction.shards_total,
+                "a gap in serving: {prediction:?}"
+            );
         }
         Ok(())
     };
     let (new, ()) = tokio::try_join!(switch, predict)?;
-    assert_eq!(cluster.site(2).status().await?.checkpoints, 3 * 4, "only the new lineage is left");
+    assert_eq!(
+        cluster.site(2).status().await?.checkpoints,
+        3 * 4,
+        "only the new lineage is left"
+    );
 
     let twin = cluster.twin_without(&erased).await?;
     assert_eq!(twin.settle().await?, old);
@@ -70,16 +95,27 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
         ensure!(twin.settle().await? == new);
         Ok(())
     };
-    eventually("a federation that never held them to serve the same", PATIENCE, same).await
+    eventually(
+        "a federation that never held them to serve the same",
+        PATIENCE,
+        same,
+    )
+    .await
 }
 
 #[tokio::test]
 async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Result<()> {
     let cluster = Region::launch_larger(Spec::new(2).with(MLP)).await?;
-    let (before, checkpoints) = (cluster.settle().await?, cluster.site(1).status().await?.checkpoints);
+    let (before, checkpoints) = (
+        cluster.settle().await?,
+        cluster.site(1).status().await?.checkpoints,
+    );
     let refused = async |action, flags: &[&str], code, words| {
         let answer = tamsin(&cluster, &["model", action], flags).await.unwrap();
-        assert!(answer.0 == Some(code) && answer.1.contains(words), "{answer:?}");
+        assert!(
+            answer.0 == Some(code) && answer.1.contains(words),
+            "{answer:?}"
+        );
     };
     refused("switch", &[], 1, "no candidate").await;
     refused("propose", &[], 1, "serving already").await;
@@ -100,7 +136,10 @@ async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Resul
     cluster.start("site-2")?;
     let as_before = || async {
         ensure!(
-            (cluster.settle().await?, cluster.site(1).status().await?.checkpoints) == (before, checkpoints)
+            (
+                cluster.settle().await?,
+                cluster.site(1).status().await?.checkpoints
+            ) == (before, checkpoints)
         );
         Ok(())
     };
@@ -113,14 +152,23 @@ async fn evaluate_finds_the_served_model_equal_to_a_retrain_without_the_erased()
         let cluster = Region::launch_larger(Spec::new(2).with(learner)).await?;
         cluster.forget(&cluster.first(10)).await?;
         cluster.settle().await?;
-        let held_out: Vec<_> = (0..300).map(|number| cluster.population.held_out(number)).collect();
+        let held_out: Vec<_> = (0..300)
+            .map(|number| cluster.population.held_out(number))
+            .collect();
         std::fs::write(cluster.scratch().join("north.csv"), to_csv(&held_out))?;
 
-        let flags = ["north.csv", "--retrain", "--json", "--html=report.html", "--resamples=40"];
+        let flags = [
+            "north.csv",
+            "--retrain",
+            "--json",
+            "--html=report.html",
+            "--resamples=40",
+        ];
         let (code, printed) = tamsin(&cluster, &["evaluate"], &flags).await?;
         assert_eq!(code, Some(0), "{printed}");
         let findings: Value = serde_json::from_str(&printed)?;
-        let [served, retrained, pooled] = &findings["groups"][0]["models"].as_array().unwrap()[..] else {
+        let [served, retrained, pooled] = &findings["groups"][0]["models"].as_array().unwrap()[..]
+        else {
             panic!()
         };
         assert!(served["auroc"]["value"].as_f64() > Some(0.55), "{served}");

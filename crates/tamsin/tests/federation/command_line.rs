@@ -23,25 +23,44 @@ async fn from_synthetic_records_to_a_verified_certificate() -> Result<()> {
         json!({"stored": 10_000, "unchanged": 0, "suppressed": 0})
     );
     let version = cluster.settle().await?;
-    assert!(run("status federation").succeeds().starts_with("Nothing is late."));
+    assert!(
+        run("status federation")
+            .succeeds()
+            .starts_with("Nothing is late.")
+    );
 
-    fs::write(cluster.scratch().join("stay.json"), r#"{"hours": [{"hour": 1, "HR": 130}]}"#)?;
+    fs::write(
+        cluster.scratch().join("stay.json"),
+        r#"{"hours": [{"hour": 1, "HR": 130}]}"#,
+    )?;
     let access = "--ca federation/ca.pem --token-file federation/site-2/admin.token";
-    let prediction =
-        run(&format!("predict {} stay.json --explain --json {access}", cluster.site(2).url())).json();
+    let prediction = run(&format!(
+        "predict {} stay.json --explain --json {access}",
+        cluster.site(2).url()
+    ))
+    .json();
     assert_eq!(prediction["model_version"], version.to_string());
     assert!(prediction["drivers"][0]["measurement"].is_string());
     let table = run("predict federation/site-1 records/held-out.parquet").succeeds();
-    assert!(
-        table.starts_with("patient_id,encounter_id,hour,risk,model_version\nheld-out-1-00000000,stay-1,1,0.")
-    );
+    assert!(table.starts_with(
+        "patient_id,encounter_id,hour,risk,model_version\nheld-out-1-00000000,stay-1,1,0."
+    ));
 
-    fs::write(cluster.scratch().join("registry.txt"), "\u{feff}patient-1-00000007\r\n")?;
-    let erasure =
-        &run("erase federation --file registry.txt --certificates proofs --json").json()["erasures"][0];
-    run(&format!("verify proofs/{}.json --trust federation/trust.json", erasure["id"].as_str().unwrap()))
-        .succeeds();
-    assert_ne!(run("load federation records --json").json()["suppressed"], 0);
+    fs::write(
+        cluster.scratch().join("registry.txt"),
+        "\u{feff}patient-1-00000007\r\n",
+    )?;
+    let erasure = &run("erase federation --file registry.txt --certificates proofs --json").json()
+        ["erasures"][0];
+    run(&format!(
+        "verify proofs/{}.json --trust federation/trust.json",
+        erasure["id"].as_str().unwrap()
+    ))
+    .succeeds();
+    assert_ne!(
+        run("load federation records --json").json()["suppressed"],
+        0
+    );
     Ok(())
 }
 
@@ -51,13 +70,24 @@ async fn a_load_with_one_bad_row_in_its_last_file_changes_nothing() -> Result<()
     let run = |line: &str| tamsin(cluster.scratch(), line);
     // More than one request's worth.
     run("synth records --sites 1 --records 120k").succeeds();
-    fs::write(cluster.scratch().join("records/z.psv"), "HR|ICULOS|SepsisLabel\n80|1|0\nfast|2|0\n")?;
-    run("load federation/site-1 records")
-        .fails(1, "nothing was loaded: records/z.psv: row 2, column HR: must be a number");
+    fs::write(
+        cluster.scratch().join("records/z.psv"),
+        "HR|ICULOS|SepsisLabel\n80|1|0\nfast|2|0\n",
+    )?;
+    run("load federation/site-1 records").fails(
+        1,
+        "nothing was loaded: records/z.psv: row 2, column HR: must be a number",
+    );
     assert_eq!(cluster.site(1).status().await?.records, 0);
 
-    fs::write(cluster.scratch().join("records/z.psv"), "HR|ICULOS|SepsisLabel\n80|1|0\nNaN|2|0\n")?;
-    assert_eq!(run("load federation/site-1 records --json").json()["stored"], 120_002);
+    fs::write(
+        cluster.scratch().join("records/z.psv"),
+        "HR|ICULOS|SepsisLabel\n80|1|0\nNaN|2|0\n",
+    )?;
+    assert_eq!(
+        run("load federation/site-1 records --json").json()["stored"],
+        120_002
+    );
     Ok(())
 }
 
@@ -85,10 +115,15 @@ async fn erase_and_status_name_the_hospital_that_holds_things_up() -> Result<()>
 #[test]
 fn a_taken_port_or_broken_settings_say_what_to_do_and_change_nothing() -> Result<()> {
     let cluster = Cluster::init(TAMSIN, Spec::new(1))?;
-    let (files, address) = (cluster.files(), cluster.site(1).url().trim_start_matches("https://"));
+    let (files, address) = (
+        cluster.files(),
+        cluster.site(1).url().trim_start_matches("https://"),
+    );
     let _squatter = TcpListener::bind(address)?;
     tamsin(cluster.dir(), "run site-1").fails(1, address);
-    cluster.edit("hub-1", "hub.toml", |text| text.replace("lease =", "leese ="))?;
+    cluster.edit("hub-1", "hub.toml", |text| {
+        text.replace("lease =", "leese =")
+    })?;
     tamsin(cluster.dir(), "run hub-1").fails(1, "hub.toml");
     tamsin(cluster.dir(), "init . --sites 2").fails(1, "empty");
     assert_eq!(cluster.files(), files);
@@ -98,35 +133,72 @@ fn a_taken_port_or_broken_settings_say_what_to_do_and_change_nothing() -> Result
 #[test]
 fn the_getting_started_guide_works_as_written() -> Result<()> {
     let guide = include_str!("../../../../docs/guides/getting-started.md");
-    let script: String = guide.split("```sh\n").skip(1).filter_map(|rest| rest.split("```").next()).collect();
+    let script: String = guide
+        .split("```sh\n")
+        .skip(1)
+        .filter_map(|rest| rest.split("```").next())
+        .collect();
     // Borrows a cluster's folder and ports, in place of the usual ones.
     let unused = Cluster::init(TAMSIN, Spec::new(3))?;
     let port = unused.site(1).url().rsplit(':').next().unwrap();
     let script = script.replace("init net", &format!("init net --base-port {port}"));
-    let prelude =
-        format!("tamsin=\"{TAMSIN}\"; PATH=\"${{tamsin%/*}}:$PATH\"; trap 'kill $! 2>/dev/null || :' EXIT");
+    let prelude = format!(
+        "tamsin=\"{TAMSIN}\"; PATH=\"${{tamsin%/*}}:$PATH\"; trap 'kill $! 2>/dev/null || :' EXIT"
+    );
     let mut shell = Command::new("bash");
-    let output =
-        shell.args(["-euc", &format!("{prelude}\n{script}")]).current_dir(unused.scratch()).output()?;
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+    let output = shell
+        .args(["-euc", &format!("{prelude}\n{script}")])
+        .current_dir(unused.scratch())
+        .output()?;
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+    );
     Ok(())
 }
 
 #[test]
 fn the_demonstration_tells_the_whole_story() {
-    assert!(tamsin(Path::new("."), "demo").succeeds().contains("All of that took"));
+    assert!(
+        tamsin(Path::new("."), "demo")
+            .succeeds()
+            .contains("All of that took")
+    );
 }
 
 #[test]
 fn plan_names_a_layout_or_says_that_none_keeps_both_promises() {
-    let plan =
-        |flags: &str| tamsin(Path::new("."), &format!("plan --full-retrain 3days --max-cores 1 {flags}"));
+    let plan = |flags: &str| {
+        tamsin(
+            Path::new("."),
+            &format!("plan --full-retrain 3days --max-cores 1 {flags}"),
+        )
+    };
     let merged = plan("--learner ridge-every-slice --deadline 30h --json").json();
-    assert_eq!(merged["recommended"]["layout"], json!({ "shards": 250, "slices": 4 }));
+    assert_eq!(
+        merged["recommended"]["layout"],
+        json!({ "shards": 250, "slices": 4 })
+    );
     assert_eq!(merged["meets_both_promises"], true);
-    assert!(plan("--learner mlp").succeeds().contains("No layout meets both"));
-    assert!(plan("--learner other").succeeds().contains("has not been measured"));
-    assert!(plan("--deadline 1s").succeeds().contains("No layout meets 1.00 s"));
-    assert_eq!(plan("--learner ridge --json").json()["recommended"]["cores"], 1);
+    assert!(
+        plan("--learner mlp")
+            .succeeds()
+            .contains("No layout meets both")
+    );
+    assert!(
+        plan("--learner other")
+            .succeeds()
+            .contains("has not been measured")
+    );
+    assert!(
+        plan("--deadline 1s")
+            .succeeds()
+            .contains("No layout meets 1.00 s")
+    );
+    assert_eq!(
+        plan("--learner ridge --json").json()["recommended"]["cores"],
+        1
+    );
     tamsin(Path::new("."), "plan --speed 0").fails(1, "above zero");
 }

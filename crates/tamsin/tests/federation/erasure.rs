@@ -11,7 +11,8 @@ use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually, load};
 use crate::support::{MLP, Region, SMALL_LAYOUT, fenced};
 
 #[tokio::test]
-async fn an_acknowledged_erasure_survives_killing_every_node_and_keeps_resent_records_out() -> Result<()> {
+async fn an_acknowledged_erasure_survives_killing_every_node_and_keeps_resent_records_out()
+-> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     let patient = &region.held_by(&[1, 2])[..1];
     let ids = erase(region.site(1), patient).await?;
@@ -30,7 +31,10 @@ async fn an_acknowledged_erasure_survives_killing_every_node_and_keeps_resent_re
                 .sum()
         };
         let resent = load(region.site(site), &stays).await?;
-        assert_eq!((resent.stored, resent.unchanged, resent.suppressed), (0, rows_of(false), rows_of(true)));
+        assert_eq!(
+            (resent.stored, resent.unchanged, resent.suppressed),
+            (0, rows_of(false), rows_of(true))
+        );
         assert_eq!(region.site(site).placements(patient).await?, [[]]);
     }
     assert_eq!(region.settle().await?, version);
@@ -41,10 +45,15 @@ async fn an_acknowledged_erasure_survives_killing_every_node_and_keeps_resent_re
 async fn a_paused_bystander_never_answers_from_a_fenced_version() -> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     let (tainted, hours) = (region.settle().await?, region.population.held_out(0).rows);
-    // Leaves a connection open, so that the next request is already in the site's socket when it wakes.
+    // Leaves a connection open, so that the next request is already in the site's socket when it
+    // wakes.
     retry(PATIENCE, || region.site(2).predict(&hours)).await?;
     region.pause("site-2");
-    complete(region.site(1), &erase(region.site(1), &region.held_by(&[1])[..1]).await?).await?;
+    complete(
+        region.site(1),
+        &erase(region.site(1), &region.held_by(&[1])[..1]).await?,
+    )
+    .await?;
 
     // With the hub frozen too, only the site's own clock can tell it that its lease is over.
     region.pause("hub-1");
@@ -56,7 +65,12 @@ async fn a_paused_bystander_never_answers_from_a_fenced_version() -> Result<()> 
     assert_eq!(first_answer.unwrap_err().status(), Some(503));
 
     region.resume("hub-1");
-    assert_ne!(retry(PATIENCE, || region.site(2).predict(&hours)).await?.model_version, tainted);
+    assert_ne!(
+        retry(PATIENCE, || region.site(2).predict(&hours))
+            .await?
+            .model_version,
+        tainted
+    );
     Ok(())
 }
 
@@ -65,19 +79,34 @@ async fn a_holder_that_is_down_delays_only_its_own_patients_and_is_named() -> Re
     let region = Region::launch(Spec::new(3)).await?;
     let (office, hours) = (region.site(1), region.population.held_out(0).rows);
     region.kill("site-3");
-    let ids =
-        erase(office, &[region.held_by(&[2, 3])[0].clone(), region.held_by(&[1, 2])[0].clone()]).await?;
+    let ids = erase(
+        office,
+        &[
+            region.held_by(&[2, 3])[0].clone(),
+            region.held_by(&[1, 2])[0].clone(),
+        ],
+    )
+    .await?;
     complete(office, &ids[1..]).await?;
     fenced(office, ids[0]).await?;
     region.settle().await?;
 
     let held_up = office.erasure(ids[0]).await?;
-    assert_eq!((held_up.state, held_up.waiting_for), (State::Fenced, vec!["site-3".to_owned()]));
-    assert_eq!(office.certificate(ids[0]).await.unwrap_err().status(), Some(409));
+    assert_eq!(
+        (held_up.state, held_up.waiting_for),
+        (State::Fenced, vec!["site-3".to_owned()])
+    );
+    assert_eq!(
+        office.certificate(ids[0]).await.unwrap_err().status(),
+        Some(409)
+    );
     let answer = retry(PATIENCE, || office.predict(&hours)).await?;
     assert!(answer.shards_serving < answer.shards_total);
     let slots = office.version(answer.model_version).await?.sites;
-    assert_eq!(Vec::from_iter(slots.iter().map(|slot| &slot.site)), ["site-1", "site-2"]);
+    assert_eq!(
+        Vec::from_iter(slots.iter().map(|slot| &slot.site)),
+        ["site-1", "site-2"]
+    );
 
     region.start("site-3")?;
     complete(office, &ids).await?;
@@ -90,16 +119,18 @@ async fn a_holder_that_is_down_delays_only_its_own_patients_and_is_named() -> Re
 #[tokio::test]
 async fn with_too_little_model_or_no_lease_predictions_are_refused_with_the_reason() -> Result<()> {
     let region = Region::init(Spec::new(2))?;
-    region.edit("site-1", "site.toml", |text| format!("min_serving_share = 0.8\n{text}"))?;
+    region.edit("site-1", "site.toml", |text| {
+        format!("min_serving_share = 0.8\n{text}")
+    })?;
     region.fill().await?;
     let (site, hours) = (region.site(1), &region.population.held_out(0).rows);
     let refused_for = |reason: &'static str| {
         eventually(reason, PATIENCE, move || async move {
             let answer = site.predict(hours).await;
             ensure!(
-                answer
-                    .as_ref()
-                    .is_err_and(|error| error.status() == Some(503) && error.to_string().contains(reason)),
+                answer.as_ref().is_err_and(
+                    |error| error.status() == Some(503) && error.to_string().contains(reason)
+                ),
                 "{answer:?}"
             );
             Ok(())
@@ -126,7 +157,10 @@ async fn a_hospital_may_be_empty_or_become_so() -> Result<()> {
     region.start_all().await?;
     load(region.site(1), &region.stays(1)).await?;
     let only_the_first = region.settle().await?;
-    assert_eq!(region.answers(region.site(3)).await?, region.answers(region.site(1)).await?);
+    assert_eq!(
+        region.answers(region.site(3)).await?,
+        region.answers(region.site(1)).await?
+    );
 
     let (patients, mut stays) = (region.held_by(&[2]), region.stays(2));
     stays.retain(|stay| patients.contains(&stay.patient));
@@ -136,12 +170,16 @@ async fn a_hospital_may_be_empty_or_become_so() -> Result<()> {
     complete(region.site(3), &erase(region.site(3), &patients).await?).await?;
     assert_eq!(region.settle().await?, only_the_first);
     let status = region.site(2).status().await?;
-    assert_eq!((status.patients, status.records, status.serving), (0, 0, true));
+    assert_eq!(
+        (status.patients, status.records, status.serving),
+        (0, 0, true)
+    );
     Ok(())
 }
 
 #[tokio::test]
-async fn a_site_restored_from_a_backup_purges_who_was_erased_since_and_asks_for_what_it_lost() -> Result<()> {
+async fn a_site_restored_from_a_backup_purges_who_was_erased_since_and_asks_for_what_it_lost()
+-> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     let (site, patient) = (region.site(2), &region.held_by(&[2])[..1]);
     region.kill("site-2");
@@ -172,22 +210,39 @@ async fn disk_use_stays_level_through_thousands_of_erasures() -> Result<()> {
     let region = Region::launch(Spec::new(1).with(SMALL_LAYOUT).with(MLP)).await?;
     let (site, version) = (region.site(1), region.settle().await?);
     let bytes = || -> u64 {
-        let files = region.files().into_iter().filter(|file| file.starts_with(region.data("site-1")));
-        files.filter_map(|file| fs::metadata(file).ok()).map(|file| file.len()).sum()
+        let files = region
+            .files()
+            .into_iter()
+            .filter(|file| file.starts_with(region.data("site-1")));
+        files
+            .filter_map(|file| fs::metadata(file).ok())
+            .map(|file| file.len())
+            .sum()
     };
     let (bytes_before, checkpoints_before) = (bytes(), site.status().await?.checkpoints);
     let mut ids = Vec::new();
     // Nothing waits, so each round's training and collection race the last round's.
     for round in 0..20 {
-        let stays: Vec<Stay> =
-            (0..100).map(|number| region.population.arrival(100 * round + number).1).collect();
+        let stays: Vec<Stay> = (0..100)
+            .map(|number| region.population.arrival(100 * round + number).1)
+            .collect();
         load(site, &stays).await?;
-        ids.extend(erase(site, &Vec::from_iter(stays.into_iter().map(|stay| stay.patient))).await?);
+        ids.extend(
+            erase(
+                site,
+                &Vec::from_iter(stays.into_iter().map(|stay| stay.patient)),
+            )
+            .await?,
+        );
     }
     complete(site, &ids).await?;
     assert_eq!(region.settle().await?, version);
     assert_eq!(site.status().await?.checkpoints, checkpoints_before);
     // Sixteen times its own records have passed through; what remains of them is a pseudonym each.
-    assert!(bytes() < 2 * bytes_before, "{bytes_before} bytes became {}", bytes());
+    assert!(
+        bytes() < 2 * bytes_before,
+        "{bytes_before} bytes became {}",
+        bytes()
+    );
     Ok(())
 }

@@ -54,11 +54,20 @@ async fn check(training: [&str; 2]) -> Result<()> {
         stays.reverse();
         // Every stay's later hours first, then its earlier ones.
         let part = |stay: &Stay, early| Stay {
-            rows: stay.rows.iter().filter(|row| (row.hour < 5) == early).copied().collect(),
+            rows: stay
+                .rows
+                .iter()
+                .filter(|row| (row.hour < 5) == early)
+                .copied()
+                .collect(),
             ..stay.clone()
         };
         for early in [false, true] {
-            load(twin.site(site), &Vec::from_iter(stays.iter().map(|stay| part(stay, early)))).await?;
+            load(
+                twin.site(site),
+                &Vec::from_iter(stays.iter().map(|stay| part(stay, early))),
+            )
+            .await?;
         }
     }
 
@@ -72,33 +81,59 @@ async fn check(training: [&str; 2]) -> Result<()> {
 }
 
 async fn assert_twins(region: &Region, twin: &Cluster) -> Result<()> {
-    assert_eq!(region.settle().await?, twin.settle().await?, "the model differs from the twin's");
-    assert_eq!(region.answers(region.site(1)).await?, region.answers(twin.site(2)).await?);
+    assert_eq!(
+        region.settle().await?,
+        twin.settle().await?,
+        "the model differs from the twin's"
+    );
+    assert_eq!(
+        region.answers(region.site(1)).await?,
+        region.answers(twin.site(2)).await?
+    );
     for site in ["site-1", "site-2", "site-3"] {
         let (erased, never_held) = (checkpoints(region, site), checkpoints(twin, site));
-        assert!(!erased.is_empty() && erased == never_held, "the checkpoints of {site} differ");
+        assert!(
+            !erased.is_empty() && erased == never_held,
+            "the checkpoints of {site} differ"
+        );
     }
     Ok(())
 }
 
-/// Kills site-1 between a replay's first checkpoint and its last, or between the deletion of a head and the
-/// writing of the updated one.
+/// Kills site-1 between a replay's first checkpoint and its last, or between the deletion of a head
+/// and the writing of the updated one.
 ///
-/// The moment is short, so only the dead site's files can tell whether a kill met it. Until one has, more
-/// patients are erased, and added to `erased`.
-async fn kill_in_mid_retrain(region: &Region, replays: bool, erased: &mut Vec<PatientId>) -> Result<()> {
+/// The moment is short, so only the dead site's files can tell whether a kill met it. Until one
+/// has, more patients are erased, and added to `erased`.
+async fn kill_in_mid_retrain(
+    region: &Region,
+    replays: bool,
+    erased: &mut Vec<PatientId>,
+) -> Result<()> {
     let folder = region.data("site-1").join("checkpoints");
     let list = || -> Result<BTreeSet<OsString>> {
-        fs::read_dir(&folder)?.map(|file| Ok(file?.file_name())).collect()
+        fs::read_dir(&folder)?
+            .map(|file| Ok(file?.file_name()))
+            .collect()
     };
     let mut locals = region.held_by(&[1]);
     locals.retain(|patient| !erased.contains(patient));
     let places = region.site(1).placements(&locals).await?;
-    for (patient, _) in locals.into_iter().zip(places).filter(|(_, places)| places[0].slice == 0) {
+    for (patient, _) in locals
+        .into_iter()
+        .zip(places)
+        .filter(|(_, places)| places[0].slice == 0)
+    {
         region.settle().await?;
         let before = list()?;
         let written = |now: &BTreeSet<_>| now.difference(&before).count();
-        let has_begun = |now| if replays { written(&now) > 0 } else { now != before };
+        let has_begun = |now| {
+            if replays {
+                written(&now) > 0
+            } else {
+                now != before
+            }
+        };
         // A patient of the first slice costs a replay all three checkpoints, and a subtraction one.
         let is_unfinished = |now| written(&now) < if replays { 3 } else { 1 };
         let kill = async {
@@ -110,7 +145,8 @@ async fn kill_in_mid_retrain(region: &Region, replays: bool, erased: &mut Vec<Pa
             region.kill("site-1");
             Ok(is_unfinished(list()?))
         };
-        let (ids, met) = tokio::try_join!(erase(region.site(3), std::slice::from_ref(&patient)), kill)?;
+        let (ids, met) =
+            tokio::try_join!(erase(region.site(3), std::slice::from_ref(&patient)), kill)?;
         region.start("site-1")?;
         complete(region.site(3), &ids).await?;
         erased.push(patient);
@@ -122,15 +158,26 @@ async fn kill_in_mid_retrain(region: &Region, replays: bool, erased: &mut Vec<Pa
 }
 
 fn set_threads(cluster: &Cluster, threads: usize) -> Result<()> {
-    let set = |text: String| text.replace("[training]", &format!("[training]\nthreads = {threads}"));
-    cluster.sites().iter().try_for_each(|site| cluster.edit(site.name(), "site.toml", set))
+    let set =
+        |text: String| text.replace("[training]", &format!("[training]\nthreads = {threads}"));
+    cluster
+        .sites()
+        .iter()
+        .try_for_each(|site| cluster.edit(site.name(), "site.toml", set))
 }
 
-/// One in each slice, then those with several stays at one hospital, and some at two and at three hospitals.
+/// One in each slice, then those with several stays at one hospital, and some at two and at three
+/// hospitals.
 async fn awkward_patients(region: &Region) -> Result<Vec<PatientId>> {
     let locals = region.held_by(&[1]);
     let places = region.site(1).placements(&locals).await?;
-    let in_slice = |slice| locals[places.iter().position(|places| places[0].slice == slice).unwrap()].clone();
+    let in_slice = |slice| {
+        locals[places
+            .iter()
+            .position(|places| places[0].slice == slice)
+            .unwrap()]
+        .clone()
+    };
     let mut patients = Vec::from([0, 1, 2].map(in_slice));
     let stays = region.stays(1);
     patients.extend(
@@ -140,6 +187,9 @@ async fn awkward_patients(region: &Region) -> Result<Vec<PatientId>> {
             .map(|pair| pair[0].patient.clone()),
     );
     assert!(patients.len() > 3, "nobody has several stays");
-    patients.extend([region.held_by(&[1, 2])[0].clone(), region.held_by(&[1, 2, 3])[0].clone()]);
+    patients.extend([
+        region.held_by(&[1, 2])[0].clone(),
+        region.held_by(&[1, 2, 3])[0].clone(),
+    ]);
     Ok(patients)
 }

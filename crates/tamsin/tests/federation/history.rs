@@ -1,4 +1,5 @@
-//! The ledger is append-only, as outside tools can confirm, and a hub that says otherwise is caught.
+//! The ledger is append-only, as outside tools can confirm, and a hub that says otherwise is
+//! caught.
 
 use std::fs::{self, File};
 use std::process::Command;
@@ -25,7 +26,10 @@ async fn go_verifies_the_heads_and_proofs_that_sites_serve() -> Result<()> {
     let cosigned = async |site, path: &str| {
         let fetch = || async {
             let note = text(cluster.site(site), path).await?;
-            ensure!(note.matches('\u{2014}').count() == 4, "a site was too slow for the snapshot");
+            ensure!(
+                note.matches('\u{2014}').count() == 4,
+                "a site was too slow for the snapshot"
+            );
             Ok(note)
         };
         eventually("the hub's and all sites' signatures", PATIENCE, fetch).await
@@ -44,12 +48,20 @@ async fn go_verifies_the_heads_and_proofs_that_sites_serve() -> Result<()> {
         )
     };
     let case = cluster.scratch().join("case.json");
-    fs::write(&case, eventually("two proofs under one head", PATIENCE, same_head).await?.to_string())?;
+    fs::write(
+        &case,
+        eventually("two proofs under one head", PATIENCE, same_head)
+            .await?
+            .to_string(),
+    )?;
 
-    let verdict = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../transparency/tests/referee"))
-        .env("GOCACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/go-cache"))
-        .stdin(File::open(case)?)
-        .output()?;
+    let verdict = Command::new(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../transparency/tests/referee"
+    ))
+    .env("GOCACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/go-cache"))
+    .stdin(File::open(case)?)
+    .output()?;
     assert_eq!(verdict.stdout, b"ok\n", "{verdict:?}");
     Ok(())
 }
@@ -69,19 +81,31 @@ struct Session {
 
 /// A ledger of `size` entries, in which the one at `forged`, if any, differs.
 fn ledger(size: u64, forged: Option<u64>) -> Tree {
-    (1..=size).map(|log_index| leaf_hash(&[log_index as u8, u8::from(Some(log_index) == forged)])).collect()
+    (1..=size)
+        .map(|log_index| leaf_hash(&[log_index as u8, u8::from(Some(log_index) == forged)]))
+        .collect()
 }
 
 impl Liar {
     async fn replacing_the_hub_of(cluster: &Cluster) -> Result<Self> {
-        let Node::Hub(config) = Node::open(&cluster.dir().join("hub-1"))? else { bail!("not a hub") };
-        Ok(Self { listener: Listener::bind(config.listen, &config.signing_key).await?, config })
+        let Node::Hub(config) = Node::open(&cluster.dir().join("hub-1"))? else {
+            bail!("not a hub")
+        };
+        Ok(Self {
+            listener: Listener::bind(config.listen, &config.signing_key).await?,
+            config,
+        })
     }
 
     /// The head of `ledger`, and the best proof that it has of extending a head of size `known`.
     fn head(&self, ledger: &Tree, known: u64) -> (SignedHead, Vec<Hash>) {
         let signer: Signer = Box::new(self.config.signing_key.clone());
-        let head = Head { size: ledger.len(), root: ledger.root(), watermark: ledger.len(), epoch: 0 };
+        let head = Head {
+            size: ledger.len(),
+            root: ledger.root(),
+            watermark: ledger.len(),
+            epoch: 0,
+        };
         (
             SignedHead::sign(head, &self.config.trust.origin, &signer),
             ledger.consistency(known.min(head.size), head.size),
@@ -101,11 +125,23 @@ impl Liar {
         };
         let known = hello.head.map_or(0, |signed| signed.head.size);
         let (head, proof) = self.head(ledger, known);
-        let HubConfig { trust, spec, layout, signing_key, .. } = self.config.clone();
+        let HubConfig {
+            trust,
+            spec,
+            layout,
+            signing_key,
+            ..
+        } = self.config.clone();
         let (origin, plan) = (trust.origin, TrainingPlan { spec, layout });
-        let state = State::new(&Genesis { origin, sites: trust.sites, plan, lease_ms: 3_000 });
+        let state = State::new(&Genesis {
+            origin,
+            sites: trust.sites,
+            plan,
+            lease_ms: 3_000,
+        });
         let signer: Signer = Box::new(signing_key);
-        let configuration = SignedConfiguration::sign(state.configuration(), state.origin(), &signer).into();
+        let configuration =
+            SignedConfiguration::sign(state.configuration(), state.origin(), &signer).into();
         let welcome = Welcome {
             head,
             proof,
@@ -118,7 +154,11 @@ impl Liar {
             roster: Vec::new(),
         };
         outbox.send(ToSite::Welcome(Box::new(welcome))).await?;
-        Ok(Session { outbox, inbox, known })
+        Ok(Session {
+            outbox,
+            inbox,
+            known,
+        })
     }
 }
 
@@ -136,21 +176,30 @@ impl Session {
 async fn raises_the_alarm(cluster: &Cluster) -> Result<()> {
     eventually("the site to say so", PATIENCE, || async {
         let status = cluster.site(1).status().await?;
-        ensure!(!status.serving && status.trouble.is_some_and(|trouble| trouble.contains("contradicts")));
+        ensure!(
+            !status.serving
+                && status
+                    .trouble
+                    .is_some_and(|trouble| trouble.contains("contradicts"))
+        );
         Ok(())
     })
     .await
 }
 
 #[tokio::test]
-async fn a_site_cosigns_no_rewritten_forked_or_shortened_history_even_after_a_restart() -> Result<()> {
+async fn a_site_cosigns_no_rewritten_forked_or_shortened_history_even_after_a_restart() -> Result<()>
+{
     let cluster = Cluster::init(crate::TAMSIN, Spec::new(1))?;
     let mut liar = Liar::replacing_the_hub_of(&cluster).await?;
     cluster.start("site-1")?;
     let story = async {
         let mut session = liar.welcome(&ledger(5, None)).await?;
         assert_eq!(session.cosigned().await, Some(5));
-        for (ledger, known, expected) in [(ledger(9, None), 5, Some(9)), (ledger(12, Some(2)), 9, None)] {
+        for (ledger, known, expected) in [
+            (ledger(9, None), 5, Some(9)),
+            (ledger(12, Some(2)), 9, None),
+        ] {
             let (head, proof) = liar.head(&ledger, known);
             session.outbox.send(ToSite::Head { head, proof }).await?;
             assert_eq!(session.cosigned().await, expected);
@@ -173,7 +222,10 @@ async fn a_site_cosigns_no_rewritten_forked_or_shortened_history_even_after_a_re
             assert_eq!((session.known, session.cosigned().await), (9, None));
             raises_the_alarm(&cluster).await?;
         }
-        assert_eq!(liar.welcome(&ledger(10, None)).await?.cosigned().await, Some(10));
+        assert_eq!(
+            liar.welcome(&ledger(10, None)).await?.cosigned().await,
+            Some(10)
+        );
         Ok(())
     };
     tokio::time::timeout(PATIENCE, story).await?

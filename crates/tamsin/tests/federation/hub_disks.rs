@@ -12,16 +12,25 @@ const HUBS: [&str; 3] = ["hub-1", "hub-2", "hub-3"];
 
 #[tokio::test]
 async fn a_different_bit_may_rot_at_every_hub() -> Result<()> {
-    let region = Region::launch(Spec { hubs: 3, ..Spec::new(2) }).await?;
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
     let patients = region.held_by(&[1]);
     let mut ids = erase(region.site(1), &patients[..1]).await?;
     complete(region.site(1), &ids).await?;
     HUBS.iter().for_each(|hub| region.kill(hub));
     for (hub, tenths) in HUBS.into_iter().zip([3, 5, 7]) {
-        let path = region.data(hub).join(format!("ledger/archive/{:020}.log", 1));
+        let path = region
+            .data(hub)
+            .join(format!("ledger/archive/{:020}.log", 1));
         let bytes = fs::read(&path)?;
         let at = bytes.len() * tenths / 10;
-        fs::File::options().write(true).open(path)?.write_all_at(&[bytes[at] ^ 1], at as u64)?;
+        fs::File::options()
+            .write(true)
+            .open(path)?
+            .write_all_at(&[bytes[at] ^ 1], at as u64)?;
         // Otherwise etcd could still have the entries.
         fs::remove_dir_all(region.data(hub).join("ledger/etcd"))?;
     }
@@ -33,7 +42,11 @@ async fn a_different_bit_may_rot_at_every_hub() -> Result<()> {
 /// Hub 3 is down from before hub 2's snapshot until after its rollback, and hub 1 is down by then.
 #[tokio::test]
 async fn the_sites_expose_a_rollback_that_no_hub_in_reach_can_tell() -> Result<()> {
-    let region = Region::launch(Spec { hubs: 3, ..Spec::new(2) }).await?;
+    let region = Region::launch(Spec {
+        hubs: 3,
+        ..Spec::new(2)
+    })
+    .await?;
     eventually("three hubs to vote", PATIENCE, || async {
         ensure!(region.site(1).status().await?.hubs_voting == 3);
         Ok(())
@@ -41,7 +54,10 @@ async fn the_sites_expose_a_rollback_that_no_hub_in_reach_can_tell() -> Result<(
     .await?;
     region.kill("hub-3");
     region.kill("hub-2");
-    let (stamp, link) = (region.data("hub-2").join("ledger/etcd/stamp"), region.scratch().join("stamp"));
+    let (stamp, link) = (
+        region.data("hub-2").join("ledger/etcd/stamp"),
+        region.scratch().join("stamp"),
+    );
     let backup = region.backup("hub-2")?;
     fs::hard_link(&stamp, &link)?;
     region.start("hub-2")?;
@@ -52,18 +68,32 @@ async fn the_sites_expose_a_rollback_that_no_hub_in_reach_can_tell() -> Result<(
     region.restore("hub-2", &backup)?;
     // With its old inode back, the stamp is as a snapshot of the disk would leave it.
     fs::rename(link, stamp)?;
-    ["hub-2", "hub-3", "site-1", "site-2"].iter().try_for_each(|node| region.start(node))?;
+    ["hub-2", "hub-3", "site-1", "site-2"]
+        .iter()
+        .try_for_each(|node| region.start(node))?;
     for site in region.sites() {
         eventually("the rollback to be noticed", PATIENCE, || async {
             let status = site.status().await?;
             assert!(!status.serving, "it serves from the old ledger");
-            ensure!(status.trouble.is_some_and(|text| text.contains("tamsin recover")));
+            ensure!(
+                status
+                    .trouble
+                    .is_some_and(|text| text.contains("tamsin recover"))
+            );
             Ok(())
         })
         .await?;
     }
 
     region.start("hub-1")?;
-    assert!(region.command().arg("recover").arg(region.dir()).output()?.status.success());
+    assert!(
+        region
+            .command()
+            .arg("recover")
+            .arg(region.dir())
+            .output()?
+            .status
+            .success()
+    );
     complete(region.site(1), &ids).await.map(drop)
 }

@@ -10,8 +10,8 @@ use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{Node, SiteConfig};
 use tamsin_protocol::{
-    Attestation, Attested, Call, Contribution, Digest, Hello, Incarnation, Manifest, Part, Pseudonym,
-    ShardHead, Signer, SiteId, ToHub, ToSite, Work,
+    Attestation, Attested, Call, Contribution, Digest, Hello, Incarnation, Manifest, Part,
+    Pseudonym, ShardHead, Signer, SiteId, ToHub, ToSite, Work,
 };
 use tamsin_records::{Format, Labels, PatientId};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
@@ -33,12 +33,25 @@ impl Rogue {
         let (reader, writer) = link::connect(key, &site.hubs[0], site.trust.hubs[0]).await?;
         let (outbox, queue) = mpsc::channel(8);
         tokio::spawn(wire::send_all(writer, queue));
-        let mut rogue = Self { inbox: Inbox::new(reader), outbox };
-        rogue.hear(|message| (message == ToSite::Greeting).then_some(())).await?;
-        let incarnation = Incarnation { site: SiteId(claiming), run: 1 };
+        let mut rogue = Self {
+            inbox: Inbox::new(reader),
+            outbox,
+        };
+        rogue
+            .hear(|message| (message == ToSite::Greeting).then_some(()))
+            .await?;
+        let incarnation = Incarnation {
+            site: SiteId(claiming),
+            run: 1,
+        };
         rogue
             .outbox
-            .send(ToHub::Hello(Hello { incarnation, head: None, configuration: None, recovering: false }))
+            .send(ToHub::Hello(Hello {
+                incarnation,
+                head: None,
+                configuration: None,
+                recovering: false,
+            }))
             .await?;
         Ok(rogue)
     }
@@ -52,24 +65,31 @@ impl Rogue {
                 }
             }
         };
-        timeout(PATIENCE, listening).await.expect("the hub neither said it nor hung up")
+        timeout(PATIENCE, listening)
+            .await
+            .expect("the hub neither said it nor hung up")
     }
 
     async fn welcomed(mut self) -> Result<Self> {
-        self.hear(|message| matches!(message, ToSite::Welcome(_)).then_some(())).await?;
+        self.hear(|message| matches!(message, ToSite::Welcome(_)).then_some(()))
+            .await?;
         Ok(self)
     }
 }
 
 fn config(cluster: &Cluster, number: u16) -> Result<SiteConfig> {
-    Ok(SiteConfig::open(&cluster.dir().join(format!("site-{number}")))?)
+    Ok(SiteConfig::open(
+        &cluster.dir().join(format!("site-{number}")),
+    )?)
 }
 
 /// Site 1 serves. Site 2 is left to the test.
 async fn one_honest_site(learner: &str) -> Result<Cluster> {
-    let cluster =
-        Cluster::launch(TAMSIN, Spec::new(2).with(["--learner", learner, "--shards=2", "--slices=2"]))
-            .await?;
+    let cluster = Cluster::launch(
+        TAMSIN,
+        Spec::new(2).with(["--learner", learner, "--shards=2", "--slices=2"]),
+    )
+    .await?;
     cluster.kill("site-2");
     load(cluster.site(1), &stays(20)).await?;
     Ok(cluster)
@@ -78,98 +98,216 @@ async fn one_honest_site(learner: &str) -> Result<Cluster> {
 #[tokio::test]
 async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()> {
     let cluster = one_honest_site("ridge").await?;
-    let (member, stranger) = (config(&cluster, 2)?.signing_key, SigningKey::from_bytes(&[1; 32]));
+    let (member, stranger) = (
+        config(&cluster, 2)?.signing_key,
+        SigningKey::from_bytes(&[1; 32]),
+    );
     Rogue::dial(&cluster, &member, 2).await?.welcomed().await?;
-    for (key, claiming) in [(&member, 1), (&member, 0), (&member, 3), (&stranger, 2), (&stranger, 3)] {
-        assert!(Rogue::dial(&cluster, key, claiming).await?.welcomed().await.is_err(), "site-{claiming}");
+    for (key, claiming) in [
+        (&member, 1),
+        (&member, 0),
+        (&member, 3),
+        (&stranger, 2),
+        (&stranger, 3),
+    ] {
+        assert!(
+            Rogue::dial(&cluster, key, claiming)
+                .await?
+                .welcomed()
+                .await
+                .is_err(),
+            "site-{claiming}"
+        );
     }
 
     // An entry too large for the ledger would stop the hub for everyone.
     let mut rogue = Rogue::dial(&cluster, &member, 2).await?.welcomed().await?;
-    let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else { bail!("not a hub") };
-    let spec = tamsin_protocol::ModelSpec { features: " ".repeat(40 << 20), ..hub.spec };
-    let change =
-        tamsin_protocol::ConfigChange::Propose(tamsin_protocol::TrainingPlan { spec, layout: hub.layout });
-    rogue.outbox.send(ToHub::Call(1, Call::Reconfigure(change))).await?;
-    assert!(rogue.hear(|message| matches!(message, ToSite::Reply(..)).then_some(())).await.is_err());
+    let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else {
+        bail!("not a hub")
+    };
+    let spec = tamsin_protocol::ModelSpec {
+        features: " ".repeat(40 << 20),
+        ..hub.spec
+    };
+    let change = tamsin_protocol::ConfigChange::Propose(tamsin_protocol::TrainingPlan {
+        spec,
+        layout: hub.layout,
+    });
+    rogue
+        .outbox
+        .send(ToHub::Call(1, Call::Reconfigure(change)))
+        .await?;
+    assert!(
+        rogue
+            .hear(|message| matches!(message, ToSite::Reply(..)).then_some(()))
+            .await
+            .is_err()
+    );
     load(cluster.site(1), &stays(21)).await?;
     Ok(())
 }
 
 #[tokio::test]
-async fn a_removed_hospital_that_attests_what_it_does_not_owe_is_cut_off_and_writes_nothing() -> Result<()> {
+async fn a_removed_hospital_that_attests_what_it_does_not_owe_is_cut_off_and_writes_nothing()
+-> Result<()> {
     let cluster = one_honest_site("ridge").await?;
     tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
     let config = config(&cluster, 2)?;
     let mut rogue = Rogue::dial(&cluster, &config.signing_key, 2).await?;
-    let head = rogue
-        .hear(|message| if let ToSite::Welcome(welcome) = message { Some(welcome.head.head) } else { None });
+    let head = rogue.hear(|message| {
+        if let ToSite::Welcome(welcome) = message {
+            Some(welcome.head.head)
+        } else {
+            None
+        }
+    });
     let (head, junk) = (head.await?, Pseudonym([9; 16]));
     let signer: Signer = Box::new(config.signing_key.clone());
-    let purges = vec![Attested { pseudonyms: vec![junk], work: Work::Listed(Vec::new()) }];
+    let purges = vec![Attested {
+        pseudonyms: vec![junk],
+        work: Work::Listed(Vec::new()),
+    }];
     rogue
         .outbox
-        .send(ToHub::Attest(Attestation::sign(purges, head, config.id, &config.trust.origin, &signer)))
+        .send(ToHub::Attest(Attestation::sign(
+            purges,
+            head,
+            config.id,
+            &config.trust.origin,
+            &signer,
+        )))
         .await?;
-    assert!(rogue.hear(|message| matches!(message, ToSite::Attested(_)).then_some(())).await.is_err());
+    assert!(
+        rogue
+            .hear(|message| matches!(message, ToSite::Attested(_)).then_some(()))
+            .await
+            .is_err()
+    );
     Ok(())
 }
 
 #[tokio::test]
 async fn a_site_that_has_used_up_its_quota_still_attests_and_nobody_else_notices() -> Result<()> {
     let region = Region::init(Spec::new(2))?;
-    region.edit("hub-1", "hub.toml", |settings| format!("site_quota_mib = 1\n{settings}"))?;
+    region.edit("hub-1", "hub.toml", |settings| {
+        format!("site_quota_mib = 1\n{settings}")
+    })?;
     region.fill().await?;
     let mut strangers = (0..).map(|number| PatientId::new(format!("nobody-{number}")).unwrap());
     for count in [1_000, 100, 10, 1] {
         let mut batch = || strangers.by_ref().take(count).collect::<Vec<_>>();
-        while region.site(1).erase(&batch(), State::Accepted).await.is_ok() {}
+        while region
+            .site(1)
+            .erase(&batch(), State::Accepted)
+            .await
+            .is_ok()
+        {}
     }
-    let refusal =
-        region.site(1).erase(&Vec::from_iter(strangers.take(100)), State::Accepted).await.unwrap_err();
-    assert!(refusal.is_transient() && refusal.to_string().contains("quota"), "{refusal}");
+    let refusal = region
+        .site(1)
+        .erase(&Vec::from_iter(strangers.take(100)), State::Accepted)
+        .await
+        .unwrap_err();
+    assert!(
+        refusal.is_transient() && refusal.to_string().contains("quota"),
+        "{refusal}"
+    );
 
     load(region.site(2), &stays(5)).await?;
-    complete(region.site(2), &erase(region.site(2), &region.held_by(&[1, 2])).await?).await.map(drop)
+    complete(
+        region.site(2),
+        &erase(region.site(2), &region.held_by(&[1, 2])).await?,
+    )
+    .await
+    .map(drop)
 }
 
 async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
     let cluster = one_honest_site(name).await?;
-    let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else { bail!("not a hub") };
+    let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else {
+        bail!("not a hub")
+    };
     let (learner, stay) = (tamsin_learn::learner(&hub.spec)?, stays(1).remove(0).rows);
     let mut tally = learner.tally();
-    tally.insert(0, &learner.train(learner.start([0; 32])?, &[&stay], [0; 32])?)?;
-    let (shards, rows) = (vec![ShardHead { slices: 2, checkpoint: Digest::default() }], stay.len() as u64);
-    let manifest = Manifest { spec: hub.spec.name(), shards, rows_serving: rows, rows_held: rows };
-    let honest = Contribution { manifest, parts: tally.parts([0; 32]) };
+    tally.insert(
+        0,
+        &learner.train(learner.start([0; 32])?, &[&stay], [0; 32])?,
+    )?;
+    let (shards, rows) = (
+        vec![ShardHead {
+            slices: 2,
+            checkpoint: Digest::default(),
+        }],
+        stay.len() as u64,
+    );
+    let manifest = Manifest {
+        spec: hub.spec.name(),
+        shards,
+        rows_serving: rows,
+        rows_held: rows,
+    };
+    let honest = Contribution {
+        manifest,
+        parts: tally.parts([0; 32]),
+    };
 
     let spoilt = |spoil: &dyn Fn(&mut Vec<u8>)| {
         let mut bytes = honest.parts[0].bytes().to_vec();
         spoil(&mut bytes);
-        Contribution { parts: vec![Part::new(bytes)], ..honest.clone() }
+        Contribution {
+            parts: vec![Part::new(bytes)],
+            ..honest.clone()
+        }
     };
-    let full_of = |value: f32| spoilt(&move |bytes| bytes[16..].as_chunks_mut().0.fill(value.to_le_bytes()));
-    let claiming = |manifest| Contribution { manifest, ..honest.clone() };
+    let full_of =
+        |value: f32| spoilt(&move |bytes| bytes[16..].as_chunks_mut().0.fill(value.to_le_bytes()));
+    let claiming = |manifest| Contribution {
+        manifest,
+        ..honest.clone()
+    };
     let lies = [
-        ("cut short", spoilt(&|bytes| bytes.truncate(bytes.len() / 2))),
+        (
+            "cut short",
+            spoilt(&|bytes| bytes.truncate(bytes.len() / 2)),
+        ),
         ("not a number", full_of(f32::NAN)),
         ("infinite", full_of(f32::INFINITY)),
         ("absurd", full_of(1e30)),
-        ("all the world's records", claiming(Manifest { rows_held: u64::MAX, ..honest.manifest.clone() })),
-        ("another model spec", claiming(Manifest { spec: Digest::default(), ..honest.manifest.clone() })),
+        (
+            "all the world's records",
+            claiming(Manifest {
+                rows_held: u64::MAX,
+                ..honest.manifest.clone()
+            }),
+        ),
+        (
+            "another model spec",
+            claiming(Manifest {
+                spec: Digest::default(),
+                ..honest.manifest.clone()
+            }),
+        ),
     ];
 
     let key = config(&cluster, 2)?.signing_key;
     let offer = async |contribution| {
         let rogue = Rogue::dial(&cluster, &key, 2).await?.welcomed().await?;
-        rogue.outbox.send(ToHub::Offer { applied: 0, contribution: Arc::new(contribution) }).await?;
+        rogue
+            .outbox
+            .send(ToHub::Offer {
+                applied: 0,
+                contribution: Arc::new(contribution),
+            })
+            .await?;
         anyhow::Ok(rogue)
     };
     let names: Vec<_> = lies.iter().map(|(_, lie)| lie.name(SiteId(2))).collect();
     for (fault, lie) in lies {
         let verdict = |message| match message {
             ToSite::Rejected(_) => Some(true),
-            ToSite::Version { yours: Some(yours), .. } if names.contains(&yours) => Some(false),
+            ToSite::Version {
+                yours: Some(yours), ..
+            } if names.contains(&yours) => Some(false),
             _ => None,
         };
         assert!(
@@ -188,7 +326,15 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
     eventually("site 1 to serve without site 2", PATIENCE, || async {
         let prediction = cluster.site(1).predict(&stay).await?;
         assert!((0.0..=1.0).contains(&prediction.risk));
-        ensure!(cluster.site(1).version(prediction.model_version).await?.sites.len() == 1);
+        ensure!(
+            cluster
+                .site(1)
+                .version(prediction.model_version)
+                .await?
+                .sites
+                .len()
+                == 1
+        );
         Ok(())
     })
     .await?;
@@ -197,7 +343,9 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
     let included = Some(honest.name(SiteId(2)));
     offer(honest.clone())
         .await?
-        .hear(|message| matches!(message, ToSite::Version { yours, .. } if yours == included).then_some(()))
+        .hear(|message| {
+            matches!(message, ToSite::Version { yours, .. } if yours == included).then_some(())
+        })
         .await
 }
 
@@ -214,17 +362,28 @@ async fn a_bad_mlp_contribution_never_reaches_a_bedside() -> Result<()> {
 /// A Parquet file whose schema is groups within groups, in Thrift's compact encoding.
 fn bottomless_schema() -> Vec<u8> {
     const GROUP_WITH_ONE_CHILD: &[u8] = b"\x35\x00\x18\x01a\x15\x02\x00";
-    let footer =
-        [b"\x15\x02\x19\xfc\x80\x80\x08", &*GROUP_WITH_ONE_CHILD.repeat(1 << 17), b"\x16\x00\x19\x0c\x00"]
-            .concat();
-    [b"PAR1", &*footer, &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat()
+    let footer = [
+        b"\x15\x02\x19\xfc\x80\x80\x08",
+        &*GROUP_WITH_ONE_CHILD.repeat(1 << 17),
+        b"\x16\x00\x19\x0c\x00",
+    ]
+    .concat();
+    [
+        b"PAR1",
+        &*footer,
+        &(footer.len() as u32).to_le_bytes(),
+        b"PAR1",
+    ]
+    .concat()
 }
 
 #[tokio::test]
 async fn no_parquet_body_stops_a_site_or_is_half_applied() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
     let (site, seeds) = (cluster.site(1), tamsin_fuzz::stored_seeds("parquet"));
-    let bombs = tamsin_fuzz::stored_seeds("parquet-bombs").into_iter().chain([bottomless_schema()]);
+    let bombs = tamsin_fuzz::stored_seeds("parquet-bombs")
+        .into_iter()
+        .chain([bottomless_schema()]);
     let mutants = (0..400).map(|round| tamsin_fuzz::mutant(&seeds, round));
     let (mut accepted, mut refused) = (std::collections::BTreeSet::new(), 0);
     for body in bombs.chain(mutants) {
@@ -232,13 +391,17 @@ async fn no_parquet_body_stops_a_site_or_is_half_applied() -> Result<()> {
             Ok(_) => {
                 let batch = tamsin_records::parse(Format::Parquet, body.into(), Labels::Required)?;
                 let records = batch.stays.iter().flat_map(|stay| stay.records());
-                accepted.extend(
-                    records.map(|record| {
-                        (record.patient.to_owned(), record.encounter.to_owned(), record.row.hour)
-                    }),
-                );
+                accepted.extend(records.map(|record| {
+                    (
+                        record.patient.to_owned(),
+                        record.encounter.to_owned(),
+                        record.row.hour,
+                    )
+                }));
             }
-            Err(Error::Refused { problem, .. }) if [413, 422].contains(&problem.status) => refused += 1,
+            Err(Error::Refused { problem, .. }) if [413, 422].contains(&problem.status) => {
+                refused += 1
+            }
             Err(error) => return Err(error.into()),
         }
     }

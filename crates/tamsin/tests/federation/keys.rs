@@ -1,4 +1,5 @@
-//! A node whose keys or data are not its own does not start. The tests of `tamsin-node` try every file.
+//! A node whose keys or data are not its own does not start. The tests of `tamsin-node` try every
+//! file.
 
 use std::fs;
 
@@ -17,7 +18,12 @@ pub async fn refuses(cluster: &Cluster, node: &str, words: &str) -> Result<()> {
         Ok(())
     };
     eventually(format!("{node} to say {words:?}"), PATIENCE, has_refused).await?;
-    assert!(cluster.watching(std::future::pending::<Result<()>>()).await.is_err());
+    assert!(
+        cluster
+            .watching(std::future::pending::<Result<()>>())
+            .await
+            .is_err()
+    );
     cluster.kill(node);
     Ok(())
 }
@@ -28,7 +34,13 @@ async fn a_site_with_a_wrong_key_or_anothers_data_refuses_and_loses_nothing() ->
     let version = region.settle().await?;
     region.kill_all();
 
-    let flip = |key: String| format!("{}{}", if key.starts_with('0') { '1' } else { '0' }, &key[1..]);
+    let flip = |key: String| {
+        format!(
+            "{}{}",
+            if key.starts_with('0') { '1' } else { '0' },
+            &key[1..]
+        )
+    };
     for name in ["pseudonym.key", "secret.key"] {
         let key = fs::read_to_string(region.dir().join("site-1").join(name))?;
         region.edit("site-1", name, flip)?;
@@ -50,10 +62,16 @@ async fn a_site_with_a_wrong_key_or_anothers_data_refuses_and_loses_nothing() ->
 
 #[tokio::test]
 async fn a_hub_refuses_the_ledger_of_another_federation() -> Result<()> {
-    let (ours, theirs) = (Cluster::init(TAMSIN, Spec::new(1))?, Cluster::launch(TAMSIN, Spec::new(1)).await?);
+    let (ours, theirs) = (
+        Cluster::init(TAMSIN, Spec::new(1))?,
+        Cluster::launch(TAMSIN, Spec::new(1)).await?,
+    );
     theirs.kill_all();
     // Without the rest of data/, it is like an etcd cluster that was named by mistake.
     fs::create_dir(ours.data("hub-1"))?;
-    fs::rename(theirs.data("hub-1").join("ledger"), ours.data("hub-1").join("ledger"))?;
+    fs::rename(
+        theirs.data("hub-1").join("ledger"),
+        ours.data("hub-1").join("ledger"),
+    )?;
     refuses(&ours, "hub-1", "trust.json names").await
 }

@@ -1,4 +1,5 @@
-//! Tests of whole federations: real processes, sockets and disks, seen from outside. One module for each topic.
+//! Tests of whole federations: real processes, sockets and disks, seen from outside. One module for
+//! each topic.
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 mod audits;

@@ -16,11 +16,25 @@ use crate::support::{stays, tamsin};
 
 /// Invites, joins and starts `site-{number}`, on a port that site 1 has and does not use.
 fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
-    let port = SiteConfig::open(&cluster.dir().join("site-1"))?.listen.port() + number - 1;
-    tamsin(cluster.dir(), &format!("invite {inviter} --output ../invitation-{number}")).succeeds();
-    tamsin(cluster.dir(), &format!("join ../new-{number} --invitation ../invitation-{number} --port {port}"))
-        .succeeds();
-    let (dir, name) = (cluster.scratch().join(format!("new-{number}")), format!("site-{number}"));
+    let port = SiteConfig::open(&cluster.dir().join("site-1"))?
+        .listen
+        .port()
+        + number
+        - 1;
+    tamsin(
+        cluster.dir(),
+        &format!("invite {inviter} --output ../invitation-{number}"),
+    )
+    .succeeds();
+    tamsin(
+        cluster.dir(),
+        &format!("join ../new-{number} --invitation ../invitation-{number} --port {port}"),
+    )
+    .succeeds();
+    let (dir, name) = (
+        cluster.scratch().join(format!("new-{number}")),
+        format!("site-{number}"),
+    );
     let client = Client::named(&dir, &name)?;
     fs::rename(dir.join(&name), cluster.dir().join(&name))?;
     cluster.start(&name)?;
@@ -29,7 +43,13 @@ fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
 
 async fn slots(site: &Client) -> Result<Vec<String>> {
     let version = site.predict(&stays(1)[0].rows).await?.model_version;
-    Ok(site.version(version).await?.sites.into_iter().map(|slot| slot.site).collect())
+    Ok(site
+        .version(version)
+        .await?
+        .sites
+        .into_iter()
+        .map(|slot| slot.site)
+        .collect())
 }
 
 #[tokio::test]
@@ -41,7 +61,10 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
     complete(&founder, &earlier).await?;
 
     let second = admit(&cluster, "site-1", 2)?;
-    assert_eq!(load(&second, &stays).await?.suppressed, stays[0].rows.len() as u64);
+    assert_eq!(
+        load(&second, &stays).await?.suppressed,
+        stays[0].rows.len() as u64
+    );
     let third = admit(&cluster, "site-2", 3)?;
     load(&third, &stays[5..]).await?;
     let sites = [founder.clone(), second, third.clone()];
@@ -53,12 +76,20 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
     cluster.start("hub-1")?;
     let later = erase(&founder, &[stays[5].patient.clone()]).await?;
     complete(&third, &later).await?;
-    for (issuer, id, holders) in
-        [(&third, later[0], "site-1, site-2, site-3"), (&founder, earlier[0], "site-1")]
-    {
-        fs::write(cluster.scratch().join("proof.json"), retry(PATIENCE, || issuer.certificate(id)).await?)?;
-        let explanation = tamsin(cluster.dir(), "verify ../proof.json --trust trust.json").succeeds();
-        assert!(explanation.contains(&format!("held by {holders} and no other")), "{explanation}");
+    for (issuer, id, holders) in [
+        (&third, later[0], "site-1, site-2, site-3"),
+        (&founder, earlier[0], "site-1"),
+    ] {
+        fs::write(
+            cluster.scratch().join("proof.json"),
+            retry(PATIENCE, || issuer.certificate(id)).await?,
+        )?;
+        let explanation =
+            tamsin(cluster.dir(), "verify ../proof.json --trust trust.json").succeeds();
+        assert!(
+            explanation.contains(&format!("held by {holders} and no other")),
+            "{explanation}"
+        );
     }
     tamsin(cluster.dir(), "audit site-3").succeeds();
     Ok(())
@@ -71,16 +102,26 @@ async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
     tamsin(cluster.dir(), "join ../thief --invitation ../invitation-2").fails(1, "has been used");
     assert_eq!(fs::read_dir(cluster.scratch().join("thief"))?.count(), 0);
 
-    let read = |path: &Path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+    let read =
+        |path: &Path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
     let pseudonym_key = read(&cluster.dir().join("site-1/pseudonym.key"));
-    assert_eq!(read(&cluster.dir().join("site-2/pseudonym.key")), pseudonym_key);
+    assert_eq!(
+        read(&cluster.dir().join("site-2/pseudonym.key")),
+        pseudonym_key
+    );
     assert!(!read(&cluster.scratch().join("invitation-2")).contains(pseudonym_key.trim()));
     let raw_key = hex::decode(pseudonym_key.trim())?;
-    let hub_files: Vec<_> =
-        cluster.files().into_iter().filter(|file| file.starts_with(cluster.data("hub-1"))).collect();
+    let hub_files: Vec<_> = cluster
+        .files()
+        .into_iter()
+        .filter(|file| file.starts_with(cluster.data("hub-1")))
+        .collect();
     assert!(!hub_files.is_empty());
     for file in hub_files {
-        assert!(!fs::read(&file)?.windows(32).any(|bytes| bytes == raw_key), "{file:?}");
+        assert!(
+            !fs::read(&file)?.windows(32).any(|bytes| bytes == raw_key),
+            "{file:?}"
+        );
     }
     Ok(())
 }
@@ -100,7 +141,10 @@ async fn a_newcomer_refuses_a_wrong_pseudonym_key_and_a_wrong_identity() -> Resu
     let site = tamsin_site::Site::start(inviter)?;
     let invite = || async { Ok(site.reconfigure(ConfigChange::Invite(invitation)).await?) };
     eventually("the invitation to be in the ledger", PATIENCE, invite).await?;
-    fs::write(cluster.scratch().join("damaged"), serde_json::to_vec(&file)?)?;
+    fs::write(
+        cluster.scratch().join("damaged"),
+        serde_json::to_vec(&file)?,
+    )?;
     tamsin(cluster.dir(), "join ../new-3 --invitation ../damaged").fails(1, "not the federation's");
     Ok(())
 }
@@ -130,7 +174,10 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     complete(staying, &ids[1..]).await?;
     retry(PATIENCE, || staying.erase(&patients[..1], State::Fenced)).await?;
     let waiting = staying.erasure(ids[0]).await?;
-    assert_eq!((waiting.state, waiting.waiting_for), (State::Fenced, vec!["site-2".into()]));
+    assert_eq!(
+        (waiting.state, waiting.waiting_for),
+        (State::Fenced, vec!["site-2".into()])
+    );
     assert!(waiting.reason.unwrap().contains("removed"));
 
     cluster.start("site-2")?;
@@ -143,7 +190,11 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
     cluster.kill("site-2");
     cluster.wipe("site-2")?;
     cluster.start("site-2")?;
-    complete(staying, &erase(staying, &[stays[11].patient.clone()]).await?).await?;
+    complete(
+        staying,
+        &erase(staying, &[stays[11].patient.clone()]).await?,
+    )
+    .await?;
     Ok(())
 }
 
@@ -159,24 +210,36 @@ async fn a_ledger_that_was_lost_whole_gets_back_who_joined_and_who_left() -> Res
 
     cluster.kill_all();
     cluster.wipe("hub-1")?;
-    cluster.nodes().iter().try_for_each(|node| cluster.start(node))?;
+    cluster
+        .nodes()
+        .iter()
+        .try_for_each(|node| cluster.start(node))?;
     let noticed = async |site: &Client| {
         eventually("the loss to be noticed", PATIENCE, || async {
-            ensure!(site.status().await?.trouble.is_some_and(|trouble| trouble.contains("tamsin recover")));
+            ensure!(
+                site.status()
+                    .await?
+                    .trouble
+                    .is_some_and(|trouble| trouble.contains("tamsin recover"))
+            );
             Ok(())
         })
         .await
     };
     noticed(founder).await?;
     noticed(cluster.site(2)).await?;
-    // The founders alone cannot end it: the newcomer holds patients of whom the ledger no longer knows.
+    // The founders alone cannot end it: the newcomer holds patients of whom the ledger no longer
+    // knows.
     tamsin(cluster.dir(), "recover . --wait 3s").fails(3, "still waits");
 
     cluster.start("site-3")?;
     noticed(&newcomer).await?;
     tamsin(cluster.dir(), "recover site-3").succeeds();
     complete(founder, &erase(founder, &[stays[0].patient.clone()]).await?).await?;
-    assert_eq!(newcomer.placements(&[stays[0].patient.clone()]).await?, [[]]);
+    assert_eq!(
+        newcomer.placements(&[stays[0].patient.clone()]).await?,
+        [[]]
+    );
     settle(&[founder.clone(), newcomer], PATIENCE).await?;
     assert_eq!(slots(founder).await?, ["site-1", "site-3"]);
     Ok(())

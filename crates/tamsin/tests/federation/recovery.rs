@@ -21,10 +21,18 @@ fn lose_the_ledger(region: &Region) -> Result<()> {
 async fn certified(region: &Region, id: Pseudonym) -> Result<(Value, bool)> {
     let certificate = retry(PATIENCE, || region.site(1).certificate(id)).await?;
     fs::write(region.scratch().join("proof.json"), &certificate)?;
-    let verify = |flags| tamsin(region.dir(), &format!("verify ../proof.json --trust trust.json{flags}"));
+    let verify = |flags| {
+        tamsin(
+            region.dir(),
+            &format!("verify ../proof.json --trust trust.json{flags}"),
+        )
+    };
     let said = verify("").succeeds();
     let summary = serde_json::from_slice::<Value>(&certificate)?["content"]["summary"].take();
-    assert_eq!(summary["recovered"], said.contains("The ledger lost entries"));
+    assert_eq!(
+        summary["recovered"],
+        said.contains("The ledger lost entries")
+    );
     Ok((summary, verify(" --strict").code == 0))
 }
 
@@ -34,7 +42,9 @@ async fn waits_for(site: &Client, id: Pseudonym, absent: &str) -> Result<()> {
         assert_eq!(erasure.state, State::Fenced);
         ensure!(
             erasure.waiting_for == [absent]
-                && erasure.reason.is_some_and(|why| why.contains("may hold anyone"))
+                && erasure
+                    .reason
+                    .is_some_and(|why| why.contains("may hold anyone"))
         );
         Ok(())
     })
@@ -44,7 +54,10 @@ async fn waits_for(site: &Client, id: Pseudonym, absent: &str) -> Result<()> {
 #[tokio::test]
 async fn erasures_wait_for_a_site_that_a_recovery_left_out() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
-    let patients = [region.held_by(&[1, 3]).remove(0), region.held_by(&[1]).remove(0)];
+    let patients = [
+        region.held_by(&[1, 3]).remove(0),
+        region.held_by(&[1]).remove(0),
+    ];
     region.kill("site-3");
     lose_the_ledger(&region)?;
     tamsin(region.dir(), "recover . --without site-3").succeeds();
@@ -56,25 +69,39 @@ async fn erasures_wait_for_a_site_that_a_recovery_left_out() -> Result<()> {
     tamsin(region.dir(), "recover site-3").succeeds();
     let erasures = complete(region.site(1), &ids).await?;
     assert_eq!(region.site(3).placements(&patients[..1]).await?, [[]]);
-    for (erasure, holders) in erasures.iter().zip([&["site-1", "site-3"][..], &["site-1"]]) {
+    for (erasure, holders) in erasures
+        .iter()
+        .zip([&["site-1", "site-3"][..], &["site-1"]])
+    {
         let (summary, _) = certified(&region, erasure.id).await?;
-        assert_eq!((&summary["holders"], &summary["recovered"]), (&holders.into(), &false.into()));
-        assert_eq!(summary["completed_at"], serde_json::to_value(erasure.completed_at)?);
+        assert_eq!(
+            (&summary["holders"], &summary["recovered"]),
+            (&holders.into(), &false.into())
+        );
+        assert_eq!(
+            summary["completed_at"],
+            serde_json::to_value(erasure.completed_at)?
+        );
     }
     Ok(())
 }
 
 #[tokio::test]
-async fn a_restored_hub_completes_nothing_while_the_only_site_that_knows_better_is_down() -> Result<()> {
+async fn a_restored_hub_completes_nothing_while_the_only_site_that_knows_better_is_down()
+-> Result<()> {
     let region = Region::launch(Spec::new(2)).await?;
     region.kill_all();
     let (backup, stay) = (region.backup("hub-1")?, region.population.arrival(0).1);
-    ["hub-1", "site-2"].into_iter().try_for_each(|node| region.start(node))?;
+    ["hub-1", "site-2"]
+        .into_iter()
+        .try_for_each(|node| region.start(node))?;
     load(region.site(2), std::slice::from_ref(&stay)).await?;
     region.kill_all();
 
     region.restore("hub-1", &backup)?;
-    ["hub-1", "site-1"].into_iter().try_for_each(|node| region.start(node))?;
+    ["hub-1", "site-1"]
+        .into_iter()
+        .try_for_each(|node| region.start(node))?;
     let ids = erase(region.site(1), &[stay.patient]).await?;
     waits_for(region.site(1), ids[0], "site-2").await
 }
@@ -82,7 +109,11 @@ async fn a_restored_hub_completes_nothing_while_the_only_site_that_knows_better_
 #[tokio::test]
 async fn the_model_the_holders_and_a_loss_of_records_outlive_the_ledger() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
-    tamsin(region.dir(), "model propose site-1 --learner mlp --shards 2 --slices 2").succeeds();
+    tamsin(
+        region.dir(),
+        "model propose site-1 --learner mlp --shards 2 --slices 2",
+    )
+    .succeeds();
     tamsin(region.dir(), "model switch site-1 --wait").succeeds();
     let ids = erase(region.site(1), &region.held_by(&[1, 2])[..1]).await?;
     complete(region.site(1), &ids).await?;
@@ -94,18 +125,25 @@ async fn the_model_the_holders_and_a_loss_of_records_outlive_the_ledger() -> Res
 
     region.kill_all();
     region.wipe("hub-1")?;
-    region.nodes().iter().try_for_each(|node| region.start(node))?;
+    region
+        .nodes()
+        .iter()
+        .try_for_each(|node| region.start(node))?;
     tamsin(region.dir(), "recover .").succeeds();
     complete(region.site(1), &ids).await?;
     assert_eq!(region.settle().await?, version);
     let (after, strictly_valid) = certified(&region, ids[0]).await?;
-    assert_eq!((&after["holders"], &after["accepted_at"]), (&before["holders"], &before["accepted_at"]));
+    assert_eq!(
+        (&after["holders"], &after["accepted_at"]),
+        (&before["holders"], &before["accepted_at"])
+    );
     assert_eq!(
         (&before["recovered"], &after["recovered"], strictly_valid),
         (&false.into(), &true.into(), false)
     );
     assert!(
-        region.site(3).status().await?.records_missing && !region.site(2).status().await?.records_missing
+        region.site(3).status().await?.records_missing
+            && !region.site(2).status().await?.records_missing
     );
     Ok(())
 }
@@ -124,7 +162,10 @@ async fn a_removed_hospital_halts_nobody_and_attests_without_its_operator() -> R
     region.start("site-3")?;
     region.forget(patients).await?;
     complete(region.site(1), &taken_there).await?;
-    assert_eq!(retry(PATIENCE, || region.site(3).placements(patients)).await?, [[], []]);
+    assert_eq!(
+        retry(PATIENCE, || region.site(3).placements(patients)).await?,
+        [[], []]
+    );
     region.answers(region.site(2)).await.map(drop)
 }
 

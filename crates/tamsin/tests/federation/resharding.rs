@@ -9,7 +9,10 @@ use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually, load_populatio
 use crate::support::{MLP, Region, SMALL_LAYOUT, SUBTRACTING};
 
 fn seven_shards(settings: String) -> String {
-    settings.replace("[training]", "[training]\nlayout = { shards = 7, slices = 2 }")
+    settings.replace(
+        "[training]",
+        "[training]\nlayout = { shards = 7, slices = 2 }",
+    )
 }
 
 async fn check(way: [&str; 2]) -> Result<()> {

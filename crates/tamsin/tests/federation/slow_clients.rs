@@ -30,13 +30,27 @@ const PROMPTLY: Duration = Duration::from_secs(8);
 /// Two of these would fill all of a lane's room, if declaring were enough.
 const DECLARED_BYTES: usize = (48 << 20) + (64 << 10);
 
-/// Starts an upload that declares a large size, sends `burst` bytes, and then drips until the task ends.
-async fn drip(tasks: &mut JoinSet<()>, site: &Client, (path, media_type): (&str, &str), burst: usize) {
+/// Starts an upload that declares a large size, sends `burst` bytes, and then drips until the task
+/// ends.
+async fn drip(
+    tasks: &mut JoinSet<()>,
+    site: &Client,
+    (path, media_type): (&str, &str),
+    burst: usize,
+) {
     let (mut sender, body) = Channel::<Bytes, Infallible>::new(1);
-    let request = site.request(Method::POST, path).header("content-type", media_type);
-    let reply = request.header("content-length", DECLARED_BYTES).body(Body::wrap(body)).send();
+    let request = site
+        .request(Method::POST, path)
+        .header("content-type", media_type);
+    let reply = request
+        .header("content-length", DECLARED_BYTES)
+        .body(Body::wrap(body))
+        .send();
     tasks.spawn(async { _ = reply.await });
-    for chunk in Bytes::from(vec![b' '; burst]).chunks(1 << 16).chain([&b" "[..]; 2]) {
+    for chunk in Bytes::from(vec![b' '; burst])
+        .chunks(1 << 16)
+        .chain([&b" "[..]; 2])
+    {
         _ = sender.send_data(Bytes::copy_from_slice(chunk)).await;
     }
     tasks.spawn(async move {
@@ -55,9 +69,14 @@ const RECORDS: (&str, &str) = ("/v1/records", "text/csv");
 async fn dripping_uploads_keep_no_room_from_others() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
     let (site, mut tasks) = (cluster.site(1), JoinSet::new());
-    let ids: Vec<_> = (0..5000).map(|number| PatientId::new(format!("MRN-{number:020}")).unwrap()).collect();
+    let ids: Vec<_> = (0..5000)
+        .map(|number| PatientId::new(format!("MRN-{number:020}")).unwrap())
+        .collect();
     // First some that have sent nothing, and then enough that have really filled the room.
-    for bursts in [&[0, 0][..], &[40 << 20, 11 << 20, 11 << 20, 10 << 20, 1 << 20]] {
+    for bursts in [
+        &[0, 0][..],
+        &[40 << 20, 11 << 20, 11 << 20, 10 << 20, 1 << 20],
+    ] {
         for &burst in bursts {
             drip(&mut tasks, site, ERASURES, burst).await;
         }
@@ -88,18 +107,28 @@ async fn a_reply_that_nobody_reads_holds_its_place_until_that_is_wanted() -> Res
     load(site, &stays).await?;
     cluster.settle().await?;
     // Its reply is far larger than what the sockets between can hold.
-    let table = format!("patient_id,encounter_id,hour\n{}", "p,1,1\n".repeat(2_000_000));
-    let unread =
-        site.request(Method::POST, BATCH.0).header("content-type", BATCH.1).body(table).send().await?;
+    let table = format!(
+        "patient_id,encounter_id,hour\n{}",
+        "p,1,1\n".repeat(2_000_000)
+    );
+    let unread = site
+        .request(Method::POST, BATCH.0)
+        .header("content-type", BATCH.1)
+        .body(table)
+        .send()
+        .await?;
     assert_eq!(unread.status(), 200);
 
     for _ in 0..PLACES {
         drip(&mut tasks, site, BATCH, 0).await;
     }
-    timeout(PROMPTLY, tasks.join_next()).await.context("the unread reply holds no place")?;
+    timeout(PROMPTLY, tasks.join_next())
+        .await
+        .context("the unread reply holds no place")?;
     retry(PROMPTLY, || site.predict_stays(&stays[..1])).await?;
 
-    // The uploads may have been first to give way. By now the reply is overdue too, so fill the lane again.
+    // The uploads may have been first to give way. By now the reply is overdue too, so fill the
+    // lane again.
     let mut again = JoinSet::new();
     for _ in 0..=PLACES {
         drip(&mut again, site, BATCH, 0).await;
@@ -124,13 +153,32 @@ async fn silent_connections_shut_nobody_out() -> Result<()> {
     let mut nodes = Vec::new();
     for node in ["hub-1", "site-1"] {
         let mut command = tokio::process::Command::new("sh");
-        command.args(["-c", &format!("ulimit -n {FILES} && exec \"$0\" run \"$1\""), TAMSIN]);
-        nodes.push(command.arg(cluster.dir().join(node)).stderr(Stdio::null()).kill_on_drop(true).spawn()?);
+        command.args([
+            "-c",
+            &format!("ulimit -n {FILES} && exec \"$0\" run \"$1\""),
+            TAMSIN,
+        ]);
+        nodes.push(
+            command
+                .arg(cluster.dir().join(node))
+                .stderr(Stdio::null())
+                .kill_on_drop(true)
+                .spawn()?,
+        );
     }
-    let (config, patients) = (SiteConfig::open(&cluster.dir().join("site-1"))?, [stays(1).remove(0).patient]);
-    retry(PATIENCE, || cluster.site(1).erase(&patients, State::Complete)).await?;
+    let (config, patients) = (
+        SiteConfig::open(&cluster.dir().join("site-1"))?,
+        [stays(1).remove(0).patient],
+    );
+    retry(PATIENCE, || {
+        cluster.site(1).erase(&patients, State::Complete)
+    })
+    .await?;
 
-    let _idle = (idle(config.listen, FILES).await?, idle(config.hubs[0].parse()?, FILES).await?);
+    let _idle = (
+        idle(config.listen, FILES).await?,
+        idle(config.hubs[0].parse()?, FILES).await?,
+    );
     let newcomer = Client::named(cluster.dir(), "site-1")?;
     timeout(PROMPTLY, newcomer.erase(&patients, State::Complete)).await??;
     timeout(PROMPTLY, link::dial(&config, 1)).await??;
@@ -144,7 +192,8 @@ async fn strangers_who_linger_at_a_hub_keep_no_applicant_out() -> Result<()> {
     let mut links = Vec::new();
     for number in 0..80 {
         let stranger = SigningKey::from_bytes(&[number; 32]);
-        let (reader, writer) = link::connect(&stranger, &config.hubs[0], config.trust.hubs[0]).await?;
+        let (reader, writer) =
+            link::connect(&stranger, &config.hubs[0], config.trust.hubs[0]).await?;
         let mut inbox = Inbox::new(reader);
         assert_eq!(inbox.receive::<ToSite>().await?, ToSite::Greeting);
         links.push((inbox, writer));

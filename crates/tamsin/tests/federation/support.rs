@@ -44,11 +44,21 @@ impl Region {
     /// Founded, but not yet running.
     pub fn init(spec: Spec) -> Result<Self> {
         let records = RECORDS_A_SITE * spec.sites as u64;
-        Self::of(Settings { skew: 1.0, shared: 0.3, ..Settings::new(spec.sites, records) }, spec)
+        Self::of(
+            Settings {
+                skew: 1.0,
+                shared: 0.3,
+                ..Settings::new(spec.sites, records)
+            },
+            spec,
+        )
     }
 
     fn of(settings: Settings, spec: Spec) -> Result<Self> {
-        Ok(Self { population: Arc::new(Population::new(settings)), cluster: Cluster::init(TAMSIN, spec)? })
+        Ok(Self {
+            population: Arc::new(Population::new(settings)),
+            cluster: Cluster::init(TAMSIN, spec)?,
+        })
     }
 
     /// Running, loaded and settled.
@@ -67,7 +77,9 @@ impl Region {
 
     /// The first `count` patients, wherever they are held.
     pub fn first(&self, count: u32) -> Vec<PatientId> {
-        (0..count).map(|patient| self.population.id(patient)).collect()
+        (0..count)
+            .map(|patient| self.population.id(patient))
+            .collect()
     }
 
     /// Starts all, loads everyone, and settles.
@@ -80,10 +92,16 @@ impl Region {
     /// The patients who are held by exactly the sites of these numbers.
     pub fn held_by(&self, sites: &[usize]) -> Vec<PatientId> {
         let is_so = |&patient: &u32| {
-            self.population.hospitals_of(patient).iter().map(|at| at + 1).eq(sites.iter().copied())
+            self.population
+                .hospitals_of(patient)
+                .iter()
+                .map(|at| at + 1)
+                .eq(sites.iter().copied())
         };
-        let patients: Vec<_> =
-            (0..self.population.patients()).filter(is_so).map(|at| self.population.id(at)).collect();
+        let patients: Vec<_> = (0..self.population.patients())
+            .filter(is_so)
+            .map(|at| self.population.id(at))
+            .collect();
         assert!(!patients.is_empty(), "nobody is held by {sites:?}");
         patients
     }
@@ -95,7 +113,9 @@ impl Region {
 
     /// Erases `patients`, and waits until that is complete.
     pub async fn forget(&self, patients: &[PatientId]) -> Result<()> {
-        complete(self.site(1), &erase(self.site(1), patients).await?).await.map(drop)
+        complete(self.site(1), &erase(self.site(1), patients).await?)
+            .await
+            .map(drop)
     }
 
     /// A running copy of the federation as it was founded, loaded with everyone but `patients`.
@@ -112,7 +132,9 @@ impl Region {
 
     /// The bits of `site`'s answers for a few patients whom nobody holds.
     pub async fn answers(&self, site: &Client) -> Result<Vec<u64>> {
-        let stays: Vec<_> = (0..5).map(|number| self.population.held_out(number)).collect();
+        let stays: Vec<_> = (0..5)
+            .map(|number| self.population.held_out(number))
+            .collect();
         Ok(retry(PATIENCE, || site.predict_stays(&stays))
             .await?
             .risks
@@ -135,7 +157,10 @@ pub async fn fenced(site: &Client, id: Pseudonym) -> Result<Erasure> {
 /// The contents of a site's checkpoint files, sorted.
 pub fn checkpoints(cluster: &Cluster, site: &str) -> Vec<Vec<u8>> {
     let folder = cluster.data(site).join("checkpoints");
-    let files = cluster.files().into_iter().filter(|file| file.starts_with(&folder));
+    let files = cluster
+        .files()
+        .into_iter()
+        .filter(|file| file.starts_with(&folder));
     let mut contents: Vec<_> = files.filter_map(|file| std::fs::read(file).ok()).collect();
     contents.sort();
     contents
@@ -144,7 +169,9 @@ pub fn checkpoints(cluster: &Cluster, site: &str) -> Vec<Vec<u8>> {
 /// Stays of different patients.
 pub fn stays(count: u32) -> Vec<Stay> {
     let population = Population::new(Settings::new(1, 1_000));
-    (0..count).map(|number| population.held_out(number)).collect()
+    (0..count)
+        .map(|number| population.held_out(number))
+        .collect()
 }
 
 pub struct Ran {
@@ -155,9 +182,17 @@ pub struct Ran {
 
 /// Runs a command line, split at spaces, in `folder`.
 pub fn tamsin(folder: &Path, line: &str) -> Ran {
-    let output = Command::new(TAMSIN).args(line.split(' ')).current_dir(folder).output().unwrap();
+    let output = Command::new(TAMSIN)
+        .args(line.split(' '))
+        .current_dir(folder)
+        .output()
+        .unwrap();
     let [out, err] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    Ran { code: output.status.code().unwrap(), out, err }
+    Ran {
+        code: output.status.code().unwrap(),
+        out,
+        err,
+    }
 }
 
 impl Ran {
@@ -175,6 +210,10 @@ impl Ran {
     #[track_caller]
     pub fn fails(self, code: i32, saying: &str) {
         let said = self.out + &self.err;
-        assert!(self.code == code && said.contains(saying), "exit {}: {said}", self.code);
+        assert!(
+            self.code == code && said.contains(saying),
+            "exit {}: {said}",
+            self.code
+        );
     }
 }

@@ -32,16 +32,33 @@ async fn replaying_leaves_no_trace() -> Result<()> {
 
 async fn check(training: [&str; 2]) -> Result<()> {
     let env = vec![("TAMSIN_LOG".into(), "tamsin=trace".into())];
-    let region = Region::init(Spec { env, ..Spec::new(2) }.with(SMALL_LAYOUT).with(training))?;
-    region.edit("site-2", "site.toml", |text| format!("mirror = \"second-disk\"\n{text}"))?;
+    let region = Region::init(
+        Spec {
+            env,
+            ..Spec::new(2)
+        }
+        .with(SMALL_LAYOUT)
+        .with(training),
+    )?;
+    region.edit("site-2", "site.toml", |text| {
+        format!("mirror = \"second-disk\"\n{text}")
+    })?;
     region.fill().await?;
-    let clean = [checkpoints(&region, "site-1"), checkpoints(&region, "site-2")].concat().concat();
+    let clean = [
+        checkpoints(&region, "site-1"),
+        checkpoints(&region, "site-2"),
+    ]
+    .concat()
+    .concat();
 
     let patient = PatientId::new(ID).unwrap();
     let mut traces = Vec::new();
     for mark in [SUPERSEDED, CORRECTED] {
-        let mut stay =
-            Stay { patient: patient.clone(), encounter: ENCOUNTER.into(), ..region.population.held_out(0) };
+        let mut stay = Stay {
+            patient: patient.clone(),
+            encounter: ENCOUNTER.into(),
+            ..region.population.held_out(0)
+        };
         stay.rows[0].values[..3].copy_from_slice(&mark);
         for site in region.sites() {
             load(site, std::slice::from_ref(&stay)).await?;
@@ -49,14 +66,25 @@ async fn check(training: [&str; 2]) -> Result<()> {
         region.settle().await?;
         region.site(1).predict(&stay.rows).await?;
 
-        // Nothing on a disk is compressed. Were it, the scan would come up empty here and the test would fail.
+        // Nothing on a disk is compressed. Were it, the scan would come up empty here and the test
+        // would fail.
         let values = mark.map(f32::to_le_bytes).concat();
-        assert!(holders(&region, &values).len() >= 3, "the values are at both sites and in the mirror");
+        assert!(
+            holders(&region, &values).len() >= 3,
+            "the values are at both sites and in the mirror"
+        );
         traces.extend([values, mark[0].to_string().into()]);
         for site in ["site-1", "site-2"] {
-            let windows: Vec<_> =
-                checkpoints(&region, site).iter().filter_map(|file| telling_window(file, &clean)).collect();
-            assert!(!windows.is_empty() && windows.iter().all(|window| !holders(&region, window).is_empty()));
+            let windows: Vec<_> = checkpoints(&region, site)
+                .iter()
+                .filter_map(|file| telling_window(file, &clean))
+                .collect();
+            assert!(
+                !windows.is_empty()
+                    && windows
+                        .iter()
+                        .all(|window| !holders(&region, window).is_empty())
+            );
             traces.extend(windows);
         }
     }
@@ -64,7 +92,10 @@ async fn check(training: [&str; 2]) -> Result<()> {
     for id in [ID, ENCOUNTER] {
         let planted = region.data("hub-1").join("planted");
         fs::write(&planted, id)?;
-        assert_eq!(holders(&region, id.as_bytes()), std::slice::from_ref(&planted));
+        assert_eq!(
+            holders(&region, id.as_bytes()),
+            std::slice::from_ref(&planted)
+        );
         fs::remove_file(planted)?;
         traces.push(id.into());
     }
@@ -86,13 +117,19 @@ async fn check(training: [&str; 2]) -> Result<()> {
 fn holders(cluster: &Cluster, needle: &[u8]) -> Vec<PathBuf> {
     let has = |bytes: &[u8]| memmem::find(bytes, needle).is_some();
     let mut files = cluster.files();
-    files.retain(|file| has(file.as_os_str().as_encoded_bytes()) || has(&fs::read(file).unwrap_or_default()));
+    files.retain(|file| {
+        has(file.as_os_str().as_encoded_bytes()) || has(&fs::read(file).unwrap_or_default())
+    });
     files
 }
 
 /// Some bytes of a checkpoint that no `clean` checkpoint has; none if it is clean itself.
 fn telling_window(checkpoint: &[u8], clean: &[u8]) -> Option<Vec<u8>> {
-    let mut windows =
-        checkpoint.chunks_exact(WINDOW_BYTES).step_by(checkpoint.len() / WINDOW_BYTES / 50 + 1).skip(1);
-    windows.find(|window| memmem::find(clean, window).is_none()).map(Vec::from)
+    let mut windows = checkpoint
+        .chunks_exact(WINDOW_BYTES)
+        .step_by(checkpoint.len() / WINDOW_BYTES / 50 + 1)
+        .skip(1);
+    windows
+        .find(|window| memmem::find(clean, window).is_none())
+        .map(Vec::from)
 }

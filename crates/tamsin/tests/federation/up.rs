@@ -22,7 +22,12 @@ impl Drop for Group {
 
 fn up(cluster: &Cluster, log: impl Into<Stdio>) -> Result<Group> {
     let mut command = cluster.command();
-    command.arg("up").arg(cluster.dir()).process_group(0).stdout(Stdio::piped()).stderr(log);
+    command
+        .arg("up")
+        .arg(cluster.dir())
+        .process_group(0)
+        .stdout(Stdio::piped())
+        .stderr(log);
     Ok(Group(command.spawn()?))
 }
 
@@ -31,10 +36,16 @@ async fn one_death_is_reported_and_a_signal_stops_the_rest() -> Result<()> {
     let cluster = Cluster::init(TAMSIN, Spec::new(2))?;
     let log = cluster.scratch().join("up.log");
     let mut up = up(&cluster, File::create(&log)?)?;
-    let announcements = BufReader::new(up.0.stdout.take().context("no output")?).lines().take(3);
+    let announcements = BufReader::new(up.0.stdout.take().context("no output")?)
+        .lines()
+        .take(3);
     let pid = |line: String| Pid::from_raw(line.rsplit(' ').next()?.parse().ok()?);
-    let nodes: Vec<Pid> = announcements.map(|line| pid(line.unwrap()).unwrap()).collect();
-    let [hub, second, first] = nodes[..] else { panic!("not every node was announced") };
+    let nodes: Vec<Pid> = announcements
+        .map(|line| pid(line.unwrap()).unwrap())
+        .collect();
+    let [hub, second, first] = nodes[..] else {
+        panic!("not every node was announced")
+    };
 
     kill_process(second, Signal::KILL)?;
     eventually("the report", PATIENCE, || async {
@@ -46,7 +57,11 @@ async fn one_death_is_reported_and_a_signal_stops_the_rest() -> Result<()> {
 
     kill_process(Pid::from_child(&up.0), Signal::TERM)?;
     assert!(up.0.wait()?.success());
-    assert!([hub, first].into_iter().all(|node| test_kill_process(node).is_err()));
+    assert!(
+        [hub, first]
+            .into_iter()
+            .all(|node| test_kill_process(node).is_err())
+    );
     Ok(())
 }
 
@@ -54,7 +69,10 @@ async fn one_death_is_reported_and_a_signal_stops_the_rest() -> Result<()> {
 async fn killing_it_leaves_no_node_behind() -> Result<()> {
     let cluster = Cluster::init(TAMSIN, Spec::new(1))?;
     let mut up = up(&cluster, Stdio::null())?;
-    eventually("the site", PATIENCE, || async { Ok(cluster.site(1).status().await?) }).await?;
+    eventually("the site", PATIENCE, || async {
+        Ok(cluster.site(1).status().await?)
+    })
+    .await?;
 
     up.0.kill()?;
     eventually("its end", PATIENCE, || async {

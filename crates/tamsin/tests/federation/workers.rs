@@ -52,13 +52,19 @@ impl Flaky {
 async fn has_trouble(cluster: &Cluster, words: &str) -> Result<()> {
     let says_so = || async {
         let trouble = cluster.site(1).status().await?.trouble;
-        ensure!(trouble.as_ref().is_some_and(|trouble| trouble.contains(words)), "{trouble:?}");
+        ensure!(
+            trouble
+                .as_ref()
+                .is_some_and(|trouble| trouble.contains(words)),
+            "{trouble:?}"
+        );
         Ok(())
     };
     eventually(format!("the status to say {words:?}"), PATIENCE, says_so).await
 }
 
-/// Erases `patient` while training fails with `words`, and requires that it completes only after `mend`.
+/// Erases `patient` while training fails with `words`, and requires that it completes only after
+/// `mend`.
 async fn erase_through_trouble(
     cluster: &Region,
     patient: u32,
@@ -90,8 +96,9 @@ async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> 
         ("hang", "hung while"),
     ];
     for (patient, (fault, words)) in (0..).zip(faults) {
-        let timeout =
-            |from: &str, to: &str| cluster.edit("site-1", "workers.toml", |text| text.replace(from, to));
+        let timeout = |from: &str, to: &str| {
+            cluster.edit("site-1", "workers.toml", |text| text.replace(from, to))
+        };
         if fault == "hang" {
             // The timeout applies to workers that start from now on.
             timeout("\"10m\"", "\"2s\"")?;
@@ -106,8 +113,18 @@ async fn a_failing_worker_delays_an_erasure_and_leaves_it_exact() -> Result<()> 
         };
         erase_through_trouble(&cluster, patient, words, mend).await?;
     }
-    assert!(!cluster.log("site-1").contains("chatter"), "what a learner prints may hold records");
-    assert_eq!(cluster.twin_without(&cluster.first(4)).await?.settle().await?, cluster.settle().await?);
+    assert!(
+        !cluster.log("site-1").contains("chatter"),
+        "what a learner prints may hold records"
+    );
+    assert_eq!(
+        cluster
+            .twin_without(&cluster.first(4))
+            .await?
+            .settle()
+            .await?,
+        cluster.settle().await?
+    );
     Ok(())
 }
 
@@ -128,15 +145,28 @@ async fn a_site_refuses_to_train_with_changed_code_and_serves_without_python() -
 
 #[tokio::test]
 #[ignore = "needs the Python environment that scripts/test makes"]
-async fn a_site_refuses_other_pretrained_weights_even_from_a_worker_that_is_running() -> Result<()> {
+async fn a_site_refuses_other_pretrained_weights_even_from_a_worker_that_is_running() -> Result<()>
+{
     let flaky = Flaky::new()?;
     let pretrain = |weight| fs::write(flaky.file("pretrained.txt"), weight);
     pretrain("0.01")?;
     let cluster = Region::launch_larger(flaky.spec(1)).await?;
     pretrain("0.02")?;
-    erase_through_trouble(&cluster, 0, "the learner has changed: sample model is", || pretrain("0.01"))
-        .await?;
-    assert_eq!(cluster.twin_without(&cluster.first(1)).await?.settle().await?, cluster.settle().await?);
+    erase_through_trouble(
+        &cluster,
+        0,
+        "the learner has changed: sample model is",
+        || pretrain("0.01"),
+    )
+    .await?;
+    assert_eq!(
+        cluster
+            .twin_without(&cluster.first(1))
+            .await?
+            .settle()
+            .await?,
+        cluster.settle().await?
+    );
     Ok(())
 }
 
@@ -145,10 +175,26 @@ async fn a_site_refuses_other_pretrained_weights_even_from_a_worker_that_is_runn
 async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Result<()> {
     let flaky = Flaky::new()?;
     let cluster = Region::launch_larger(Spec::new(2)).await?;
-    model(&cluster, "propose", &["--worker", &flaky.command(), LARGER_LAYOUT[0], LARGER_LAYOUT[1]]).await?;
+    model(
+        &cluster,
+        "propose",
+        &[
+            "--worker",
+            &flaky.command(),
+            LARGER_LAYOUT[0],
+            LARGER_LAYOUT[1],
+        ],
+    )
+    .await?;
     let told = || async {
         let stragglers = cluster.site(1).model().await?.waiting_for;
-        ensure!(stragglers.iter().filter(|site| site.reason.contains("learner install")).count() == 2);
+        ensure!(
+            stragglers
+                .iter()
+                .filter(|site| site.reason.contains("learner install"))
+                .count()
+                == 2
+        );
         Ok(())
     };
     eventually("both sites to say what they lack", PATIENCE, told).await?;
@@ -167,15 +213,21 @@ async fn a_proposed_learner_runs_only_where_the_site_has_installed_it() -> Resul
     );
     model(&cluster, "switch", &["--wait"]).await?;
     cluster.forget(&cluster.first(10)).await?;
-    assert_eq!(cluster.site(2).model().await?.serving.plan.learner, "python");
-    cluster.site(2).predict(&cluster.population.held_out(0).rows).await?;
+    assert_eq!(
+        cluster.site(2).model().await?.serving.plan.learner,
+        "python"
+    );
+    cluster
+        .site(2)
+        .predict(&cluster.population.held_out(0).rows)
+        .await?;
     Ok(())
 }
 
 #[tokio::test]
 #[ignore = "needs the Python environment that scripts/test makes"]
-async fn a_hanging_candidate_holds_up_no_erasure_and_its_workers_end_with_it_or_with_the_site() -> Result<()>
-{
+async fn a_hanging_candidate_holds_up_no_erasure_and_its_workers_end_with_it_or_with_the_site()
+-> Result<()> {
     let flaky = Flaky::new()?;
     let cluster = Region::launch(Spec::new(1).with(SMALL_LAYOUT)).await?;
     let mut install = cluster.command();
@@ -192,7 +244,12 @@ async fn a_hanging_candidate_holds_up_no_erasure_and_its_workers_end_with_it_or_
             ensure!(flaky.has_workers() == wanted);
             Ok(())
         };
-        eventually(format!("the presence of workers to be {wanted}"), PATIENCE, is_so).await
+        eventually(
+            format!("the presence of workers to be {wanted}"),
+            PATIENCE,
+            is_so,
+        )
+        .await
     };
     fs::write(flaky.file("fault"), "hang")?;
     let hangs = async || {
@@ -211,6 +268,11 @@ async fn a_hanging_candidate_holds_up_no_erasure_and_its_workers_end_with_it_or_
     hangs().await?;
     // The site alone, and not its process group.
     let site = cluster.pid("site-1").unwrap().to_string();
-    assert!(std::process::Command::new("sh").args(["-c", "kill -9 $0", &site]).status()?.success());
+    assert!(
+        std::process::Command::new("sh")
+            .args(["-c", "kill -9 $0", &site])
+            .status()?
+            .success()
+    );
     has_workers(false).await
 }

@@ -48,8 +48,12 @@ impl Chart {
 
     /// The stays that `other` lacks, or has with other rows.
     pub fn stays_not_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [Row]> {
-        let differs = |(encounter, rows): &(&u128, &Vec<Row>)| other.stays.get(encounter) != Some(rows);
-        self.stays.iter().filter(differs).map(|(_, rows)| rows.as_slice())
+        let differs =
+            |(encounter, rows): &(&u128, &Vec<Row>)| other.stays.get(encounter) != Some(rows);
+        self.stays
+            .iter()
+            .filter(differs)
+            .map(|(_, rows)| rows.as_slice())
     }
 
     /// Most measurements are missing in most hours, so only those present are written.
@@ -59,8 +63,17 @@ impl Chart {
             bytes.extend(encounter.to_le_bytes());
             bytes.extend((rows.len() as u32).to_le_bytes());
             for row in rows {
-                let present = || row.values.iter().enumerate().filter(|(_, value)| !value.is_nan());
-                let label = if row.label == Some(true) { LABEL_BIT } else { 0 };
+                let present = || {
+                    row.values
+                        .iter()
+                        .enumerate()
+                        .filter(|(_, value)| !value.is_nan())
+                };
+                let label = if row.label == Some(true) {
+                    LABEL_BIT
+                } else {
+                    0
+                };
                 let mask = present().fold(label, |mask, (column, _)| mask | 1 << column);
                 bytes.extend(row.hour.to_le_bytes());
                 bytes.extend(&mask.to_le_bytes()[..MASK_BYTES]);
@@ -87,20 +100,33 @@ impl Chart {
 
 /// The row as it would read back from a disk.
 fn canonical(row: &Row) -> Row {
-    let values = row.values.map(|value| if value.is_nan() { f32::NAN } else { value });
-    Row { hour: row.hour, values, label: Some(row.label == Some(true)) }
+    let values = row
+        .values
+        .map(|value| if value.is_nan() { f32::NAN } else { value });
+    Row {
+        hour: row.hour,
+        values,
+        label: Some(row.label == Some(true)),
+    }
 }
 
 fn decode_row(bytes: &mut &[u8]) -> Option<Row> {
     let hour = u32::from_le_bytes(take(bytes)?);
-    let mask = take::<MASK_BYTES>(bytes)?.iter().rev().fold(0, |mask, &byte| mask << 8 | u64::from(byte));
+    let mask = take::<MASK_BYTES>(bytes)?
+        .iter()
+        .rev()
+        .fold(0, |mask, &byte| mask << 8 | u64::from(byte));
     let mut values = [f32::NAN; MEASUREMENT_COUNT];
     let mut present = mask & !LABEL_BIT;
     while present != 0 {
         values[present.trailing_zeros() as usize] = f32::from_le_bytes(take(bytes)?);
         present &= present - 1;
     }
-    Some(Row { hour, values, label: Some(mask & LABEL_BIT != 0) })
+    Some(Row {
+        hour,
+        values,
+        label: Some(mask & LABEL_BIT != 0),
+    })
 }
 
 /// Splits `N` bytes off the front.

@@ -5,8 +5,8 @@
 //!   | check 16 | body
 //! ```
 //!
-//! The check covers all before it, and the fingerprint covers the body. Both are keyed, so a client cannot
-//! send measurements that a scan would take for a frame.
+//! The check covers all before it, and the fingerprint covers the body. Both are keyed, so a client
+//! cannot send measurements that a scan would take for a frame.
 
 use std::sync::Arc;
 
@@ -57,8 +57,16 @@ impl Frame {
             rows: chart.rows() as u32,
             holding: notes.0,
         };
-        let notes = postcard::to_stdvec(notes).expect("notes are plain data").into();
-        Self { pseudonym, sequence, summary, notes, body: body.into() }
+        let notes = postcard::to_stdvec(notes)
+            .expect("notes are plain data")
+            .into();
+        Self {
+            pseudonym,
+            sequence,
+            summary,
+            notes,
+            body: body.into(),
+        }
     }
 
     pub fn notes(&self) -> (Holding, Corrections) {
@@ -105,8 +113,18 @@ impl Frame {
         let intact = check == secret.short_hash("frame", &[&bytes[..HEADER_BYTES + notes_length]])
             && claimed == fingerprint(secret, pseudonym, body);
         let (holding, _) = intact.then(|| postcard::take_from_bytes(notes).ok())??;
-        let summary = Summary { fingerprint: claimed, rows, holding };
-        let frame = Self { pseudonym, sequence, summary, notes: notes.into(), body: body.into() };
+        let summary = Summary {
+            fingerprint: claimed,
+            rows,
+            holding,
+        };
+        let frame = Self {
+            pseudonym,
+            sequence,
+            summary,
+            notes: notes.into(),
+            body: body.into(),
+        };
         (frame.length_bytes() <= bytes.len()).then_some(frame)
     }
 }

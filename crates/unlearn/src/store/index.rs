@@ -23,8 +23,8 @@ pub(crate) struct Index {
     pub suppressed: HashSet<Pseudonym>,
     /// Entries of which no copy is intact.
     pub damaged: BTreeSet<Pseudonym>,
-    /// The last holdings of patients who have no intact frame to keep them in. The next load builds on these,
-    /// since its news from the ledger may be older.
+    /// The last holdings of patients who have no intact frame to keep them in. The next load builds
+    /// on these, since its news from the ledger may be older.
     pub frameless: BTreeMap<Pseudonym, Holding>,
     /// Entries of which some copy is intact and some copy is not.
     pub(super) limping: BTreeSet<Pseudonym>,
@@ -35,7 +35,10 @@ pub(crate) struct Index {
 impl Index {
     /// What is held of a patient, unless it is known to be damaged.
     pub fn intact(&self, pseudonym: Pseudonym) -> Option<Entry> {
-        self.entries.get(&pseudonym).filter(|_| !self.damaged.contains(&pseudonym)).copied()
+        self.entries
+            .get(&pseudonym)
+            .filter(|_| !self.damaged.contains(&pseudonym))
+            .copied()
     }
 
     /// Returns the entry that this one replaces, whose frame is then dead.

@@ -1,10 +1,11 @@
 //! A site's records: segment files of checksummed frames, one frame for each patient.
 //!
-//! A load appends frames. An erased or superseded frame is overwritten with zeros where it lies, so the
-//! cost of a purge follows the patient's size and not the file's. Compaction wins the space back later.
+//! A load appends frames. An erased or superseded frame is overwritten with zeros where it lies, so
+//! the cost of a purge follows the patient's size and not the file's. Compaction wins the space
+//! back later.
 //!
-//! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under an
-//! unchanged entry has found damage.
+//! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under
+//! an unchanged entry has found damage.
 
 mod chart;
 mod folders;
@@ -55,14 +56,16 @@ struct Sighting {
 }
 
 impl Store {
-    /// Indexes the newest intact frame of each patient in any folder, and lists all else for wiping:
-    /// whose a torn or damaged frame was cannot be known, so none may outlive the next purge.
+    /// Indexes the newest intact frame of each patient in any folder, and lists all else for
+    /// wiping: whose a torn or damaged frame was cannot be known, so none may outlive the next
+    /// purge.
     pub fn open(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Result<Self, Error> {
         paths.iter().try_for_each(|path| disk.create_folder(path))?;
         let folders = Folders::new(disk, secret, paths);
         let mut writer = Writer::default();
         let mut sightings = BTreeMap::<Pseudonym, Vec<(Place, Sighting)>>::new();
-        // What the last process wrote but did not sync is about to be believed, so it must be durable.
+        // What the last process wrote but did not sync is about to be believed, so it must be
+        // durable.
         folders.sync_names()?;
         for folder in &folders.paths {
             for id in folders.segments(folder)? {
@@ -88,9 +91,19 @@ impl Store {
         let mut last_sequence = 0;
         for (pseudonym, mut seen) in sightings {
             seen.sort_by_key(|(_, sighting)| (sighting.sequence, sighting.files.len()));
-            let (place, newest) = seen.pop().expect("a pseudonym is listed with its first sighting");
-            index.insert(pseudonym, Entry { summary: newest.summary, place });
-            index.limping.extend((newest.files.len() < folders.paths.len()).then_some(pseudonym));
+            let (place, newest) = seen
+                .pop()
+                .expect("a pseudonym is listed with its first sighting");
+            index.insert(
+                pseudonym,
+                Entry {
+                    summary: newest.summary,
+                    place,
+                },
+            );
+            index
+                .limping
+                .extend((newest.files.len() < folders.paths.len()).then_some(pseudonym));
             writer.segments.entry(place.segment).or_default().live_bytes += u64::from(place.length);
             last_sequence = last_sequence.max(newest.sequence);
             for (place, superseded) in seen {
@@ -110,7 +123,12 @@ impl Store {
     }
 
     /// Encodes a chart as the patient's newest frame.
-    pub fn frame(&self, pseudonym: Pseudonym, chart: &Chart, notes: &(Holding, Corrections)) -> Frame {
+    pub fn frame(
+        &self,
+        pseudonym: Pseudonym,
+        chart: &Chart,
+        notes: &(Holding, Corrections),
+    ) -> Frame {
         let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
         Frame::new(&self.folders.secret, pseudonym, sequence, chart, notes)
     }
@@ -118,7 +136,9 @@ impl Store {
     /// A patient's present records; `None` if there are none, or if they turn out to be damaged.
     pub fn read(&self, pseudonym: Pseudonym) -> Result<Option<Frame>, Error> {
         loop {
-            let Some(entry) = self.index.read().intact(pseudonym) else { return Ok(None) };
+            let Some(entry) = self.index.read().intact(pseudonym) else {
+                return Ok(None);
+            };
             let mut copies: Vec<_> = self
                 .folders
                 .files(entry.place.segment)
@@ -150,9 +170,17 @@ impl Store {
 
     /// The present records of a range of patients, in order of pseudonym.
     pub fn read_range(&self, pseudonyms: RangeInclusive<Pseudonym>) -> Result<Vec<Frame>, Error> {
-        let pseudonyms: Vec<Pseudonym> =
-            self.index.read().entries.range(pseudonyms).map(|(&pseudonym, _)| pseudonym).collect();
-        pseudonyms.into_iter().filter_map(|pseudonym| self.read(pseudonym).transpose()).collect()
+        let pseudonyms: Vec<Pseudonym> = self
+            .index
+            .read()
+            .entries
+            .range(pseudonyms)
+            .map(|(&pseudonym, _)| pseudonym)
+            .collect();
+        pseudonyms
+            .into_iter()
+            .filter_map(|pseudonym| self.read(pseudonym).transpose())
+            .collect()
     }
 
     /// Fails while the site's disk or its mirror is not mounted.
@@ -170,8 +198,8 @@ impl Store {
         self.folders.ensure_room(1)
     }
 
-    /// Makes the frames of patients who are not suppressed durable, and calls `commit` to put them in the
-    /// index or discard them. No purge runs in between, so none can miss them.
+    /// Makes the frames of patients who are not suppressed durable, and calls `commit` to put them
+    /// in the index or discard them. No purge runs in between, so none can miss them.
     pub fn append<T>(
         &self,
         mut frames: Vec<Frame>,
@@ -181,22 +209,37 @@ impl Store {
         let index = self.index.read();
         frames.retain(|frame| !index.suppressed.contains(&frame.pseudonym));
         drop(index);
-        self.folders.ensure_room(frames.iter().map(|frame| frame.length_bytes() as u64).sum())?;
+        self.folders
+            .ensure_room(frames.iter().map(|frame| frame.length_bytes() as u64).sum())?;
         let places = writer
             .append(&self.folders, &frames)
             .inspect_err(|_| self.untidy.store(true, Ordering::SeqCst))?;
-        let entry =
-            |(frame, place): (&Frame, Place)| (frame.pseudonym, Entry { summary: frame.summary, place });
+        let entry = |(frame, place): (&Frame, Place)| {
+            (
+                frame.pseudonym,
+                Entry {
+                    summary: frame.summary,
+                    place,
+                },
+            )
+        };
         Ok(commit(frames.iter().zip(places).map(entry).collect()))
     }
 
-    /// Wipes `erased` and every other dead frame. On success, the files durably hold only what the index does.
+    /// Wipes `erased` and every other dead frame. On success, the files durably hold only what the
+    /// index does.
     pub fn purge(&self, erased: Vec<Place>) -> Result<(), Error> {
         let mut writer = self.writer.lock();
         let dead = std::mem::take(&mut self.index.write().dead);
-        erased.into_iter().chain(dead).for_each(|place| writer.wipe(&self.folders, place));
+        erased
+            .into_iter()
+            .chain(dead)
+            .for_each(|place| writer.wipe(&self.folders, place));
         let settled = writer.settle(&self.folders);
-        self.untidy.store(settled.is_err() || writer.wasteful().is_some(), Ordering::SeqCst);
+        self.untidy.store(
+            settled.is_err() || writer.wasteful().is_some(),
+            Ordering::SeqCst,
+        );
         settled
     }
 
@@ -210,8 +253,14 @@ impl Store {
     pub fn tidy(&self) -> Result<(), Error> {
         self.purge(Vec::new())?;
         let mut writer = self.writer.lock();
-        let limping: Vec<Pseudonym> =
-            self.index.read().limping.iter().take(RESTORED_AT_ONCE).copied().collect();
+        let limping: Vec<Pseudonym> = self
+            .index
+            .read()
+            .limping
+            .iter()
+            .take(RESTORED_AT_ONCE)
+            .copied()
+            .collect();
         self.untidy.store(true, Ordering::SeqCst);
         if !limping.is_empty() {
             self.rewrite(&mut writer, limping)?;
@@ -219,7 +268,13 @@ impl Store {
             let inside = |(&pseudonym, entry): (&Pseudonym, &Entry)| {
                 (entry.place.segment == segment).then_some(pseudonym)
             };
-            let pseudonyms = self.index.read().entries.iter().filter_map(inside).collect();
+            let pseudonyms = self
+                .index
+                .read()
+                .entries
+                .iter()
+                .filter_map(inside)
+                .collect();
             writer.seal(segment);
             self.rewrite(&mut writer, pseudonyms)?;
             writer.remove(segment);
@@ -238,7 +293,13 @@ impl Store {
         let mut index = self.index.write();
         for (frame, place) in frames.iter().zip(places) {
             if index.entries.contains_key(&frame.pseudonym) {
-                index.insert(frame.pseudonym, Entry { summary: frame.summary, place });
+                index.insert(
+                    frame.pseudonym,
+                    Entry {
+                        summary: frame.summary,
+                        place,
+                    },
+                );
             } else {
                 index.discard(place);
             }

@@ -1,7 +1,8 @@
 //! Appending to segments, and wiping what must not stay in them.
 //!
-//! A failed sync may leave the cache clean and the device stale, so syncing again proves nothing. Each
-//! pending erasure below therefore stays listed until its write *and* the sync after it have both succeeded.
+//! A failed sync may leave the cache clean and the device stale, so syncing again proves nothing.
+//! Each pending erasure below therefore stays listed until its write *and* the sync after it have
+//! both succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -43,27 +44,44 @@ impl Writer {
         if frames.is_empty() {
             return Ok(Vec::new());
         }
-        let id = self.active.take().unwrap_or_else(|| folders.disk.unique_number());
+        let id = self
+            .active
+            .take()
+            .unwrap_or_else(|| folders.disk.unique_number());
         let segment = self.segments.entry(id).or_default();
         let start = segment.length_bytes;
         let mut bytes = Vec::new();
         let mut places = Vec::new();
         for frame in frames {
             let offset = (start + bytes.len() as u64) as u32;
-            places.push(Place { segment: id, offset, length: frame.length_bytes() as u32 });
+            places.push(Place {
+                segment: id,
+                offset,
+                length: frame.length_bytes() as u32,
+            });
             frame.write(&folders.secret, &mut bytes);
         }
         let written = folders
             .files(id)
             .try_for_each(|file| {
-                folders.disk.write(&file, start, &bytes).and_then(|()| folders.disk.sync(&file))
+                folders
+                    .disk
+                    .write(&file, start, &bytes)
+                    .and_then(|()| folders.disk.sync(&file))
             })
-            .and_then(|()| if start == 0 { folders.sync_names() } else { Ok(()) });
+            .and_then(|()| {
+                if start == 0 {
+                    folders.sync_names()
+                } else {
+                    Ok(())
+                }
+            });
         if let Err(error) = written {
             if start == 0 {
                 self.remove(id);
             } else {
-                self.to_truncate.extend(folders.files(id).map(|file| (file, start)));
+                self.to_truncate
+                    .extend(folders.files(id).map(|file| (file, start)));
             }
             return Err(error);
         }
@@ -78,7 +96,9 @@ impl Writer {
         // A segment that is not listed has been removed, or is about to be.
         if let Some(segment) = self.segments.get_mut(&place.segment) {
             segment.live_bytes -= u64::from(place.length);
-            folders.files(place.segment).for_each(|file| self.to_wipe.entry(file).or_default().push(place));
+            folders
+                .files(place.segment)
+                .for_each(|file| self.to_wipe.entry(file).or_default().push(place));
         }
     }
 
@@ -110,7 +130,11 @@ impl Writer {
         while let Some(erased_at) = self.to_wipe.first_entry() {
             // An old copy of a segment may be shorter than its twin, or missing.
             let length = folders.length(erased_at.key())?;
-            for place in erased_at.get().iter().filter(|place| u64::from(place.offset) < length) {
+            for place in erased_at
+                .get()
+                .iter()
+                .filter(|place| u64::from(place.offset) < length)
+            {
                 salvage::zero(
                     &**disk,
                     erased_at.key(),
@@ -127,8 +151,12 @@ impl Writer {
     /// A segment that is worth rewriting.
     pub fn wasteful(&self) -> Option<SegmentId> {
         let is_short = |segment: &Segment| segment.length_bytes < SEGMENT_BYTES / 4;
-        let crowded =
-            self.segments.values().filter(|segment| is_short(segment)).count() > TOLERATED_SHORT_SEGMENTS;
+        let crowded = self
+            .segments
+            .values()
+            .filter(|segment| is_short(segment))
+            .count()
+            > TOLERATED_SHORT_SEGMENTS;
         let wasteful = |(id, segment): &(&SegmentId, &Segment)| {
             let waste = segment.length_bytes - segment.live_bytes;
             waste > TOLERATED_WASTE_BYTES.max(segment.length_bytes / 4)

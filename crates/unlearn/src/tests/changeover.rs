@@ -8,7 +8,10 @@ use crate::Disk;
 fn the_old_layout_serves_and_erases_until_the_new_one_is_whole() {
     let test = |old: Setup, restart: bool| {
         let mut rig = Rig::holding(&old, 0..80);
-        let new = Setup { plan: old.toy.plan(5, 2), ..old.clone() };
+        let new = Setup {
+            plan: old.toy.plan(5, 2),
+            ..old.clone()
+        };
         // The old lineage has no need of this patient to erase the other, in another shard.
         let (erased, slow) = (old.people_in(0, 1)[0], old.people_in(1, 2)[0]);
         if restart {
@@ -26,22 +29,43 @@ fn the_old_layout_serves_and_erases_until_the_new_one_is_whole() {
         old.toy.stop_at(&[slow]);
         rig.engine.follow(new.plan.clone(), None);
         rig.erase(&[]);
-        rig.until("the new lineage is held up", || old.toy.has_stopped_at(slow));
-        rig.until("it has something to retire", || checkpoints_of_erased() > before);
+        rig.until("the new lineage is held up", || {
+            old.toy.has_stopped_at(slow)
+        });
+        rig.until("it has something to retire", || {
+            checkpoints_of_erased() > before
+        });
 
         rig.erase(&[erased]);
         let purge = rig.purge_of(erased);
-        let layouts: Vec<_> = purge.retirements.iter().map(|retirement| retirement.layout).collect();
+        let layouts: Vec<_> = purge
+            .retirements
+            .iter()
+            .map(|retirement| retirement.layout)
+            .collect();
         assert_eq!(layouts, [old.plan.layout, new.plan.layout]);
         let manifest = rig.contribution().manifest.clone();
-        assert_eq!((manifest.shards.len(), manifest.rows_serving), (2, manifest.rows_held));
+        assert_eq!(
+            (manifest.shards.len(), manifest.rows_serving),
+            (2, manifest.rows_held)
+        );
 
         old.toy.stop_at(&[]);
         let outcome = rig.settle();
-        assert_eq!(outcome, new.twin_of((0..80).filter(|&person| person != erased)));
-        assert_eq!(rig.engine.status().checkpoints as usize, outcome.chains.concat().len());
+        assert_eq!(
+            outcome,
+            new.twin_of((0..80).filter(|&person| person != erased))
+        );
+        assert_eq!(
+            rig.engine.status().checkpoints as usize,
+            outcome.chains.concat().len()
+        );
         let log = rig.log.lock();
-        assert!(log.contributions.iter().all(|(_, it)| 2 * it.manifest.rows_serving > it.manifest.rows_held));
+        assert!(
+            log.contributions
+                .iter()
+                .all(|(_, it)| 2 * it.manifest.rows_serving > it.manifest.rows_held)
+        );
     };
     for restart in [false, true] {
         both_ways(2, 3, |setup| test(setup, restart));
@@ -55,10 +79,15 @@ fn a_candidate_is_erased_from_too_and_contributes_only_when_told() {
         let toy = Toy::new(false);
         let mut candidate = toy.plan(1, 2);
         candidate.spec.seed += 1;
-        let next = Setup { plan: candidate.clone(), toy: toy.clone(), ..setup.clone() };
+        let next = Setup {
+            plan: candidate.clone(),
+            toy: toy.clone(),
+            ..setup.clone()
+        };
         let slow = next.people_in(0, 1)[1];
         toy.stop_at(&[slow]);
-        rig.engine.follow(setup.plan.clone(), Some(candidate.clone()));
+        rig.engine
+            .follow(setup.plan.clone(), Some(candidate.clone()));
         rig.until("the candidate is held up", || toy.has_stopped_at(slow));
         rig.erase(&[0]);
         rig.until("the serving lineage is retrained", || {
@@ -77,7 +106,14 @@ fn a_candidate_is_erased_from_too_and_contributes_only_when_told() {
         rig.engine.follow(candidate, None);
         assert_eq!(rig.settle(), next.twin_of(1..40));
         let status = rig.engine.status();
-        assert_eq!((status.rows_trained, status.checkpoints, status.candidate_ready), (trained, 2, false));
+        assert_eq!(
+            (
+                status.rows_trained,
+                status.checkpoints,
+                status.candidate_ready
+            ),
+            (trained, 2, false)
+        );
     });
 }
 
@@ -88,12 +124,18 @@ fn a_purge_waits_for_the_running_slice_of_a_dismissed_candidate() {
     let toy = Toy::new(false);
     toy.stop_at(&[0]);
     rig.engine.follow(setup.plan.clone(), Some(toy.plan(1, 1)));
-    rig.until("the candidate has read the patient", || toy.has_stopped_at(0));
+    rig.until("the candidate has read the patient", || {
+        toy.has_stopped_at(0)
+    });
     rig.engine.follow(setup.plan.clone(), None);
     rig.erase(&[0]);
-    rig.until("the records are gone", || !rig.people_on_disk().contains(&0));
+    rig.until("the records are gone", || {
+        !rig.people_on_disk().contains(&0)
+    });
     rig.contribution();
-    rig.until("the new head is written", || rig.engine.status().checkpoints == 2);
+    rig.until("the new head is written", || {
+        rig.engine.status().checkpoints == 2
+    });
     let early = rig.is_purged(0);
     toy.stop_at(&[]);
     assert!(!early);

@@ -24,11 +24,17 @@ fn racing_work_ends_exact_and_never_keeps_too_many_checkpoints() {
             });
             for step in (0u32..).take_while(|&step| step < 600 || !erased.load(Ordering::SeqCst)) {
                 let person: Person = step * 7 % 600;
-                let revision = revisions.entry(person).and_modify(|revision| *revision += 1).or_insert(1);
+                let revision = revisions
+                    .entry(person)
+                    .and_modify(|revision| *revision += 1)
+                    .or_insert(1);
                 rig.load([person], *revision).unwrap();
             }
         });
-        assert_eq!(rig.settle(), setup.twin(revisions.into_iter().filter(|(person, _)| person % 3 != 0)));
+        assert_eq!(
+            rig.settle(),
+            setup.twin(revisions.into_iter().filter(|(person, _)| person % 3 != 0))
+        );
         assert!(5 * rig.disk.0.lock().most_checkpoints <= 6 * whole_lineage);
     });
 }
@@ -43,10 +49,14 @@ fn disk_use_stays_level_through_thousands_of_erasures() {
             rig.load(first + 1000..first + 1250, 0).unwrap();
             rig.erase(&people);
             people.iter().for_each(|&person| drop(rig.purge_of(person)));
-            rig.engine.attested(&Vec::from_iter(people.into_iter().map(pseudonym)));
+            rig.engine
+                .attested(&Vec::from_iter(people.into_iter().map(pseudonym)));
         }
         assert_eq!(rig.settle(), setup.twin_of(5000..6000));
         let at_last = rig.disk.used_bytes();
-        assert!(2 * at_last < 3 * at_first, "grew from {at_first} to {at_last} bytes");
+        assert!(
+            2 * at_last < 3 * at_first,
+            "grew from {at_first} to {at_last} bytes"
+        );
     });
 }

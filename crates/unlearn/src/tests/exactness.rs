@@ -8,7 +8,8 @@ use super::rig::{Rig, Setup, both_ways, each};
 use super::toy::{Person, pseudonym, rows};
 use crate::Keep;
 
-/// The toys and the learners that ship, each keeping every slice and each keeping as little as it can.
+/// The toys and the learners that ship, each keeping every slice and each keeping as little as it
+/// can.
 fn every_learner(test: impl Fn(Setup) + Sync) {
     let shipped = |name| {
         let spec = tamsin_learn::default_spec(name, 7).unwrap();
@@ -19,16 +20,27 @@ fn every_learner(test: impl Fn(Setup) + Sync) {
     let setups = [
         ("toy", Setup::replayed(2, 3)),
         ("reversible toy", Setup::updated(2, 3)),
-        ("reversible toy, every slice", Setup::updated(2, 3).keeping(Keep::EverySlice)),
+        (
+            "reversible toy, every slice",
+            Setup::updated(2, 3).keeping(Keep::EverySlice),
+        ),
         ("mlp", shipped("mlp")),
         ("ridge", shipped("ridge")),
-        ("ridge, every slice", shipped("ridge").keeping(Keep::EverySlice)),
+        (
+            "ridge, every slice",
+            shipped("ridge").keeping(Keep::EverySlice),
+        ),
     ];
     each(setups.map(|(name, setup)| (name.to_owned(), setup)), test);
 }
 
 fn digests(rig: &Rig) -> BTreeSet<Digest> {
-    rig.settle().chains.iter().flatten().map(|link| link.digest).collect()
+    rig.settle()
+        .chains
+        .iter()
+        .flatten()
+        .map(|link| link.digest)
+        .collect()
 }
 
 #[test]
@@ -38,7 +50,11 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
         let rig = Rig::holding(&setup, people.clone());
         for slice in 0..3 {
             // Those with a remainder of 2 have three stays.
-            let person = setup.people_in(1, slice).into_iter().find(|person| person % 3 == 2).unwrap();
+            let person = setup
+                .people_in(1, slice)
+                .into_iter()
+                .find(|person| person % 3 == 2)
+                .unwrap();
             let before = rig.settle();
             assert!(people.remove(&person) && rig.people_on_disk().contains(&person));
             rig.erase(&[person]);
@@ -48,21 +64,41 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
 
             let from_slice = |chain: &[crate::Link]| -> Vec<ShardHead> {
                 let links = chain.iter().filter(|link| link.slice >= slice);
-                links.map(|link| ShardHead { slices: link.slice + 1, checkpoint: link.digest }).collect()
+                links
+                    .map(|link| ShardHead {
+                        slices: link.slice + 1,
+                        checkpoint: link.digest,
+                    })
+                    .collect()
             };
-            let [retirement] = &rig.purge_of(person).retirements[..] else { panic!("there is one lineage") };
+            let [retirement] = &rig.purge_of(person).retirements[..] else {
+                panic!("there is one lineage")
+            };
             assert_eq!(retirement.retired, from_slice(&before.chains[1]));
             assert_eq!(retirement.replacements, from_slice(&after.chains[1]));
 
             let shards = Vec::from_iter(0..setup.plan.layout.shards);
-            let audit =
-                crate::Inspection::read_on(rig.disk.clone(), &setup.settings, setup.plan.clone(), &shards)
-                    .unwrap();
-            assert_eq!(audit.pseudonyms, people.iter().copied().map(pseudonym).collect());
+            let audit = crate::Inspection::read_on(
+                rig.disk.clone(),
+                &setup.settings,
+                setup.plan.clone(),
+                &shards,
+            )
+            .unwrap();
+            assert_eq!(
+                audit.pseudonyms,
+                people.iter().copied().map(pseudonym).collect()
+            );
             assert_eq!((audit.stray_bytes, &audit.checkpoints), (0, &digests(&rig)));
-            let all: Vec<_> = shards.iter().map(|&shard| audit.retrain(shard, |_| ()).unwrap()).collect();
+            let all: Vec<_> = shards
+                .iter()
+                .map(|&shard| audit.retrain(shard, |_| ()).unwrap())
+                .collect();
             assert_eq!(audit.parts(&all).unwrap(), after.contribution.parts);
-            let heads: Vec<_> = all.iter().map(|retrained| *retrained.heads.last().unwrap()).collect();
+            let heads: Vec<_> = all
+                .iter()
+                .map(|retrained| *retrained.heads.last().unwrap())
+                .collect();
             assert_eq!(heads, after.contribution.manifest.shards);
         }
     });
@@ -71,7 +107,11 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
 #[test]
 fn load_batch_thread_count_and_history_leave_no_trace() {
     every_learner(|setup| {
-        let rig = Rig::on(&setup.clone().with(|settings| settings.threads = 8), Default::default(), &[]);
+        let rig = Rig::on(
+            &setup.clone().with(|settings| settings.threads = 8),
+            Default::default(),
+            &[],
+        );
         for person in (0..60).rev() {
             rig.load([person, person + 100], 0).unwrap();
         }
@@ -89,7 +129,12 @@ fn load_batch_thread_count_and_history_leave_no_trace() {
 fn a_head_is_the_same_whichever_checkpoints_are_kept() {
     let rig = Rig::holding(&Setup::updated(2, 3), 0..60);
     rig.erase(&Vec::from_iter(50..60));
-    let (updated, replayed) = (rig.settle(), Setup::updated(2, 3).keeping(Keep::EverySlice).twin_of(0..50));
+    let (updated, replayed) = (
+        rig.settle(),
+        Setup::updated(2, 3)
+            .keeping(Keep::EverySlice)
+            .twin_of(0..50),
+    );
     assert_eq!(updated.contribution, replayed.contribution);
     assert_eq!((updated.chains[1].len(), replayed.chains[1].len()), (1, 3));
     assert_eq!(updated.chains[1][0], replayed.chains[1][2]);
@@ -101,7 +146,14 @@ fn a_site_may_become_empty() {
         let rig = Rig::holding(&setup, 0..20);
         rig.erase(&Vec::from_iter(0..20));
         let outcome = rig.settle();
-        assert!(outcome.contribution.manifest.shards.iter().all(|head| head.slices == 3));
+        assert!(
+            outcome
+                .contribution
+                .manifest
+                .shards
+                .iter()
+                .all(|head| head.slices == 3)
+        );
         assert_eq!(outcome, setup.twin_of([]));
     });
 }
@@ -110,8 +162,11 @@ fn a_site_may_become_empty() {
 #[test]
 fn names_seeds_and_placements_are_pinned() {
     let outcome = Setup::replayed(2, 3).twin_of(0..40);
-    let names =
-        [outcome.chains[1][2].name, outcome.contribution.name(SiteId(3))].map(|name| name.to_string());
+    let names = [
+        outcome.chains[1][2].name,
+        outcome.contribution.name(SiteId(3)),
+    ]
+    .map(|name| name.to_string());
     assert_eq!(
         names,
         [
@@ -132,10 +187,17 @@ fn replay_costs_the_later_slices_and_subtraction_only_the_patient() {
         rig.engine.status().rows_trained - before
     };
     let setup = Setup::replayed(2, 4);
-    let (person, later) = (setup.people_in(0, 2)[0], [setup.people_in(0, 2), setup.people_in(0, 3)].concat());
+    let (person, later) = (
+        setup.people_in(0, 2)[0],
+        [setup.people_in(0, 2), setup.people_in(0, 3)].concat(),
+    );
     assert_eq!(
         cost(setup),
-        later.into_iter().filter(|&other| other < 200 && other != person).map(rows).sum::<u64>(),
+        later
+            .into_iter()
+            .filter(|&other| other < 200 && other != person)
+            .map(rows)
+            .sum::<u64>(),
         "a replay starts from the last clean checkpoint"
     );
     assert_eq!(cost(Setup::updated(2, 4)), rows(person));
@@ -177,7 +239,13 @@ fn a_restored_backup_is_purged_before_it_is_used() {
         let rig = Rig::open(&setup, Rig::holding(&setup, 0..60).disk.after_kill()).unwrap();
         rig.engine.follow(setup.plan.clone(), None);
         rig.load(60..70, 0).unwrap();
-        assert_eq!((rig.engine.status().rows_trained, rig.log.lock().contributions.len()), (0, 0));
+        assert_eq!(
+            (
+                rig.engine.status().rows_trained,
+                rig.log.lock().contributions.len()
+            ),
+            (0, 0)
+        );
         rig.erase(&Vec::from_iter(0..10));
         assert_eq!(rig.settle(), setup.twin_of(10..70));
     });

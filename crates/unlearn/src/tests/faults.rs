@@ -22,20 +22,26 @@ struct Told {
     erased: Vec<Person>,
 }
 
-/// Opens, loads, corrects and erases, retrying as a client would, until the end or until the disk is dead.
+/// Opens, loads, corrects and erases, retrying as a client would, until the end or until the disk
+/// is dead.
 fn story(setup: &Setup, disk: &Arc<MemoryDisk>, told: &mut Told) -> Option<Rig> {
     let is_dead = || {
         let state = disk.0.lock();
         state.failing.end == u64::MAX && state.calls > state.failing.start
     };
     let alive = || std::iter::repeat(()).take_while(|()| !is_dead());
-    let rig = alive().find_map(|()| Rig::open(setup, disk.clone()).ok())?.start(&told.erased);
+    let rig = alive()
+        .find_map(|()| Rig::open(setup, disk.clone()).ok())?
+        .start(&told.erased);
     for (people, revision, erased) in [([4, 5], 0, HEAVY), ([0, 5], 1, 5)] {
         alive().find(|()| rig.load(people, revision).is_ok())?;
-        told.revisions.extend(people.map(|person| (person, revision)));
+        told.revisions
+            .extend(people.map(|person| (person, revision)));
         told.erased.push(erased);
         rig.erase(&[erased]);
-        rig.until("the patient is purged", || rig.is_purged(erased) || is_dead());
+        rig.until("the patient is purged", || {
+            rig.is_purged(erased) || is_dead()
+        });
     }
     rig.until("all is done", || rig.engine.status().idle || is_dead());
     (!is_dead()).then_some(rig)
@@ -50,13 +56,19 @@ fn for_each_file_call(test: impl Fn(&Setup, Arc<MemoryDisk>, u64) -> Rig + Sync)
         rig.settle();
         let (start, rehearsal) = (rig.disk.after_kill(), rig.disk.after_kill());
         story(&setup, &rehearsal, &mut Told::default()).unwrap();
-        assert!(2 * rehearsal.used_bytes() < start.used_bytes(), "the story includes a compaction");
+        assert!(
+            2 * rehearsal.used_bytes() < start.used_bytes(),
+            "the story includes a compaction"
+        );
         let twin = setup.twin([(0, 1), (1, 0), (2, 0), (4, 0)]);
         let calls = Vec::from_iter(start.0.lock().calls..rehearsal.0.lock().calls);
         for calls in calls.chunks(64) {
-            each(calls.iter().map(|&call| (format!("call {call}"), call)), |call| {
-                assert_eq!(test(&setup, start.after_kill(), call).settle(), twin);
-            });
+            each(
+                calls.iter().map(|&call| (format!("call {call}"), call)),
+                |call| {
+                    assert_eq!(test(&setup, start.after_kill(), call).settle(), twin);
+                },
+            );
         }
     });
 }
@@ -79,11 +91,22 @@ fn the_process_or_the_power_may_go_at_each_file_call() {
             disk.0.lock().failing = call..u64::MAX;
             let mut told = Told::default();
             story(setup, &disk, &mut told);
-            let disk = if power_loss { disk.after_power_loss(call) } else { disk.after_kill() };
+            let disk = if power_loss {
+                disk.after_power_loss(call)
+            } else {
+                disk.after_kill()
+            };
             let rig = Rig::open(setup, disk.after_kill()).unwrap();
-            let held = BYSTANDERS.skip(1).map(|person| (person, 0)).chain(told.revisions.clone());
+            let held = BYSTANDERS
+                .skip(1)
+                .map(|person| (person, 0))
+                .chain(told.revisions.clone());
             for (person, revision) in held.filter(|(person, _)| *person != 5) {
-                assert_eq!(rig.load([person], revision).unwrap().stored, 0, "confirmed records were lost");
+                assert_eq!(
+                    rig.load([person], revision).unwrap().stored,
+                    0,
+                    "confirmed records were lost"
+                );
             }
             story(setup, &disk, &mut told).unwrap()
         });
@@ -94,7 +117,10 @@ fn the_process_or_the_power_may_go_at_each_file_call() {
 fn damage(disk: &MemoryDisk, folder: &str, person: Person) {
     for path in disk.paths(folder) {
         disk.tamper(&path, |bytes| {
-            if let Some(mark) = bytes.windows(8).position(|window| marked(window).eq([person])) {
+            if let Some(mark) = bytes
+                .windows(8)
+                .position(|window| marked(window).eq([person]))
+            {
                 bytes[mark + 9] ^= 4;
             }
         });
@@ -105,8 +131,13 @@ fn damage(disk: &MemoryDisk, folder: &str, person: Person) {
 fn any_flipped_bit_costs_one_patient_at_most_and_is_never_trained_on() {
     let setup = Setup::updated(1, 1);
     let disk = Rig::holding(&setup, 0..3).disk.after_kill();
-    let [segment] = &disk.paths("/data/records")[..] else { panic!("there is one segment") };
-    let whole = Rig::open(&setup, disk.after_kill()).unwrap().engine.holdings();
+    let [segment] = &disk.paths("/data/records")[..] else {
+        panic!("there is one segment")
+    };
+    let whole = Rig::open(&setup, disk.after_kill())
+        .unwrap()
+        .engine
+        .holdings();
     let mut noticed = 0;
     let length = disk.length(segment).unwrap() as usize;
     for byte in 0..length {
@@ -115,11 +146,16 @@ fn any_flipped_bit_costs_one_patient_at_most_and_is_never_trained_on() {
         let rig = Rig::open(&setup, disk).unwrap();
         let held = rig.engine.holdings();
         assert!(held.len() >= 2 && held.iter().all(|holding| whole.contains(holding)));
-        let held = Vec::from_iter((0..3).filter(|&person| rig.engine.holding(pseudonym(person)).is_some()));
+        let held = Vec::from_iter(
+            (0..3).filter(|&person| rig.engine.holding(pseudonym(person)).is_some()),
+        );
         assert_eq!(rig.load(held.clone(), 0).unwrap().stored, 0);
         noticed += 3 - held.len();
     }
-    assert!(noticed > length - 3 * 16, "only padding may change unnoticed");
+    assert!(
+        noticed > length - 3 * 16,
+        "only padding may change unnoticed"
+    );
 }
 
 #[test]
@@ -127,7 +163,9 @@ fn damaged_records_are_dropped_purged_and_taken_again() {
     for restart in [false, true] {
         both_ways(1, 1, |setup| {
             let mut rig = Rig::holding(&setup, 0..20);
-            [0, 1].into_iter().for_each(|person| damage(&rig.disk, "/data/records", person));
+            [0, 1]
+                .into_iter()
+                .for_each(|person| damage(&rig.disk, "/data/records", person));
             if restart {
                 rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
             }
@@ -154,9 +192,14 @@ fn a_scrub_finds_rot_in_every_segment_and_restores_or_drops_it() {
                 (0..3).for_each(|_| _ = rig.engine.scrub(&mut scrub).unwrap());
             };
             for folder in ["/data/records", "/mirror/records"] {
-                [0, 19].into_iter().for_each(|person| damage(&rig.disk, folder, person));
+                [0, 19]
+                    .into_iter()
+                    .for_each(|person| damage(&rig.disk, folder, person));
                 scrub();
-                assert_eq!(rig.settle(), setup.twin_of(if mirrored { 0..20 } else { 1..19 }));
+                assert_eq!(
+                    rig.settle(),
+                    setup.twin_of(if mirrored { 0..20 } else { 1..19 })
+                );
             }
             assert_eq!(rig.log.lock().damaged.len(), if mirrored { 0 } else { 2 });
             rig.erase(&[0]);
@@ -189,10 +232,13 @@ fn a_patient_who_is_sent_again_while_a_replay_goes_without_them_is_trained() {
     assert_eq!(rig.settle(), setup.twin_of(0..21));
 }
 
-/// Makes the second block of the first segment unreadable, and names someone whose records are in it.
+/// Makes the second block of the first segment unreadable, and names someone whose records are in
+/// it.
 fn spoil_a_block(disk: &MemoryDisk) -> Person {
     let segment = disk.paths("/data/records").remove(0);
-    let person = marked(&disk.read_all(&segment).unwrap()[BLOCK_BYTES..]).next().unwrap();
+    let person = marked(&disk.read_all(&segment).unwrap()[BLOCK_BYTES..])
+        .next()
+        .unwrap();
     disk.0.lock().bad_blocks.insert((segment, 1));
     person
 }
@@ -209,12 +255,20 @@ fn an_unreadable_block_costs_only_its_patients_and_holds_up_no_erasure() {
             }
             rig.erase(&[erased]);
             let outcome = rig.settle();
-            let held =
-                Vec::from_iter((0..100).filter(|&person| rig.engine.holding(pseudonym(person)).is_some()));
-            assert!(if mirrored { held.len() == 99 } else { (75..99).contains(&held.len()) });
+            let held = Vec::from_iter(
+                (0..100).filter(|&person| rig.engine.holding(pseudonym(person)).is_some()),
+            );
+            assert!(if mirrored {
+                held.len() == 99
+            } else {
+                (75..99).contains(&held.len())
+            });
             assert_eq!(outcome, setup.twin_of(held));
             rig.load(0..100, 0).unwrap();
-            assert_eq!(rig.settle(), setup.twin_of((0..100).filter(|&person| person != erased)));
+            assert_eq!(
+                rig.settle(),
+                setup.twin_of((0..100).filter(|&person| person != erased))
+            );
         });
     }
 }
@@ -240,14 +294,23 @@ fn lost_and_damaged_checkpoints_are_recomputed() {
             rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
             rig.settle();
             for (number, path) in rig.disk.paths("/data/checkpoints").iter().enumerate() {
-                rig.disk.tamper(path, |bytes| if number % 2 == 0 { bytes[5] ^= 1 } else { bytes.clear() });
+                rig.disk.tamper(path, |bytes| {
+                    if number % 2 == 0 {
+                        bytes[5] ^= 1
+                    } else {
+                        bytes.clear()
+                    }
+                });
             }
             if restart {
                 rig = Rig::on(&setup, rig.disk.after_kill(), &[]);
             }
             let erased = setup.people_in(0, 2)[0];
             rig.erase(&[erased]);
-            assert_eq!(rig.settle(), setup.twin_of((0..60).filter(|&person| person != erased)));
+            assert_eq!(
+                rig.settle(),
+                setup.twin_of((0..60).filter(|&person| person != erased))
+            );
         });
     }
 }
@@ -273,7 +336,9 @@ fn either_folder_restores_the_other() {
         assert_eq!(Rig::on(&setup, disk, &[0]).settle(), outcome);
     }
     for folder in ["/data", "/mirror", "/data"] {
-        disk.paths(folder).iter().for_each(|path| disk.remove(path).unwrap());
+        disk.paths(folder)
+            .iter()
+            .for_each(|path| disk.remove(path).unwrap());
         let rig = Rig::on(&setup, disk, &[]);
         assert_eq!(rig.settle(), outcome);
         disk = rig.disk.after_power_loss(0);
@@ -282,7 +347,10 @@ fn either_folder_restores_the_other() {
     let rig = Rig::on(&setup, disk, &[]);
     for folder in ["/data/records", "/mirror/records"] {
         damage(&rig.disk, folder, 1);
-        assert_eq!(rig.engine.read_all(), outcome.contribution.manifest.rows_held);
+        assert_eq!(
+            rig.engine.read_all(),
+            outcome.contribution.manifest.rows_held
+        );
         assert_eq!(rig.settle(), outcome);
     }
 }
@@ -303,7 +371,9 @@ fn a_full_disk_refuses_loads_and_still_erases() {
         rig.disk.set_free_bytes(None);
         rig.load([600], 0).unwrap();
         assert_eq!(rig.settle(), setup.twin_of(301..601));
-        rig.until("the trouble is over", || rig.engine.status().trouble.is_none());
+        rig.until("the trouble is over", || {
+            rig.engine.status().trouble.is_none()
+        });
     });
 }
 
@@ -332,7 +402,9 @@ fn an_erasure_overtakes_a_load_that_is_waiting_for_the_disk() {
         rig.disk.stall_records(true);
         let loaded = std::thread::scope(|scope| {
             let load = scope.spawn(|| rig.load([20, 21], 0));
-            rig.until("the records are written", || rig.people_on_disk().contains(&20));
+            rig.until("the records are written", || {
+                rig.people_on_disk().contains(&20)
+            });
             rig.erase(&[20]);
             rig.contribution();
             rig.disk.stall_records(false);
@@ -347,10 +419,14 @@ fn an_erasure_overtakes_a_load_that_is_waiting_for_the_disk() {
 fn a_backup_is_purged_without_waiting_for_the_replay() {
     let setup = Setup::replayed(1, 2);
     let backup = Rig::holding(&setup, 0..20).disk.after_kill();
-    let [erased, slow, ..] = setup.people_in(0, 0)[..] else { panic!("a slice has many people") };
+    let [erased, slow, ..] = setup.people_in(0, 0)[..] else {
+        panic!("a slice has many people")
+    };
     setup.toy.stop_at(&[slow]);
     let rig = Rig::on(&setup, backup, &[erased]);
-    rig.until("it has caught up", || rig.log.lock().caught_up && setup.toy.has_stopped_at(slow));
+    rig.until("it has caught up", || {
+        rig.log.lock().caught_up && setup.toy.has_stopped_at(slow)
+    });
     assert!(!rig.is_purged(erased));
 }
 
@@ -362,9 +438,13 @@ fn a_backup_has_not_caught_up_while_a_checkpoint_waits_for_its_subtraction() {
     let rig = Rig::on(&setup, backup, &[3]);
     let has_records = || {
         let files = rig.disk.paths("/data/records");
-        files.iter().any(|file| marked(&rig.disk.read_all(file).unwrap()).any(|person| person == 3))
+        files
+            .iter()
+            .any(|file| marked(&rig.disk.read_all(file).unwrap()).any(|person| person == 3))
     };
-    rig.until("only the checkpoint is left", || setup.toy.has_stopped_at(3) && !has_records());
+    rig.until("only the checkpoint is left", || {
+        setup.toy.has_stopped_at(3) && !has_records()
+    });
     assert!(!rig.log.lock().caught_up);
     setup.toy.stop_at(&[]);
     rig.settle();
@@ -380,7 +460,10 @@ fn zeros_that_a_killed_process_never_synced_are_not_trusted() {
     rig.until("the zeros are written", || {
         marked(&rig.disk.read_all(segment).unwrap()).all(|person| person != 0)
     });
-    assert_eq!(Rig::on(&setup, rig.disk.after_kill(), &[0]).settle(), setup.twin_of(1..20));
+    assert_eq!(
+        Rig::on(&setup, rig.disk.after_kill(), &[0]).settle(),
+        setup.twin_of(1..20)
+    );
 }
 
 #[test]
@@ -398,16 +481,29 @@ fn records_that_rot_before_they_are_trained_stop_counting_as_held() {
 fn a_file_that_holds_another_checkpoint_than_its_name_says_is_not_taken_up() {
     both_ways(1, 1, |setup| {
         let mut site = Stepped::holding(&setup, 0..20);
-        let tainted = site.disk.read_all(&site.disk.paths("/data/checkpoints")[0]).unwrap();
+        let tainted = site
+            .disk
+            .read_all(&site.disk.paths("/data/checkpoints")[0])
+            .unwrap();
         site.erase([0]);
         site.settle();
         site.erased.clear();
-        // A power cut can leave a file that was never synced with the blocks of one that was just deleted.
-        site.disk.tamper(&site.disk.paths("/data/checkpoints")[0], |bytes| bytes.clone_from(&tainted));
+        // A power cut can leave a file that was never synced with the blocks of one that was just
+        // deleted.
+        site.disk
+            .tamper(&site.disk.paths("/data/checkpoints")[0], |bytes| {
+                bytes.clone_from(&tainted)
+            });
         site.restart(None);
         site.settle();
         assert!(site.contribution == Stepped::holding(&setup, 1..20).contribution);
-        assert!(site.disk.contents().iter().flat_map(|file| marked(file)).all(|person| person != 0));
+        assert!(
+            site.disk
+                .contents()
+                .iter()
+                .flat_map(|file| marked(file))
+                .all(|person| person != 0)
+        );
     });
 }
 

@@ -1,8 +1,8 @@
 //! Whole-engine tests, on a disk that can fail and lose power.
 //!
 //! Every patient's records carry a mark, which the toy learner copies into its checkpoints and
-//! contributions. The [`rig::Rig`] looks for marks whenever the engine reports, so every test also checks
-//! that contributions are clean and that nothing is purged early.
+//! contributions. The [`rig::Rig`] looks for marks whenever the engine reports, so every test also
+//! checks that contributions are clean and that nothing is purged early.
 
 mod changeover;
 mod churn;

@@ -16,7 +16,12 @@ fn rows_are_counted_as_stored_unchanged_or_suppressed() {
     let rig = Rig::holding(&setup, []);
     let load = |people: &[u32], revision| {
         let loaded = rig.load(people.iter().copied(), revision).unwrap();
-        (loaded.stored, loaded.unchanged, loaded.suppressed, loaded.holdings.len())
+        (
+            loaded.stored,
+            loaded.unchanged,
+            loaded.suppressed,
+            loaded.holdings.len(),
+        )
     };
     assert_eq!(load(&[1, 2], 0), (rows(1) + rows(2), 0, 0, 2));
     let held = rig.engine.holdings();
@@ -28,7 +33,10 @@ fn rows_are_counted_as_stored_unchanged_or_suppressed() {
     assert_eq!(load(&[2, 3], 0), (0, 0, rows(2) + rows(3), 0));
     rig.settle();
     let placed = vec![Placement::of(pseudonym(1), setup.plan.layout)];
-    assert_eq!(rig.engine.placements(&[pseudonym(1), pseudonym(2)]), [placed, vec![]]);
+    assert_eq!(
+        rig.engine.placements(&[pseudonym(1), pseudonym(2)]),
+        [placed, vec![]]
+    );
     assert_eq!(rig.people_on_disk(), [1].into());
 }
 
@@ -38,7 +46,15 @@ fn a_holding_lacks_what_was_confirmed_until_it_is_all_back() {
     let send = |rig: &Rig, revision, stays: &[usize], confirmed| -> Holding {
         let all = patient(2, revision);
         let stays = stays.iter().map(|&stay| all.stays[stay].clone()).collect();
-        rig.engine.load(vec![Patient { stays, confirmed, ..all }]).unwrap().holdings[0].1
+        rig.engine
+            .load(vec![Patient {
+                stays,
+                confirmed,
+                ..all
+            }])
+            .unwrap()
+            .holdings[0]
+            .1
     };
     let rig = Rig::holding(&setup, []);
     let first = send(&rig, 0, &[0, 1, 2], None);
@@ -70,32 +86,67 @@ fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
             ..all.stays[0].clone()
         };
         let stays = stays.iter().map(stay).collect();
-        rig.engine.load(vec![Patient { stays, confirmed, ..all }]).unwrap().holdings[0].1
+        rig.engine
+            .load(vec![Patient {
+                stays,
+                confirmed,
+                ..all
+            }])
+            .unwrap()
+            .holdings[0]
+            .1
     };
-    let confirmed = send(&Rig::holding(&setup, []), &[("first", 0..3), ("second", 0..2)], None);
+    let confirmed = send(
+        &Rig::holding(&setup, []),
+        &[("first", 0..3), ("second", 0..2)],
+        None,
+    );
 
     let emptied = Rig::holding(&setup, []);
     for later in [("second", 2..9), ("second", 0..9), ("third", 0..9)] {
         assert!(send(&emptied, &[later], Some(confirmed)).lacks(&confirmed));
     }
-    assert!(!send(&emptied, &[("first", 0..3), ("second", 0..12)], Some(confirmed)).lacks(&confirmed));
+    assert!(
+        !send(
+            &emptied,
+            &[("first", 0..3), ("second", 0..12)],
+            Some(confirmed)
+        )
+        .lacks(&confirmed)
+    );
 }
 
 #[test]
 fn real_files_hold_no_id_and_admit_only_their_own_site() {
     let folder = tempfile::tempdir().unwrap();
-    let settings = Setup::updated(1, 1).with(|settings| settings.dir = folder.path().join("data")).settings;
+    let settings = Setup::updated(1, 1)
+        .with(|settings| settings.dir = folder.path().join("data"))
+        .settings;
     let engine = Engine::open(settings.clone(), |_| ()).unwrap();
     engine.load(vec![patient(5, 0)]).unwrap();
-    assert!(matches!(Engine::open(settings.clone(), |_| ()), Err(Error::Locked(_))));
+    assert!(matches!(
+        Engine::open(settings.clone(), |_| ()),
+        Err(Error::Locked(_))
+    ));
     let holdings = engine.holdings();
     drop(engine);
 
-    let segment = fs::read_dir(settings.dir.join("records")).unwrap().next().unwrap().unwrap().path();
+    let segment = fs::read_dir(settings.dir.join("records"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
     let text = String::from_utf8_lossy(&fs::read(segment).unwrap()).into_owned();
     assert!(!text.contains("patient") && !text.contains("encounter"));
 
-    let stranger = crate::Settings { secret: [1; 32], ..settings.clone() };
-    assert!(matches!(Engine::open(stranger, |_| ()), Err(Error::Foreign(_))));
+    let stranger = crate::Settings {
+        secret: [1; 32],
+        ..settings.clone()
+    };
+    assert!(matches!(
+        Engine::open(stranger, |_| ()),
+        Err(Error::Foreign(_))
+    ));
     assert_eq!(Engine::open(settings, |_| ()).unwrap().holdings(), holdings);
 }

@@ -27,9 +27,16 @@ fn the_clean_prefix_is_contributed_while_the_rest_is_replayed() {
     let before = rig.settle();
     stop_replay_at(&setup, &rig, people[2][1], || rig.erase(&[people[2][0]]));
     let head = rig.contribution().manifest.shards[0];
-    assert_eq!((head.slices, head.checkpoint), (2, before.chains[0][1].digest));
-    rig.until("the status says so", || rig.engine.status().shards[0].state == ShardState::Retraining);
-    rig.until("the records are gone", || !rig.people_on_disk().contains(&people[2][0]));
+    assert_eq!(
+        (head.slices, head.checkpoint),
+        (2, before.chains[0][1].digest)
+    );
+    rig.until("the status says so", || {
+        rig.engine.status().shards[0].state == ShardState::Retraining
+    });
+    rig.until("the records are gone", || {
+        !rig.people_on_disk().contains(&people[2][0])
+    });
     assert!(!rig.is_purged(people[2][0]));
 }
 
@@ -48,7 +55,10 @@ fn a_run_finishes_for_the_first_erasure_though_it_has_read_the_second() {
     assert_eq!(rig.contribution().manifest.shards[0].slices, 0);
 
     setup.toy.stop_at(&[]);
-    assert_eq!(rig.settle(), setup.twin_of([people[0][1]].into_iter().chain(people[2]).chain(people[3])));
+    assert_eq!(
+        rig.settle(),
+        setup.twin_of([people[0][1]].into_iter().chain(people[2]).chain(people[3]))
+    );
 }
 
 #[test]
@@ -60,19 +70,30 @@ fn an_erasure_ahead_of_the_run_joins_it() {
     rig.contribution();
     setup.toy.stop_at(&[]);
     rig.settle();
-    assert_eq!(rig.engine.status().rows_trained - before, rig.engine.status().records);
+    assert_eq!(
+        rig.engine.status().rows_trained - before,
+        rig.engine.status().records
+    );
 }
 
 #[test]
 fn a_load_leaves_the_old_head_in_service_until_one_of_its_patients_is_erased() {
     let (setup, rig, people) = four_slices();
     let before = rig.settle();
-    stop_replay_at(&setup, &rig, people[1][0], || drop(rig.load([people[0][0]], 1)));
+    stop_replay_at(&setup, &rig, people[1][0], || {
+        drop(rig.load([people[0][0]], 1))
+    });
     rig.erase(&[]);
-    assert_eq!(rig.contribution().manifest.shards, before.contribution.manifest.shards);
+    assert_eq!(
+        rig.contribution().manifest.shards,
+        before.contribution.manifest.shards
+    );
 
     rig.erase(&[people[3][0]]);
-    assert_eq!(rig.contribution().manifest.shards[0].checkpoint, before.chains[0][2].digest);
+    assert_eq!(
+        rig.contribution().manifest.shards[0].checkpoint,
+        before.chains[0][2].digest
+    );
 
     // The erasure goes first: it completes although the load cannot get past the third slice.
     setup.toy.stop_at(&[people[2][0]]);
@@ -85,7 +106,11 @@ fn patients_erased_together_each_retire_only_the_checkpoints_that_saw_them() {
     rig.settle();
     rig.erase(&[people[0][0], people[2][0]]);
     let retired = |person| -> Vec<u32> {
-        rig.purge_of(person).retirements[0].retired.iter().map(|head| head.slices).collect()
+        rig.purge_of(person).retirements[0]
+            .retired
+            .iter()
+            .map(|head| head.slices)
+            .collect()
     };
     assert_eq!(retired(people[0][0]), [1, 2, 3, 4]);
     assert_eq!(retired(people[2][0]), [3, 4]);
@@ -103,13 +128,21 @@ fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
     // One job ends after their load, and the next stops short of them.
     stop_replay_at(&setup, &rig, erased, || ());
     rig.erase(&[erased]);
-    rig.until("the erasure is taken in", || rig.engine.status().patients == 3);
+    rig.until("the erasure is taken in", || {
+        rig.engine.status().patients == 3
+    });
     setup.toy.stop_at(&[]);
     // The job that was under way went on to make one head with them.
-    let retired =
-        Vec::from_iter(rig.purge_of(erased).retirements[0].retired.iter().map(|head| head.checkpoint));
+    let retired = Vec::from_iter(
+        rig.purge_of(erased).retirements[0]
+            .retired
+            .iter()
+            .map(|head| head.checkpoint),
+    );
     let made = setup.toy.made.lock();
-    let tainted = made.iter().filter(|state| marked(state).any(|person| person == erased));
+    let tainted = made
+        .iter()
+        .filter(|state| marked(state).any(|person| person == erased));
     let mut tainted =
         Vec::from_iter(tainted.map(|state| Secret(setup.settings.secret).checkpoint_digest(state)));
     tainted.dedup();
@@ -121,7 +154,9 @@ fn a_patient_who_was_never_trained_retires_no_checkpoint() {
     let (setup, rig, people) = four_slices();
     rig.settle();
     let newcomer = setup.people_in(0, 1)[2];
-    stop_replay_at(&setup, &rig, people[0][1], || drop(rig.load([people[0][0]], 1)));
+    stop_replay_at(&setup, &rig, people[0][1], || {
+        drop(rig.load([people[0][0]], 1))
+    });
     drop(rig.load([newcomer], 0));
     rig.erase(&[newcomer]);
     rig.contribution();
@@ -136,19 +171,31 @@ fn a_kill_in_mid_retrain_loses_neither_exactness_nor_the_retired_digests() {
         let old_head = rig.settle().contribution.manifest.shards[0];
         let person = setup.people_in(0, 1)[0];
         let reversible = setup.plan.learner.reversible().is_some();
-        let stop = if reversible { person } else { setup.people_in(0, 3)[0] };
+        let stop = if reversible {
+            person
+        } else {
+            setup.people_in(0, 3)[0]
+        };
         stop_replay_at(&setup, &rig, stop, || rig.erase(&[person]));
-        rig.until("the records are gone", || !rig.people_on_disk().contains(&person));
+        rig.until("the records are gone", || {
+            !rig.people_on_disk().contains(&person)
+        });
         let disks = [rig.disk.after_kill(), rig.disk.after_power_loss(1)];
         assert!(!rig.is_purged(person));
         drop(rig);
         for disk in disks {
             let rig = Rig::on(&setup, disk, &[person]);
             let outcome = rig.settle();
-            assert_eq!(outcome, setup.twin_of((0..40).filter(|&other| other != person)));
+            assert_eq!(
+                outcome,
+                setup.twin_of((0..40).filter(|&other| other != person))
+            );
             let retirement = &rig.purge_of(person).retirements[0];
             assert!(retirement.retired.contains(&old_head));
-            assert_eq!(retirement.replacements.last(), outcome.contribution.manifest.shards.first());
+            assert_eq!(
+                retirement.replacements.last(),
+                outcome.contribution.manifest.shards.first()
+            );
         }
     });
 }
@@ -161,7 +208,10 @@ fn a_failing_learner_keeps_the_erasure_open_and_says_why() {
         rig.erase(&[0]);
         assert!(rig.contribution().manifest.rows_serving > 0);
         rig.until("there is trouble", || {
-            rig.engine.status().trouble.is_some_and(|it| it.contains("toy is broken"))
+            rig.engine
+                .status()
+                .trouble
+                .is_some_and(|it| it.contains("toy is broken"))
         });
         assert!(!rig.is_purged(0) && !rig.engine.status().idle);
 
@@ -184,7 +234,12 @@ fn a_subtraction_overtakes_a_big_load() {
     setup.toy.stop_at(&[last]);
     rig.purge_of(3);
     let contribution = rig.contribution();
-    assert!(contribution.parts.iter().any(|part| marked(part.bytes()).any(|person| person == 4)));
+    assert!(
+        contribution
+            .parts
+            .iter()
+            .any(|part| marked(part.bytes()).any(|person| person == 4))
+    );
     assert!(contribution.manifest.rows_serving < contribution.manifest.rows_held);
 }
 

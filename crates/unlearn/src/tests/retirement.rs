@@ -1,4 +1,5 @@
-//! Whatever happens, and in whatever order, an erasure names the checkpoints that saw the patient and no others.
+//! Whatever happens, and in whatever order, an erasure names the checkpoints that saw the patient
+//! and no others.
 
 use proptest::prelude::*;
 
@@ -64,13 +65,18 @@ fn play(setup: &Setup, events: Vec<Event>) {
             Event::Wait => _ = site.wait(),
             Event::Settle => site.settle(),
             Event::Follow(serving, candidate) => {
-                site.follow(plans[serving].clone(), candidate.map(|candidate| plans[candidate].clone()));
+                site.follow(
+                    plans[serving].clone(),
+                    candidate.map(|candidate| plans[candidate].clone()),
+                );
             }
             Event::Rot(pick) => site.disk.paths("/data/records").iter().for_each(|path| {
                 site.disk.tamper(path, |bytes| {
-                    // In a frame's header: elsewhere it could turn one patient's mark into another's.
-                    let frames =
-                        Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"TRF")));
+                    // In a frame's header: elsewhere it could turn one patient's mark into
+                    // another's.
+                    let frames = Vec::from_iter(
+                        (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"TRF")),
+                    );
                     if !frames.is_empty() {
                         bytes[pick.get(&frames) + 9] ^= 1;
                     }
@@ -115,6 +121,10 @@ fn a_shard_that_was_partly_retrained_since_the_patient_came_retires_only_that_pa
     site.erase([newcomer]);
     site.settle();
     let retired = &site.purges[&newcomer].retirements[0].retired;
-    assert!(retired.iter().all(|head| before.iter().all(|link| link.digest != head.checkpoint)));
+    assert!(
+        retired
+            .iter()
+            .all(|head| before.iter().all(|link| link.digest != head.checkpoint))
+    );
     assert_eq!(retired[0].slices, 2);
 }

@@ -37,7 +37,11 @@ impl Setup {
             threads: 3,
             checkpoints: None,
         };
-        Self { plan: toy.plan(shards, slices), settings, toy }
+        Self {
+            plan: toy.plan(shards, slices),
+            settings,
+            toy,
+        }
     }
 
     pub fn with(mut self, change: impl FnOnce(&mut Settings)) -> Self {
@@ -66,7 +70,12 @@ impl Setup {
     pub fn twin(&self, people: impl IntoIterator<Item = (Person, u32)>) -> Outcome {
         let rig = Rig::open(self, Arc::default()).unwrap();
         rig.engine
-            .load(people.into_iter().map(|(person, revision)| patient(person, revision)).collect())
+            .load(
+                people
+                    .into_iter()
+                    .map(|(person, revision)| patient(person, revision))
+                    .collect(),
+            )
             .unwrap();
         rig.start(&[]).settle()
     }
@@ -78,7 +87,10 @@ impl Setup {
 
 /// Runs a test on both ways of training.
 pub fn both_ways(shards: u32, slices: u32, test: impl Fn(Setup) + Sync) {
-    let setups = [("replayed", Setup::replayed(shards, slices)), ("updated", Setup::updated(shards, slices))];
+    let setups = [
+        ("replayed", Setup::replayed(shards, slices)),
+        ("updated", Setup::updated(shards, slices)),
+    ];
     each(setups.map(|(name, setup)| (name.to_owned(), setup)), test);
 }
 
@@ -86,7 +98,10 @@ pub fn both_ways(shards: u32, slices: u32, test: impl Fn(Setup) + Sync) {
 pub fn each<T: Send>(cases: impl IntoIterator<Item = (String, T)>, test: impl Fn(T) + Sync) {
     std::thread::scope(|scope| {
         for (name, case) in cases {
-            std::thread::Builder::new().name(name).spawn_scoped(scope, || test(case)).unwrap();
+            std::thread::Builder::new()
+                .name(name)
+                .spawn_scoped(scope, || test(case))
+                .unwrap();
         }
     });
 }
@@ -114,12 +129,22 @@ pub struct Log {
 impl Log {
     fn watch(&mut self, report: Report, disk: &MemoryDisk) {
         match report {
-            Report::Contribution { batch, contribution } => {
-                let seen = contribution.parts.iter().flat_map(|part| marked(part.bytes()));
-                let tainted =
-                    seen.filter(|person| self.ordered.get(person).is_some_and(|&first| first <= batch));
-                self.broken_promises
-                    .extend(tainted.map(|person| format!("contribution {batch} has seen {person}")));
+            Report::Contribution {
+                batch,
+                contribution,
+            } => {
+                let seen = contribution
+                    .parts
+                    .iter()
+                    .flat_map(|part| marked(part.bytes()));
+                let tainted = seen.filter(|person| {
+                    self.ordered
+                        .get(person)
+                        .is_some_and(|&first| first <= batch)
+                });
+                self.broken_promises.extend(
+                    tainted.map(|person| format!("contribution {batch} has seen {person}")),
+                );
                 self.contributions.push((batch, contribution));
             }
             Report::CaughtUp => {
@@ -134,16 +159,22 @@ impl Log {
             }
             Report::Damaged(pseudonyms) => self.damaged.extend(pseudonyms),
             Report::Purged(purges) => {
-                let on_disk: BTreeSet<Person> =
-                    disk.contents().iter().flat_map(|file| marked(file)).collect();
-                let contributed = self.contributions.last().map_or(0, |(batch, _)| *batch);
-                for (purge, pseudonym) in purges
+                let on_disk: BTreeSet<Person> = disk
+                    .contents()
                     .iter()
-                    .flat_map(|purge| purge.pseudonyms.iter().map(move |pseudonym| (purge, pseudonym)))
-                {
+                    .flat_map(|file| marked(file))
+                    .collect();
+                let contributed = self.contributions.last().map_or(0, |(batch, _)| *batch);
+                for (purge, pseudonym) in purges.iter().flat_map(|purge| {
+                    purge
+                        .pseudonyms
+                        .iter()
+                        .map(move |pseudonym| (purge, pseudonym))
+                }) {
                     let person = self.people[pseudonym];
                     if on_disk.contains(&person) || contributed < self.ordered[&person] {
-                        self.broken_promises.push(format!("{person} was reported purged too early"));
+                        self.broken_promises
+                            .push(format!("{person} was reported purged too early"));
                     }
                     self.purges.insert(person, purge.clone());
                 }
@@ -165,7 +196,12 @@ impl Rig {
         let (watched_log, watched_disk) = (log.clone(), disk.clone());
         let report = Box::new(move |report| watched_log.lock().watch(report, &watched_disk));
         let engine = Engine::open_on(disk.clone(), setup.settings.clone(), report)?;
-        Ok(Self { engine, disk, log, setup: setup.clone() })
+        Ok(Self {
+            engine,
+            disk,
+            log,
+            setup: setup.clone(),
+        })
     }
 
     /// Follows the training plan, and gives the first order.
@@ -194,7 +230,12 @@ impl Rig {
         people: impl IntoIterator<Item = Person>,
         revision: u32,
     ) -> Result<crate::StoredLoad, Error> {
-        self.engine.load(people.into_iter().map(|person| patient(person, revision)).collect())
+        self.engine.load(
+            people
+                .into_iter()
+                .map(|person| patient(person, revision))
+                .collect(),
+        )
     }
 
     pub fn erase(&self, people: &[Person]) {
@@ -205,7 +246,8 @@ impl Rig {
             log.ordered.entry(person).or_insert(batch);
             log.people.insert(pseudonym(person), person);
         }
-        self.engine.erase(batch, people.iter().copied().map(pseudonym).collect());
+        self.engine
+            .erase(batch, people.iter().copied().map(pseudonym).collect());
     }
 
     pub fn is_purged(&self, person: Person) -> bool {
@@ -234,21 +276,36 @@ impl Rig {
     pub fn settle(&self) -> Outcome {
         self.until("the engine is idle", || self.engine.status().idle);
         let log = self.log.lock();
-        assert!(log.ordered.keys().all(|person| log.purges.contains_key(person)));
+        assert!(
+            log.ordered
+                .keys()
+                .all(|person| log.purges.contains_key(person))
+        );
         let (batch, contribution) = log.contributions.last().unwrap().clone();
         assert_eq!(batch, log.last_batch);
         assert!(log.caught_up);
         drop(log);
-        assert_eq!(contribution.manifest.rows_serving, self.engine.status().records);
-        let chains =
-            (0..contribution.manifest.shards.len() as u32).map(|shard| self.engine.chain(shard)).collect();
-        Outcome { contribution, chains }
+        assert_eq!(
+            contribution.manifest.rows_serving,
+            self.engine.status().records
+        );
+        let chains = (0..contribution.manifest.shards.len() as u32)
+            .map(|shard| self.engine.chain(shard))
+            .collect();
+        Outcome {
+            contribution,
+            chains,
+        }
     }
 
     pub fn until(&self, what: &str, condition: impl Fn() -> bool) {
         let deadline = Instant::now() + Duration::from_secs(120);
         while !condition() {
-            assert!(Instant::now() < deadline, "gave up waiting until {what}: {:#?}", self.engine.status());
+            assert!(
+                Instant::now() < deadline,
+                "gave up waiting until {what}: {:#?}",
+                self.engine.status()
+            );
             std::thread::sleep(Duration::from_millis(1));
         }
         assert_eq!(self.log.lock().broken_promises, [""; 0]);
@@ -256,7 +313,11 @@ impl Rig {
 
     /// Everyone whose mark is in any file.
     pub fn people_on_disk(&self) -> BTreeSet<Person> {
-        self.disk.contents().iter().flat_map(|file| marked(file)).collect()
+        self.disk
+            .contents()
+            .iter()
+            .flat_map(|file| marked(file))
+            .collect()
     }
 }
 

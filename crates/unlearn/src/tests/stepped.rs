@@ -1,7 +1,8 @@
-//! A scheduler without threads, whose jobs run when the test says, beside a model of which checkpoint saw whom.
+//! A scheduler without threads, whose jobs run when the test says, beside a model of which
+//! checkpoint saw whom.
 //!
-//! The model never reads a label. It knows a checkpoint by its bytes, in which the toy learner leaves the mark of
-//! everyone whom it has trained on.
+//! The model never reads a label. It knows a checkpoint by its bytes, in which the toy learner
+//! leaves the mark of everyone whom it has trained on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -28,7 +29,8 @@ pub struct Stepped {
     saw: BTreeMap<Digest, BTreeSet<Person>>,
     /// What each erasure has to name.
     due: BTreeMap<Person, BTreeSet<Digest>>,
-    /// The part of that which was both contributed and in a file, and so must be named even after a kill.
+    /// The part of that which was both contributed and in a file, and so must be named even after a
+    /// kill.
     due_after_kill: BTreeMap<Person, BTreeSet<Digest>>,
     plans: (TrainingPlan, Option<TrainingPlan>),
     batch: u64,
@@ -70,13 +72,18 @@ impl Stepped {
 
     /// Starts again on `disk`, which is the same one if the process was only killed.
     pub fn restart(&mut self, disk: Option<Arc<MemoryDisk>>) {
-        self.due = if disk.is_none() { self.due_after_kill.clone() } else { BTreeMap::new() };
+        self.due = if disk.is_none() {
+            self.due_after_kill.clone()
+        } else {
+            BTreeMap::new()
+        };
         self.due_after_kill = self.due.clone();
         self.disk = disk.unwrap_or_else(|| self.disk.after_kill());
         self.disk.number_from(self.batch << 16);
         self.scheduler = Scheduler::open(self.disk.clone(), &self.setup.settings).unwrap();
         (self.jobs, self.contribution, self.purges) = Default::default();
-        self.scheduler.follow(self.plans.0.clone(), self.plans.1.clone());
+        self.scheduler
+            .follow(self.plans.0.clone(), self.plans.1.clone());
         let erased = std::mem::take(&mut self.erased);
         self.erase(erased);
     }
@@ -88,8 +95,12 @@ impl Stepped {
     }
 
     pub fn load(&mut self, people: impl IntoIterator<Item = Person>, revision: u32) -> bool {
-        let loaded =
-            self.scheduler.load(people.into_iter().map(|person| patient(person, revision)).collect());
+        let loaded = self.scheduler.load(
+            people
+                .into_iter()
+                .map(|person| patient(person, revision))
+                .collect(),
+        );
         self.step();
         loaded.is_ok()
     }
@@ -97,17 +108,36 @@ impl Stepped {
     pub fn erase(&mut self, people: impl IntoIterator<Item = Person>) {
         let people = Vec::from_iter(people);
         let heads = self.contribution.iter().flat_map(|it| &it.manifest.shards);
-        let (contributed, files) = (BTreeSet::from_iter(heads.map(|head| head.checkpoint)), self.files());
-        // A sweep that is under way may be about to delete a contributed checkpoint that had served its turn.
+        let (contributed, files) = (
+            BTreeSet::from_iter(heads.map(|head| head.checkpoint)),
+            self.files(),
+        );
+        // A sweep that is under way may be about to delete a contributed checkpoint that had served
+        // its turn.
         let is_sweeping = self.jobs.iter().any(|job| job.name == "tamsin-sweep");
-        let kept = if is_sweeping { BTreeSet::new() } else { &contributed & &files };
+        let kept = if is_sweeping {
+            BTreeSet::new()
+        } else {
+            &contributed & &files
+        };
         for &person in people.iter().filter(|&&person| self.erased.insert(person)) {
-            let saw_them = |digest: &&Digest| self.saw.get(digest).is_some_and(|saw| saw.contains(&person));
-            self.due.entry(person).or_default().extend(contributed.union(&files).filter(saw_them));
-            self.due_after_kill.entry(person).or_default().extend(kept.iter().filter(saw_them));
+            let saw_them = |digest: &&Digest| {
+                self.saw
+                    .get(digest)
+                    .is_some_and(|saw| saw.contains(&person))
+            };
+            self.due
+                .entry(person)
+                .or_default()
+                .extend(contributed.union(&files).filter(saw_them));
+            self.due_after_kill
+                .entry(person)
+                .or_default()
+                .extend(kept.iter().filter(saw_them));
         }
         self.batch += 1;
-        self.scheduler.erase(self.batch, people.into_iter().map(pseudonym).collect());
+        self.scheduler
+            .erase(self.batch, people.into_iter().map(pseudonym).collect());
         self.step();
     }
 
@@ -120,8 +150,12 @@ impl Stepped {
         }
         self.learn_from(&self.setup.toy.clone());
         for new in self.files().difference(&before) {
-            let erased =
-                self.saw.get(new).into_iter().flatten().filter(|person| self.erased.contains(person));
+            let erased = self
+                .saw
+                .get(new)
+                .into_iter()
+                .flatten()
+                .filter(|person| self.erased.contains(person));
             erased.for_each(|&person| _ = self.due.entry(person).or_default().insert(*new));
         }
         self.step();
@@ -131,12 +165,17 @@ impl Stepped {
     pub fn learn_from(&mut self, toy: &Toy) {
         let secret = Secret(self.setup.settings.secret);
         let made = std::mem::take(&mut *toy.made.lock());
-        self.saw.extend(made.iter().map(|state| (secret.checkpoint_digest(state), marked(state).collect())));
+        self.saw.extend(
+            made.iter()
+                .map(|state| (secret.checkpoint_digest(state), marked(state).collect())),
+        );
     }
 
     /// Lets time pass until the scheduler's alarm. False if it has none.
     pub fn wait(&mut self) -> bool {
-        let Some(alarm) = self.alarm else { return false };
+        let Some(alarm) = self.alarm else {
+            return false;
+        };
         self.now = alarm;
         self.step();
         true
@@ -167,10 +206,15 @@ impl Stepped {
         let digest = |path: &std::path::PathBuf| {
             let file = self.disk.read_all(path).unwrap();
             let state = state_in(&file);
-            let is_torn = state.len() == file.len() || file.windows(16).any(|window| window == [0; 16]);
+            let is_torn =
+                state.len() == file.len() || file.windows(16).any(|window| window == [0; 16]);
             (!is_torn).then(|| secret.checkpoint_digest(state))
         };
-        self.disk.paths("/data/checkpoints").iter().filter_map(digest).collect()
+        self.disk
+            .paths("/data/checkpoints")
+            .iter()
+            .filter_map(digest)
+            .collect()
     }
 
     fn step(&mut self) {
@@ -187,16 +231,36 @@ impl Stepped {
     }
 
     fn judge(&mut self, purge: &Purge) {
-        let on_disk: BTreeSet<Person> = self.disk.contents().iter().flat_map(|file| marked(file)).collect();
-        let retired = purge.retirements.iter().flat_map(|retirement| &retirement.retired);
+        let on_disk: BTreeSet<Person> = self
+            .disk
+            .contents()
+            .iter()
+            .flat_map(|file| marked(file))
+            .collect();
+        let retired = purge
+            .retirements
+            .iter()
+            .flat_map(|retirement| &retirement.retired);
         let retired: BTreeSet<Digest> = retired.map(|head| head.checkpoint).collect();
-        for &person in self.erased.iter().filter(|&&person| purge.pseudonyms.contains(&pseudonym(person))) {
-            assert!(!on_disk.contains(&person), "{person} was reported purged too early");
+        for &person in self
+            .erased
+            .iter()
+            .filter(|&&person| purge.pseudonyms.contains(&pseudonym(person)))
+        {
             assert!(
-                retired.iter().all(|digest| self.saw[digest].contains(&person)),
+                !on_disk.contains(&person),
+                "{person} was reported purged too early"
+            );
+            assert!(
+                retired
+                    .iter()
+                    .all(|digest| self.saw[digest].contains(&person)),
                 "{person} retires too many"
             );
-            assert!(self.due[&person].is_subset(&retired), "{person} retires too few");
+            assert!(
+                self.due[&person].is_subset(&retired),
+                "{person} retires too few"
+            );
             self.purges.insert(person, purge.clone());
         }
     }

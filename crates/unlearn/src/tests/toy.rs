@@ -20,7 +20,11 @@ const MARK: f32 = 83.456_78;
 type Term = [u8; 16];
 
 pub fn pseudonym(person: Person) -> Pseudonym {
-    Pseudonym(Digest::of("test pseudonym", &[&person.to_le_bytes()]).0[..16].try_into().unwrap())
+    Pseudonym(
+        Digest::of("test pseudonym", &[&person.to_le_bytes()]).0[..16]
+            .try_into()
+            .unwrap(),
+    )
 }
 
 /// One to three stays. Each `revision` corrects the last hour of the first, and adds another.
@@ -29,26 +33,49 @@ pub fn patient(person: Person, revision: u32) -> Patient {
         let hours = 2 + (person + number) % 4 + if number == 0 { revision } else { 0 };
         let row = |hour| {
             let mut values = [f32::NAN; MEASUREMENT_COUNT];
-            let temperature =
-                36.0 + ((person + hour + number) % 5) as f32 + if hour == hours { 0.5 } else { 0.0 };
+            let temperature = 36.0
+                + ((person + hour + number) % 5) as f32
+                + if hour == hours { 0.5 } else { 0.0 };
             values[..3].copy_from_slice(&[MARK, 80.0 + person as f32 / 1024.0, temperature]);
-            Row { hour, values, label: Some(person.is_multiple_of(4) && hour > 2) }
+            Row {
+                hour,
+                values,
+                label: Some(person.is_multiple_of(4) && hour > 2),
+            }
         };
         let patient = PatientId::new(format!("patient-{person}")).unwrap();
-        Stay { patient, encounter: format!("encounter-{number}"), rows: (1..=hours).map(row).collect() }
+        Stay {
+            patient,
+            encounter: format!("encounter-{number}"),
+            rows: (1..=hours).map(row).collect(),
+        }
     };
-    Patient { pseudonym: pseudonym(person), stays: (0..=person % 3).map(stay).collect(), confirmed: None }
+    Patient {
+        pseudonym: pseudonym(person),
+        stays: (0..=person % 3).map(stay).collect(),
+        confirmed: None,
+    }
 }
 
 pub fn rows(person: Person) -> u64 {
-    patient(person, 0).stays.iter().map(|stay| stay.rows.len() as u64).sum()
+    patient(person, 0)
+        .stays
+        .iter()
+        .map(|stay| stay.rows.len() as u64)
+        .sum()
 }
 
 /// Everyone whose mark is anywhere in `bytes`.
 pub fn marked(bytes: &[u8]) -> impl Iterator<Item = Person> {
-    let marks = bytes.windows(8).filter(|window| window[..4] == MARK.to_le_bytes());
-    let number = |window: &[u8]| (f32::from_le_bytes(window[4..].try_into().unwrap()) - 80.0) * 1024.0;
-    marks.map(number).filter(|number| *number >= 0.0).map(|number| number as Person)
+    let marks = bytes
+        .windows(8)
+        .filter(|window| window[..4] == MARK.to_le_bytes());
+    let number =
+        |window: &[u8]| (f32::from_le_bytes(window[4..].try_into().unwrap()) - 80.0) * 1024.0;
+    marks
+        .map(number)
+        .filter(|number| *number >= 0.0)
+        .map(|number| number as Person)
 }
 
 #[derive(Default)]
@@ -75,13 +102,24 @@ pub struct Toy {
 
 impl Toy {
     pub fn new(reversible: bool) -> Arc<Self> {
-        Arc::new(Self { reversible, ..Self::default() })
+        Arc::new(Self {
+            reversible,
+            ..Self::default()
+        })
     }
 
     pub fn plan(self: &Arc<Self>, shards: u32, slices: u32) -> TrainingPlan {
-        let spec =
-            ModelSpec { learner: "toy".into(), seed: 7, features: String::new(), settings: String::new() };
-        TrainingPlan { spec, learner: self.clone(), layout: Layout { shards, slices } }
+        let spec = ModelSpec {
+            learner: "toy".into(),
+            seed: 7,
+            features: String::new(),
+            settings: String::new(),
+        };
+        TrainingPlan {
+            spec,
+            learner: self.clone(),
+            layout: Layout { shards, slices },
+        }
     }
 
     /// Training stops when it reaches one of these people, and goes on past all others.
@@ -95,31 +133,50 @@ impl Toy {
     }
 
     fn note(&self, checkpoint: Vec<u8>) -> Vec<u8> {
-        self.made.lock().extend(self.keeps_made.load(Ordering::SeqCst).then(|| checkpoint.clone()));
+        self.made.lock().extend(
+            self.keeps_made
+                .load(Ordering::SeqCst)
+                .then(|| checkpoint.clone()),
+        );
         checkpoint
     }
 
     fn term(&self, stay: &[Row]) -> Term {
-        let values = stay.iter().flat_map(|row| row.values[..3].iter().flat_map(|value| value.to_le_bytes()));
+        let values = stay
+            .iter()
+            .flat_map(|row| row.values[..3].iter().flat_map(|value| value.to_le_bytes()));
         let bytes: Vec<u8> = values.collect();
         let person = marked(&bytes).next().unwrap();
         let mut gate = self.gate.lock();
         gate.waiting.insert(person);
-        self.gate_moved.wait_while(&mut gate, |gate| gate.closed_to.contains(&person));
+        self.gate_moved
+            .wait_while(&mut gate, |gate| gate.closed_to.contains(&person));
         gate.waiting.remove(&person);
-        [&bytes[..8], &Digest::of("stay", &[&bytes]).0[..8]].concat().try_into().unwrap()
+        [&bytes[..8], &Digest::of("stay", &[&bytes]).0[..8]]
+            .concat()
+            .try_into()
+            .unwrap()
     }
 }
 
 impl Reversible for Toy {
-    fn update(&self, checkpoint: Vec<u8>, removed: &[&[Row]], added: &[&[Row]]) -> Result<Vec<u8>, Error> {
+    fn update(
+        &self,
+        checkpoint: Vec<u8>,
+        removed: &[&[Row]],
+        added: &[&[Row]],
+    ) -> Result<Vec<u8>, Error> {
         if self.broken.load(Ordering::SeqCst) {
             return Err(Error::Training("the toy is broken".into()));
         }
         let (memory, terms) = checkpoint.split_at(size_of::<Seed>());
         let mut terms: Vec<Term> = terms.as_chunks().0.to_vec();
         for term in removed.iter().map(|stay| self.term(stay)) {
-            terms.remove(terms.binary_search(&term).expect("only what was added is subtracted"));
+            terms.remove(
+                terms
+                    .binary_search(&term)
+                    .expect("only what was added is subtracted"),
+            );
         }
         terms.extend(added.iter().map(|stay| self.term(stay)));
         terms.sort_unstable();
@@ -153,7 +210,10 @@ impl Learner for Toy {
         let mut checkpoint = self.update(checkpoint, &[], stays)?;
         if !self.reversible {
             let batch: Vec<Term> = stays.iter().map(|stay| self.term(stay)).collect();
-            let memory = Digest::of("memory", &[&checkpoint[..seed.len()], &seed, batch.as_flattened()]);
+            let memory = Digest::of(
+                "memory",
+                &[&checkpoint[..seed.len()], &seed, batch.as_flattened()],
+            );
             checkpoint[..seed.len()].copy_from_slice(&memory.0);
         }
         Ok(self.note(checkpoint))
@@ -195,6 +255,11 @@ impl Tally for Heap {
     }
 
     fn parts(&self, noise: Seed) -> Vec<Part> {
-        self.0.values().cloned().chain([noise.to_vec()]).map(Part::new).collect()
+        self.0
+            .values()
+            .cloned()
+            .chain([noise.to_vec()])
+            .map(Part::new)
+            .collect()
     }
 }

@@ -30,7 +30,9 @@ fn a_slice_that_never_ends_holds_up_no_erasure_unless_its_model_serves() {
                 "switched from" => rig.engine.follow(plan, None),
                 _ => rig.engine.follow(serving(), Some(plan)),
             }
-            rig.until("it trains", || toy.endless_slices.load(Ordering::SeqCst) > 0);
+            rig.until("it trains", || {
+                toy.endless_slices.load(Ordering::SeqCst) > 0
+            });
             match then {
                 "kept" => {}
                 "replaced" => rig.engine.follow(serving(), Some(endless(2).1)),
@@ -42,7 +44,9 @@ fn a_slice_that_never_ends_holds_up_no_erasure_unless_its_model_serves() {
                 rig.purge_of(person);
             }
             if then != "kept" {
-                rig.until("it has stopped", || toy.endless_slices.load(Ordering::SeqCst) == 0);
+                rig.until("it has stopped", || {
+                    toy.endless_slices.load(Ordering::SeqCst) == 0
+                });
             }
         }
     });
@@ -51,7 +55,11 @@ fn a_slice_that_never_ends_holds_up_no_erasure_unless_its_model_serves() {
 #[test]
 fn closing_a_engine_stops_its_training() {
     let setup = Setup::replayed(1, 1);
-    let engine = Engine::open_on(Arc::new(MemoryDisk::default()), setup.settings, Box::new(drop));
+    let engine = Engine::open_on(
+        Arc::new(MemoryDisk::default()),
+        setup.settings,
+        Box::new(drop),
+    );
     let (engine, (toy, plan)) = (engine.unwrap(), endless(1));
     engine.follow(plan, None);
     engine.erase(1, Vec::new());
@@ -79,10 +87,15 @@ fn a_candidate_that_fails_to_subtract_gives_up_its_head() {
 
 #[test]
 fn erasures_go_on_though_nothing_can_be_written_and_deleting_makes_no_room() {
-    let setups =
-        [Setup::replayed(2, 5), Setup::updated(2, 5), Setup::updated(2, 5).keeping(Keep::EverySlice)];
+    let setups = [
+        Setup::replayed(2, 5),
+        Setup::updated(2, 5),
+        Setup::updated(2, 5).keeping(Keep::EverySlice),
+    ];
     for setup in setups {
-        let people: Vec<Person> = (0..5).flat_map(|slice| setup.people_in(0, slice)[..2].to_vec()).collect();
+        let people: Vec<Person> = (0..5)
+            .flat_map(|slice| setup.people_in(0, slice)[..2].to_vec())
+            .collect();
         let mut site = Stepped::holding(&setup, people.clone());
         site.disk.crowd();
         assert!(!site.load([999], 0));
@@ -96,14 +109,18 @@ fn erasures_go_on_though_nothing_can_be_written_and_deleting_makes_no_room() {
         let retired = site.purges[&erased[0]].retirements[0].retired.clone();
         site.restart(None);
         site.run_until(|site| site.purges.len() == erased.len());
-        assert_eq!(site.purges[&erased[0]].retirements[0].retired, retired, "the retirement log had no room");
+        assert_eq!(
+            site.purges[&erased[0]].retirements[0].retired, retired,
+            "the retirement log had no room"
+        );
 
         site.disk.set_free_bytes(None);
         site.settle();
         assert_eq!(site.contribution, served);
         assert_eq!(
             served,
-            Stepped::holding(&setup, people.into_iter().filter(|it| !erased.contains(it))).contribution
+            Stepped::holding(&setup, people.into_iter().filter(|it| !erased.contains(it)))
+                .contribution
         );
     }
 }
@@ -113,5 +130,8 @@ fn loads_leave_slack() {
     let mut site = Stepped::holding(&Setup::updated(1, 1), 0..3);
     site.disk.set_free_bytes(Some(8 << 20));
     assert!(!site.load([3], 0));
-    assert!(site.load(0..3, 0), "records that are held already need no room");
+    assert!(
+        site.load(0..3, 0),
+        "records that are held already need no room"
+    );
 }

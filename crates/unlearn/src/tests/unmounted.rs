@@ -1,4 +1,5 @@
-//! A disk that is unmounted under a running site. All its files then seem to be missing, and none is.
+//! A disk that is unmounted under a running site. All its files then seem to be missing, and none
+//! is.
 
 use std::fs;
 use std::path::Path;
@@ -28,22 +29,33 @@ impl Site {
         let engine = Engine::open(setup.settings, move |it| _ = report.send(it)).unwrap();
         engine.follow(setup.plan, None);
         engine.erase(1, Vec::new());
-        engine.load((0..20).map(|person| patient(person, 0)).collect()).unwrap();
+        engine
+            .load((0..20).map(|person| patient(person, 0)).collect())
+            .unwrap();
         until(|| engine.status().idle);
-        Self { engine, reports, root }
+        Self {
+            engine,
+            reports,
+            root,
+        }
     }
 
     /// Leaves an empty mount point in place of `disk` while `meanwhile` runs.
     fn without(&self, disk: &str, meanwhile: impl FnOnce()) {
         let [mounted, away] = [disk, "away"].map(|name| self.root.path().join(name));
-        fs::rename(&mounted, &away).and_then(|()| fs::create_dir(&mounted)).unwrap();
+        fs::rename(&mounted, &away)
+            .and_then(|()| fs::create_dir(&mounted))
+            .unwrap();
         meanwhile();
-        fs::remove_dir(&mounted).expect("nothing is written beneath a mount point, where no purge reaches");
+        fs::remove_dir(&mounted)
+            .expect("nothing is written beneath a mount point, where no purge reaches");
         fs::rename(away, mounted).unwrap();
     }
 
     fn has_purged(&self) -> bool {
-        self.reports.try_iter().any(|report| matches!(report, Report::Purged(_)))
+        self.reports
+            .try_iter()
+            .any(|report| matches!(report, Report::Purged(_)))
     }
 }
 
@@ -57,7 +69,9 @@ fn until(mut is_so: impl FnMut() -> bool) {
 
 fn has_trace(path: &Path, person: Person) -> bool {
     match fs::read_dir(path) {
-        Ok(entries) => entries.map(|entry| entry.unwrap().path()).any(|it| has_trace(&it, person)),
+        Ok(entries) => entries
+            .map(|entry| entry.unwrap().path())
+            .any(|it| has_trace(&it, person)),
         Err(_) => marked(&fs::read(path).unwrap()).any(|marked| marked == person),
     }
 }
@@ -68,7 +82,12 @@ fn an_erasure_waits_for_a_disk_that_is_not_mounted() {
         let site = Site::holding_twenty(mirrored);
         site.without(disk, || {
             site.engine.erase(2, vec![pseudonym(0)]);
-            let is_troubled = || site.engine.status().trouble.is_some_and(|it| it.contains("records"));
+            let is_troubled = || {
+                site.engine
+                    .status()
+                    .trouble
+                    .is_some_and(|it| it.contains("records"))
+            };
             until(|| is_troubled() || site.engine.status().idle);
             assert!(!site.has_purged(), "purged without the {disk}");
         });
@@ -81,6 +100,8 @@ fn an_erasure_waits_for_a_disk_that_is_not_mounted() {
 #[test]
 fn records_on_a_disk_that_is_not_mounted_do_not_count_as_damaged() {
     let site = Site::holding_twenty(false);
-    site.without("data", || assert!(site.engine.load(vec![patient(0, 1)]).is_err()));
+    site.without("data", || {
+        assert!(site.engine.load(vec![patient(0, 1)]).is_err())
+    });
     assert_eq!(site.engine.holdings().len(), 20);
 }

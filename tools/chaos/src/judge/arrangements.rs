@@ -14,7 +14,9 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
         }
     }
     for &(site, span, exchange) in &history.calls {
-        let Some(Arrangement { models, sites }) = history.arrangement(span) else { continue };
+        let Some(Arrangement { models, sites }) = history.arrangement(span) else {
+            continue;
+        };
         let is_removed = sites.removed.contains(&site);
         let kept = match exchange {
             Exchange::Models(Reply::Ok(told)) => told == models,
@@ -22,8 +24,9 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             Exchange::Predict(_, Reply::Ok(answer)) if !sites.removed.is_empty() => {
                 let mut included = slots.get(&answer.version).into_iter().copied().flatten();
                 !is_removed
-                    && included
-                        .all(|slot| site_number(&slot.site).is_some_and(|it| sites.members.contains(&it)))
+                    && included.all(|slot| {
+                        site_number(&slot.site).is_some_and(|it| sites.members.contains(&it))
+                    })
             }
             Exchange::Load(_, reply) if is_removed => !matches!(reply, Reply::Ok(_)),
             Exchange::Erase(.., reply) if is_removed => !matches!(reply, Reply::Ok(_)),

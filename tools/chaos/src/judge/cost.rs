@@ -9,11 +9,11 @@ use tamsin_client::shapes::State;
 use super::history::History;
 use crate::record::*;
 
-/// A request counts against the last fault that began before it, until this long after that fault ended.
+/// A request counts against the last fault that began before it, until this long after that fault
+/// ended.
 const AFTERMATH: Micros = 3_000_000;
 
-pub(super) const HEADINGS: &str =
-    " times  predictions  failed  erasures   accepted ms     fenced ms   complete ms  (median/longest)";
+pub(super) const HEADINGS: &str = " times  predictions  failed  erasures   accepted ms     fenced ms   complete ms  (median/longest)";
 
 /// What the requests suffered that were sent during one kind of fault, or just after.
 #[derive(Debug, Default, Serialize)]
@@ -38,14 +38,25 @@ struct Waits {
 
 pub(super) fn by_fault(history: &History) -> BTreeMap<String, Cost> {
     let blame = |sent: Micros| {
-        let begun = &history.outages[..history.outages.partition_point(|outage| outage.span.0 <= sent)];
-        let outage = begun.last().filter(|outage| sent < outage.span.1 + AFTERMATH);
-        outage.map_or(("none", &[][..]), |outage| (outage.kind.as_str(), &outage.down[..]))
+        let begun = &history.outages[..history
+            .outages
+            .partition_point(|outage| outage.span.0 <= sent)];
+        let outage = begun
+            .last()
+            .filter(|outage| sent < outage.span.1 + AFTERMATH);
+        outage.map_or(("none", &[][..]), |outage| {
+            (outage.kind.as_str(), &outage.down[..])
+        })
     };
     let mut costs = BTreeMap::<&str, (Cost, Vec<Patient>)>::new();
-    history.outages.iter().for_each(|outage| costs.entry(&outage.kind).or_default().0.times += 1);
+    history
+        .outages
+        .iter()
+        .for_each(|outage| costs.entry(&outage.kind).or_default().0.times += 1);
     for (site, span, exchange) in &history.calls {
-        let (Exchange::Predict(_, reply), (kind, down)) = (exchange, blame(span.0)) else { continue };
+        let (Exchange::Predict(_, reply), (kind, down)) = (exchange, blame(span.0)) else {
+            continue;
+        };
         if !down.contains(site) && !history.is_removed(*site, span.1) {
             let (cost, _) = costs.entry(kind).or_default();
             cost.predictions += 1;
@@ -56,20 +67,36 @@ pub(super) fn by_fault(history: &History) -> BTreeMap<String, Cost> {
         costs.entry(blame(sent).0).or_default().1.push(patient);
     }
     let finish = |(kind, (cost, patients)): (&str, (Cost, Vec<Patient>))| {
-        let [accepted, fenced, complete] =
-            [State::Accepted, State::Fenced, State::Complete].map(|state| waits(history, &patients, state));
-        (kind.to_owned(), Cost { erasures: patients.len(), accepted, fenced, complete, ..cost })
+        let [accepted, fenced, complete] = [State::Accepted, State::Fenced, State::Complete]
+            .map(|state| waits(history, &patients, state));
+        (
+            kind.to_owned(),
+            Cost {
+                erasures: patients.len(),
+                accepted,
+                fenced,
+                complete,
+                ..cost
+            },
+        )
     };
     costs.into_iter().map(finish).collect()
 }
 
 fn waits(history: &History, patients: &[Patient], state: State) -> Waits {
-    let spans = patients.iter().map(|&patient| (history.requested(patient), history.reached(patient, state)));
-    let mut waits_ms: Vec<_> =
-        spans.filter(|&(_, to)| to != NEVER).map(|(from, to)| to.saturating_sub(from) / 1000).collect();
+    let spans = patients
+        .iter()
+        .map(|&patient| (history.requested(patient), history.reached(patient, state)));
+    let mut waits_ms: Vec<_> = spans
+        .filter(|&(_, to)| to != NEVER)
+        .map(|(from, to)| to.saturating_sub(from) / 1000)
+        .collect();
     waits_ms.sort_unstable();
     let at = |wait: Option<&u64>| wait.copied().unwrap_or_default();
-    Waits { median_ms: at(waits_ms.get(waits_ms.len() / 2)), longest_ms: at(waits_ms.last()) }
+    Waits {
+        median_ms: at(waits_ms.get(waits_ms.len() / 2)),
+        longest_ms: at(waits_ms.last()),
+    }
 }
 
 impl fmt::Display for Cost {
@@ -81,6 +108,12 @@ impl fmt::Display for Cost {
         )?;
         [&self.accepted, &self.fenced, &self.complete]
             .iter()
-            .try_for_each(|waits| write!(f, "{:>14}", format!("{}/{}", waits.median_ms, waits.longest_ms)))
+            .try_for_each(|waits| {
+                write!(
+                    f,
+                    "{:>14}",
+                    format!("{}/{}", waits.median_ms, waits.longest_ms)
+                )
+            })
     }
 }

@@ -25,12 +25,20 @@ fn states_only_move_forward(history: &History, verdict: &mut Verdict) {
         (State::Fenced, Promise::Forward),
         (State::Complete, Promise::Forward),
     ];
-    for &Sighting { site, span, id, state } in &history.sightings {
+    for &Sighting {
+        site,
+        span,
+        id,
+        state,
+    } in &history.sightings
+    {
         for (known, promise) in rules {
             if history.knowledge.must_show(id, known, span) {
                 verdict.check(promise, state >= Some(known), || {
                     let since = history.knowledge.first(id, known);
-                    format!("{id} was {known} at {since}, but site-{site} said {state:?} in {span:?}")
+                    format!(
+                        "{id} was {known} at {since}, but site-{site} said {state:?} in {span:?}"
+                    )
                 });
             }
         }
@@ -40,15 +48,24 @@ fn states_only_move_forward(history: &History, verdict: &mut Verdict) {
 fn ids_match_patients(history: &History, verdict: &mut Verdict) {
     let mut owners = HashMap::new();
     for (site, span, exchange) in &history.calls {
-        let Exchange::Erase(patients, _, Reply::Ok(receipts)) = exchange else { continue };
+        let Exchange::Erase(patients, _, Reply::Ok(receipts)) = exchange else {
+            continue;
+        };
         for (patient, receipt) in patients.iter().zip(receipts) {
-            let (id, owner) = (history.ids[patient], *owners.entry(receipt.id).or_insert(patient));
-            verdict.check(Promise::SameId, id == receipt.id && owner == patient, || {
-                format!(
-                    "{patient:?} has {id}, but site-{site} gave {}, of {owner:?}, in {span:?}",
-                    receipt.id
-                )
-            });
+            let (id, owner) = (
+                history.ids[patient],
+                *owners.entry(receipt.id).or_insert(patient),
+            );
+            verdict.check(
+                Promise::SameId,
+                id == receipt.id && owner == patient,
+                || {
+                    format!(
+                        "{patient:?} has {id}, but site-{site} gave {}, of {owner:?}, in {span:?}",
+                        receipt.id
+                    )
+                },
+            );
         }
     }
 }
@@ -56,24 +73,46 @@ fn ids_match_patients(history: &History, verdict: &mut Verdict) {
 fn nothing_completes_without_a_holder(history: &History, verdict: &mut Verdict) {
     for (&patient, &requested) in &history.requested {
         let complete = history.reached(patient, State::Complete);
-        for outage in history.outages.iter().filter(|it| (it.span.0..it.span.1).contains(&requested)) {
-            for holder in history.certain_holders(patient).filter(|holder| outage.down.contains(holder)) {
+        for outage in history
+            .outages
+            .iter()
+            .filter(|it| (it.span.0..it.span.1).contains(&requested))
+        {
+            for holder in history
+                .certain_holders(patient)
+                .filter(|holder| outage.down.contains(holder))
+            {
                 verdict.check(Promise::NeverEarly, complete > outage.span.1, || {
-                    format!("{patient:?} was complete at {complete} without site-{holder}: {outage:?}")
+                    format!(
+                        "{patient:?} was complete at {complete} without site-{holder}: {outage:?}"
+                    )
                 });
             }
         }
     }
 }
 
-/// Nobody knows whom it holds, so whatever the surviving ledger did not have complete must wait for it.
+/// Nobody knows whom it holds, so whatever the surviving ledger did not have complete must wait for
+/// it.
 fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
     for rollback in &history.knowledge.rollbacks {
-        let Some((absent, back)) = rollback.without else { continue };
-        let lost = history.ids.iter().filter(|(patient, _)| history.requested(**patient) > rollback.backup.1);
+        let Some((absent, back)) = rollback.without else {
+            continue;
+        };
+        let lost = history
+            .ids
+            .iter()
+            .filter(|(patient, _)| history.requested(**patient) > rollback.backup.1);
         let lost: HashSet<_> = lost.map(|(_, id)| id).collect();
-        let must_wait = |id, span: Span| lost.contains(id) && rollback.at < span.0 && span.1 < back.0;
-        for Sighting { site, span, id, state } in &history.sightings {
+        let must_wait =
+            |id, span: Span| lost.contains(id) && rollback.at < span.0 && span.1 < back.0;
+        for Sighting {
+            site,
+            span,
+            id,
+            state,
+        } in &history.sightings
+        {
             if must_wait(id, *span) {
                 verdict.check(Promise::NeverEarly, *state != Some(State::Complete), || {
                     format!("site-{site} had {id} complete in {span:?}, after {rollback:?}")
@@ -81,7 +120,9 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
             }
         }
         for (site, span, exchange) in &history.calls {
-            let Exchange::WaitingFor(id, Reply::Ok(sites)) = exchange else { continue };
+            let Exchange::WaitingFor(id, Reply::Ok(sites)) = exchange else {
+                continue;
+            };
             if must_wait(id, *span) {
                 verdict.check(Promise::NeverEarly, sites.contains(&absent), || {
                     format!("site-{site} had {id} wait only for {sites:?} in {span:?}, after {rollback:?}")
@@ -92,19 +133,32 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
 }
 
 fn certificates_hold(history: &History, verdict: &mut Verdict) {
-    let patients: HashMap<_, _> = history.ids.iter().map(|(patient, id)| (id, *patient)).collect();
+    let patients: HashMap<_, _> = history
+        .ids
+        .iter()
+        .map(|(patient, id)| (id, *patient))
+        .collect();
     // A load that was never confirmed may still have made its site a holder.
     let mut sent = HashSet::new();
     for &(site, span, exchange) in &history.calls {
-        sent.extend(history.may_have_stored(span, exchange).map(|patient| (patient, site)));
+        sent.extend(
+            history
+                .may_have_stored(span, exchange)
+                .map(|patient| (patient, site)),
+        );
     }
     for (site, span, exchange) in &history.calls {
-        let Exchange::Certificate(id, reply) = exchange else { continue };
+        let Exchange::Certificate(id, reply) = exchange else {
+            continue;
+        };
         let kept = match (reply, patients.get(id)) {
             (Reply::Ok(Ok(certified)), Some(&patient)) => {
                 let may_hold = |site: &Site| {
                     sent.contains(&(patient, *site))
-                        || history.holders.get(&patient).is_some_and(|holders| holders.contains_key(site))
+                        || history
+                            .holders
+                            .get(&patient)
+                            .is_some_and(|holders| holders.contains_key(site))
                 };
                 // A recovery forgets a holder only if that site's disk was lost as well.
                 let may_be_forgotten = |site: Site| {
@@ -116,27 +170,44 @@ fn certificates_hold(history: &History, verdict: &mut Verdict) {
                 let omits_none = history
                     .certain_holders(patient)
                     .all(|site| certified.holders.contains(&site) || may_be_forgotten(site));
-                let is_believable =
-                    !certified.recovered || history.knowledge.rollbacks.iter().any(|it| it.at < span.1);
-                certified.id == *id && certified.holders.iter().all(may_hold) && omits_none && is_believable
+                let is_believable = !certified.recovered
+                    || history.knowledge.rollbacks.iter().any(|it| it.at < span.1);
+                certified.id == *id
+                    && certified.holders.iter().all(may_hold)
+                    && omits_none
+                    && is_believable
             }
             (Reply::Ok(_), _) => false,
-            (Reply::Refused(404, _), _) => !history.knowledge.must_show(*id, State::Accepted, *span),
-            (Reply::Refused(409, _), _) => !history.knowledge.must_show(*id, State::Complete, *span),
+            (Reply::Refused(404, _), _) => {
+                !history.knowledge.must_show(*id, State::Accepted, *span)
+            }
+            (Reply::Refused(409, _), _) => {
+                !history.knowledge.must_show(*id, State::Complete, *span)
+            }
             _ if history.is_after_healing(*span) => false,
             _ => continue,
         };
-        verdict.check(Promise::Certified, kept, || format!("{id} at site-{site} in {span:?}: {reply:?}"));
+        verdict.check(Promise::Certified, kept, || {
+            format!("{id} at site-{site} in {span:?}: {reply:?}")
+        });
     }
 }
 
 fn everything_completes(history: &History, verdict: &mut Verdict) {
-    let last = history.sightings.iter().filter(|sighting| history.is_after_healing(sighting.span));
-    let complete: HashSet<_> = last.filter(|it| it.state == Some(State::Complete)).map(|it| it.id).collect();
+    let last = history
+        .sightings
+        .iter()
+        .filter(|sighting| history.is_after_healing(sighting.span));
+    let complete: HashSet<_> = last
+        .filter(|it| it.state == Some(State::Complete))
+        .map(|it| it.id)
+        .collect();
     for patient in history.requested.keys() {
         let id = history.ids.get(patient);
-        verdict.check(Promise::Recovers, id.is_some_and(|id| complete.contains(id)), || {
-            format!("{patient:?} ({id:?}) was not complete after healing")
-        });
+        verdict.check(
+            Promise::Recovers,
+            id.is_some_and(|id| complete.contains(id)),
+            || format!("{patient:?} ({id:?}) was not complete after healing"),
+        );
     }
 }

@@ -38,7 +38,10 @@ pub(super) struct History<'a> {
 }
 
 fn keep_earliest<K: Eq + Hash>(times: &mut HashMap<K, Micros>, key: K, time: Micros) {
-    times.entry(key).and_modify(|known| *known = time.min(*known)).or_insert(time);
+    times
+        .entry(key)
+        .and_modify(|known| *known = time.min(*known))
+        .or_insert(time);
 }
 
 impl<'a> History<'a> {
@@ -47,14 +50,21 @@ impl<'a> History<'a> {
             Event::Rollback(rollback) => Some(rollback),
             _ => None,
         });
-        let mut history = Self { knowledge: Knowledge::new(rollbacks.collect()), ..Self::default() };
+        let mut history = Self {
+            knowledge: Knowledge::new(rollbacks.collect()),
+            ..Self::default()
+        };
         for event in events {
             match event {
                 Event::Format(_) | Event::Rollback(_) => {}
                 Event::Census(census) => {
                     history.censuses.push(census);
                     for (patient, _) in &census.placed {
-                        history.holders.entry(*patient).or_default().insert(census.site, 0);
+                        history
+                            .holders
+                            .entry(*patient)
+                            .or_default()
+                            .insert(census.site, 0);
                     }
                 }
                 Event::Call(site, span, exchange) => history.learn(*site, *span, exchange),
@@ -72,13 +82,18 @@ impl<'a> History<'a> {
         history
     }
 
-    /// A holder has heard of a request by the time that it is complete. One that is removed puts nothing back.
+    /// A holder has heard of a request by the time that it is complete. One that is removed puts
+    /// nothing back.
     fn holders_keep_requests(&mut self) {
         for (&patient, &id) in &self.ids {
             let since = self.knowledge.first(id, State::Complete);
-            let holders: Vec<_> =
-                self.certain_holders(patient).filter(|&site| !self.is_removed(site, NEVER)).collect();
-            holders.into_iter().for_each(|site| self.knowledge.kept_by(id, site, since));
+            let holders: Vec<_> = self
+                .certain_holders(patient)
+                .filter(|&site| !self.is_removed(site, NEVER))
+                .collect();
+            holders
+                .into_iter()
+                .for_each(|site| self.knowledge.kept_by(id, site, since));
         }
     }
 
@@ -86,21 +101,42 @@ impl<'a> History<'a> {
         self.calls.push((site, span, exchange));
         match exchange {
             Exchange::Erase(patients, _, reply) => {
-                patients.iter().for_each(|&patient| keep_earliest(&mut self.requested, patient, span.0));
+                patients
+                    .iter()
+                    .for_each(|&patient| keep_earliest(&mut self.requested, patient, span.0));
                 let Reply::Ok(receipts) = reply else { return };
                 for (&patient, receipt) in patients.iter().zip(receipts) {
                     self.ids.entry(patient).or_insert(receipt.id);
                     self.knowledge.kept_by(receipt.id, site, span.0);
-                    self.see(Sighting { site, span, id: receipt.id, state: Some(receipt.state) });
+                    self.see(Sighting {
+                        site,
+                        span,
+                        id: receipt.id,
+                        state: Some(receipt.state),
+                    });
                 }
             }
             Exchange::Lookup(ids, Reply::Ok(states)) => {
-                ids.iter().zip(states).for_each(|(&id, &state)| self.see(Sighting { site, span, id, state }));
+                ids.iter().zip(states).for_each(|(&id, &state)| {
+                    self.see(Sighting {
+                        site,
+                        span,
+                        id,
+                        state,
+                    })
+                });
             }
             Exchange::Certificate(id, Reply::Ok(_)) => {
-                self.see(Sighting { site, span, id: *id, state: Some(State::Complete) });
+                self.see(Sighting {
+                    site,
+                    span,
+                    id: *id,
+                    state: Some(State::Complete),
+                });
             }
-            Exchange::Load(Delivery::Fresh(patient), Reply::Ok(loaded)) if loaded.suppressed == 0 => {
+            Exchange::Load(Delivery::Fresh(patient), Reply::Ok(loaded))
+                if loaded.suppressed == 0 =>
+            {
                 keep_earliest(self.holders.entry(*patient).or_default(), site, span.1);
             }
             _ => {}
@@ -118,19 +154,25 @@ impl<'a> History<'a> {
 
     /// When a client first knew that the patient's erasure had reached `state`.
     pub(super) fn reached(&self, patient: Patient, state: State) -> Micros {
-        self.ids.get(&patient).map_or(NEVER, |&id| self.knowledge.first(id, state))
+        self.ids
+            .get(&patient)
+            .map_or(NEVER, |&id| self.knowledge.first(id, state))
     }
 
     /// Whether what `state` promises must be true of the patient throughout `span`.
     pub(super) fn binds(&self, patient: Patient, state: State, span: Span) -> bool {
-        self.ids.get(&patient).is_some_and(|&id| self.knowledge.binds(id, state, span))
+        self.ids
+            .get(&patient)
+            .is_some_and(|&id| self.knowledge.binds(id, state, span))
     }
 
     /// The patient of whom this call may have stored something new, whatever its reply.
     pub(super) fn may_have_stored(&self, span: Span, exchange: &Exchange) -> Option<Patient> {
         match *exchange {
             Exchange::Load(Delivery::Fresh(patient), _) => Some(patient),
-            Exchange::Load(Delivery::Erased(patient), _) if !self.binds(patient, State::Accepted, span) => {
+            Exchange::Load(Delivery::Erased(patient), _)
+                if !self.binds(patient, State::Accepted, span) =>
+            {
                 Some(patient)
             }
             _ => None,
@@ -139,16 +181,22 @@ impl<'a> History<'a> {
 
     /// What was in force throughout `span`, unless it was being changed.
     pub(super) fn arrangement(&self, span: Span) -> Option<&'a Arrangement> {
-        let (change, arrangement) = self.changes.iter().rfind(|(change, _)| change.0 <= span.1)?;
+        let (change, arrangement) = self
+            .changes
+            .iter()
+            .rfind(|(change, _)| change.0 <= span.1)?;
         (change.1 < span.0).then_some(*arrangement)
     }
 
     /// Whether the site's removal had begun by then.
     pub(super) fn is_removed(&self, site: Site, at: Micros) -> bool {
-        self.changes.iter().any(|(change, it)| change.0 <= at && it.sites.removed.contains(&site))
+        self.changes
+            .iter()
+            .any(|(change, it)| change.0 <= at && it.sites.removed.contains(&site))
     }
 
-    /// Whether the site has a reason to deny its own admin: it was removed, or its list of tokens is damaged.
+    /// Whether the site has a reason to deny its own admin: it was removed, or its list of tokens
+    /// is damaged.
     pub(super) fn may_deny(&self, site: Site, span: Span) -> bool {
         let is_damaged = |it: &&Damaged| {
             it.file == "access.toml"
@@ -168,13 +216,18 @@ impl<'a> History<'a> {
     pub(super) fn certain_holders(&self, patient: Patient) -> impl Iterator<Item = Site> {
         let requested = self.requested(patient);
         let holders = self.holders.get(&patient).into_iter().flatten();
-        holders.filter(move |(_, since)| **since < requested).map(|(&site, _)| site)
+        holders
+            .filter(move |(_, since)| **since < requested)
+            .map(|(&site, _)| site)
     }
 
     /// When the site first suffered one of these fates.
     pub(super) fn first_loss(&self, site: Site, disks: &[Disk]) -> Micros {
         let lost = |outage: &&&Outage| disks.contains(&outage.disk) && outage.down.contains(&site);
-        self.outages.iter().find(lost).map_or(NEVER, |outage| outage.span.0)
+        self.outages
+            .iter()
+            .find(lost)
+            .map_or(NEVER, |outage| outage.span.0)
     }
 
     /// A run that gets stuck has broken a promise already, and stops there.
@@ -187,11 +240,18 @@ impl<'a> History<'a> {
     }
 }
 
-/// What is undocumented about a reply, if anything is. Whether a 404 or 409 is *true* is for other rules.
+/// What is undocumented about a reply, if anything is. Whether a 404 or 409 is *true* is for other
+/// rules.
 pub(super) fn oddity(exchange: &Exchange, may_deny: bool) -> Option<String> {
-    fn of<T>(reply: &Reply<T>, allowed: &[u16], well_formed: impl Fn(&T) -> bool) -> Option<(u16, String)> {
+    fn of<T>(
+        reply: &Reply<T>,
+        allowed: &[u16],
+        well_formed: impl Fn(&T) -> bool,
+    ) -> Option<(u16, String)> {
         match reply {
-            Reply::Ok(value) => (!well_formed(value)).then(|| (200, "a list of the wrong length".into())),
+            Reply::Ok(value) => {
+                (!well_formed(value)).then(|| (200, "a list of the wrong length".into()))
+            }
             Reply::Refused(status, kind) => {
                 (*status != 503 && !allowed.contains(status)).then(|| (*status, kind.clone()))
             }
@@ -208,7 +268,9 @@ pub(super) fn oddity(exchange: &Exchange, may_deny: bool) -> Option<String> {
         Exchange::Models(reply) => of(reply, &[], |_| true),
         Exchange::Sites(reply) => of(reply, &[], |_| true),
         Exchange::Certificate(_, reply) => of(reply, &[404, 409], |_| true),
-        Exchange::Placements(patients, reply) => of(reply, &[], |list| list.len() == patients.len()),
+        Exchange::Placements(patients, reply) => {
+            of(reply, &[], |list| list.len() == patients.len())
+        }
         Exchange::Status(reply) => of(reply, &[], |_| true),
         Exchange::Version(_, reply) => of(reply, &[404], |_| true),
         Exchange::Contribution(_, reply) => of(reply, &[404], |_| true),

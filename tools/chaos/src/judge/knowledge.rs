@@ -1,4 +1,5 @@
-//! What clients may take for granted about an erasure, given what they were told and what the ledger has lost.
+//! What clients may take for granted about an erasure, given what they were told and what the
+//! ledger has lost.
 
 use std::collections::HashMap;
 
@@ -12,7 +13,8 @@ use crate::record::*;
 pub(super) struct Knowledge<'a> {
     /// In order.
     pub rollbacks: Vec<&'a Rollback>,
-    /// When a reply first showed the erasure in the state or beyond it, for each number of earlier rollbacks.
+    /// When a reply first showed the erasure in the state or beyond it, for each number of earlier
+    /// rollbacks.
     reached: HashMap<(Pseudonym, State), Vec<Micros>>,
     /// The sites that are known to keep a copy of each request, and since when.
     keepers: HashMap<Pseudonym, Vec<(Site, Micros)>>,
@@ -21,7 +23,10 @@ pub(super) struct Knowledge<'a> {
 impl<'a> Knowledge<'a> {
     pub(super) fn new(mut rollbacks: Vec<&'a Rollback>) -> Self {
         rollbacks.sort_by_key(|rollback| rollback.at);
-        Self { rollbacks, ..Self::default() }
+        Self {
+            rollbacks,
+            ..Self::default()
+        }
     }
 
     pub(super) fn kept_by(&mut self, id: Pseudonym, site: Site, since: Micros) {
@@ -29,27 +34,47 @@ impl<'a> Knowledge<'a> {
     }
 
     pub(super) fn learn(&mut self, id: Pseudonym, state: State, span: Span) {
-        let times = self.reached.entry((id, state)).or_insert_with(|| vec![NEVER; self.rollbacks.len() + 1]);
-        let time = &mut times[self.rollbacks.partition_point(|rollback| rollback.at <= span.0)];
+        let times = self
+            .reached
+            .entry((id, state))
+            .or_insert_with(|| vec![NEVER; self.rollbacks.len() + 1]);
+        let time = &mut times[self
+            .rollbacks
+            .partition_point(|rollback| rollback.at <= span.0)];
         *time = span.1.min(*time);
     }
 
     /// When a client first knew that the erasure had reached `state`.
     pub(super) fn first(&self, id: Pseudonym, state: State) -> Micros {
-        self.reached.get(&(id, state)).into_iter().flatten().copied().min().unwrap_or(NEVER)
+        self.reached
+            .get(&(id, state))
+            .into_iter()
+            .flatten()
+            .copied()
+            .min()
+            .unwrap_or(NEVER)
     }
 
-    /// Whether what `state` promises must be true throughout `span`. A rollback excuses nothing, unless the
-    /// recovery left out the only site with a copy of the request. That site brings the request back, to start afresh.
+    /// Whether what `state` promises must be true throughout `span`. A rollback excuses nothing,
+    /// unless the recovery left out the only site with a copy of the request. That site brings the
+    /// request back, to start afresh.
     pub(super) fn binds(&self, id: Pseudonym, state: State, span: Span) -> bool {
         self.is_known(id, state, span, |rollback| {
-            let Some((absent, back)) = rollback.without else { return false };
-            let mut keepers = self.keepers.get(&id).into_iter().flatten().filter(|(_, at)| *at < rollback.at);
+            let Some((absent, back)) = rollback.without else {
+                return false;
+            };
+            let mut keepers = self
+                .keepers
+                .get(&id)
+                .into_iter()
+                .flatten()
+                .filter(|(_, at)| *at < rollback.at);
             keepers.all(|(site, _)| *site == absent) && (state > State::Accepted || span.0 < back.1)
         })
     }
 
-    /// Whether a reply within `span` must show `state` or a later one. What a rollback lost takes its steps again.
+    /// Whether a reply within `span` must show `state` or a later one. What a rollback lost takes
+    /// its steps again.
     pub(super) fn must_show(&self, id: Pseudonym, state: State, span: Span) -> bool {
         match state {
             State::Accepted => self.binds(id, state, span),
@@ -58,10 +83,23 @@ impl<'a> Knowledge<'a> {
     }
 
     /// Whether it was told before `span`, and not undone since by a rollback that lost it.
-    fn is_known(&self, id: Pseudonym, state: State, span: Span, undoes: impl Fn(&Rollback) -> bool) -> bool {
-        let mut times = self.reached.get(&(id, state)).into_iter().flatten().enumerate();
+    fn is_known(
+        &self,
+        id: Pseudonym,
+        state: State,
+        span: Span,
+        undoes: impl Fn(&Rollback) -> bool,
+    ) -> bool {
+        let mut times = self
+            .reached
+            .get(&(id, state))
+            .into_iter()
+            .flatten()
+            .enumerate();
         times.any(|(earlier, &since)| {
-            let mut later = self.rollbacks[earlier..].iter().filter(|rollback| rollback.at < span.1);
+            let mut later = self.rollbacks[earlier..]
+                .iter()
+                .filter(|rollback| rollback.at < span.1);
             since < span.0 && !later.any(|rollback| since >= rollback.backup.0 && undoes(rollback))
         })
     }

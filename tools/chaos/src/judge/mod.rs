@@ -1,7 +1,8 @@
 //! The promises, and whether a record keeps them. Pure: no clock, no I/O.
 //!
-//! A client knows only that something happened *between* its request and the reply. So every rule orders two
-//! calls only if one's reply came before the other was sent, and a violation is never an accident of timing.
+//! A client knows only that something happened *between* its request and the reply. So every rule
+//! orders two calls only if one's reply came before the other was sent, and a violation is never an
+//! accident of timing.
 
 mod arrangements;
 mod cost;
@@ -52,7 +53,8 @@ pub enum Promise {
     RecordsKept,
     /// A complete erasure has a valid certificate, which names exactly its holders.
     Certified,
-    /// The model and the membership are those last decided, and a removed hospital serves no client.
+    /// The model and the membership are those last decided, and a removed hospital serves no
+    /// client.
     InForce,
     /// A node that will not run with a damaged file names the file.
     NamesDamage,
@@ -114,16 +116,28 @@ pub fn judge(events: &[Event]) -> Verdict {
         calls: history.calls.len(),
         erasures: history.requested.len(),
         faults: history.outages.len(),
-        promises: promises.map(|&promise| (promise, Tally::default())).collect(),
+        promises: promises
+            .map(|&promise| (promise, Tally::default()))
+            .collect(),
         costs: cost::by_fault(&history),
     };
     for (site, span, exchange) in &history.calls {
         let oddity = history::oddity(exchange, history.may_deny(*site, *span));
-        verdict.check(Promise::Documented, oddity.is_none(), || format!("site-{site}, {span:?}: {oddity:?}"));
+        verdict.check(Promise::Documented, oddity.is_none(), || {
+            format!("site-{site}, {span:?}: {oddity:?}")
+        });
     }
-    for Damaged { node, file, refusal, .. } in &history.damaged {
+    for Damaged {
+        node,
+        file,
+        refusal,
+        ..
+    } in &history.damaged
+    {
         let Some(said) = refusal else { continue };
-        verdict.check(Promise::NamesDamage, said.contains(file), || format!("{node}, of {file}: {said}"));
+        verdict.check(Promise::NamesDamage, said.contains(file), || {
+            format!("{node}, of {file}: {said}")
+        });
     }
     for what in &history.stuck {
         verdict.check(Promise::Recovers, false, || what.to_string());
@@ -137,14 +151,29 @@ pub fn judge(events: &[Event]) -> Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{} requests, {} erasures, {} faults\n", self.calls, self.erasures, self.faults)?;
+        writeln!(
+            f,
+            "{} requests, {} erasures, {} faults\n",
+            self.calls, self.erasures, self.faults
+        )?;
         writeln!(f, "{:<14}{:>10}{:>12}", "promise", "checked", "violations")?;
         for (promise, tally) in &self.promises {
             let name = clap::ValueEnum::to_possible_value(promise).ok_or(fmt::Error)?;
-            writeln!(f, "{:<14}{:>10}{:>12}", name.get_name(), tally.checked, tally.violations)?;
-            tally.examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
+            writeln!(
+                f,
+                "{:<14}{:>10}{:>12}",
+                name.get_name(),
+                tally.checked,
+                tally.violations
+            )?;
+            tally
+                .examples
+                .iter()
+                .try_for_each(|example| writeln!(f, "    {example}"))?;
         }
         write!(f, "\n{:<22}{}", "fault", cost::HEADINGS)?;
-        self.costs.iter().try_for_each(|(kind, cost)| write!(f, "\n{kind:<22}{cost}"))
+        self.costs
+            .iter()
+            .try_for_each(|(kind, cost)| write!(f, "\n{kind:<22}{cost}"))
     }
 }

@@ -66,7 +66,10 @@ pub(super) struct Clients {
 
 impl Clients {
     pub(super) fn new(recorder: Recorder, settings: Settings, victims: Vec<Patient>) -> Arc<Self> {
-        let memory = Mutex::new(Memory { victims, ..Memory::default() });
+        let memory = Mutex::new(Memory {
+            victims,
+            ..Memory::default()
+        });
         Arc::new(Self {
             recorder,
             memory,
@@ -79,14 +82,28 @@ impl Clients {
 
     /// The tasks go on until they are [stopped](Self::stop).
     pub(super) fn start(self: &Arc<Self>) -> JoinSet<()> {
-        let Settings { predictions_a_second, erasures_a_second, .. } = self.settings;
+        let Settings {
+            predictions_a_second,
+            erasures_a_second,
+            ..
+        } = self.settings;
         let sites = self.recorder.site_count() as f64;
         let mut tasks = JoinSet::new();
-        tasks.spawn(self.clone().stream(0, predictions_a_second.into(), Self::predict));
-        // Slow enough that its requests to a frozen site are still being sent after an erasure is fenced.
+        tasks.spawn(
+            self.clone()
+                .stream(0, predictions_a_second.into(), Self::predict),
+        );
+        // Slow enough that its requests to a frozen site are still being sent after an erasure is
+        // fenced.
         tasks.spawn(self.clone().stream(1, 8.0 * sites, Self::predict));
-        tasks.spawn(self.clone().stream(2, erasures_a_second.into(), Self::erase_one));
-        tasks.spawn(self.clone().stream(3, STORM_EVERY.as_secs_f64().recip(), Self::storm));
+        tasks.spawn(
+            self.clone()
+                .stream(2, erasures_a_second.into(), Self::erase_one),
+        );
+        tasks.spawn(
+            self.clone()
+                .stream(3, STORM_EVERY.as_secs_f64().recip(), Self::storm),
+        );
         tasks.spawn(self.clone().stream(4, 25.0, Self::poll));
         tasks.spawn(self.clone().stream(5, 30.0, Self::revisit));
         tasks.spawn(self.clone().stream(8, 15.0, Self::oversee));
@@ -96,7 +113,8 @@ impl Clients {
         tasks
     }
 
-    /// Gives them `patience` to have all that they began acknowledged. On return, the record has every request.
+    /// Gives them `patience` to have all that they began acknowledged. On return, the record has
+    /// every request.
     pub(super) async fn stop(&self, tasks: JoinSet<()>, patience: Duration) {
         self.stopping.store(true, Ordering::Relaxed);
         let mut ended = pin!(tasks.join_all());
@@ -126,7 +144,9 @@ impl Clients {
 
     /// The sites that have not been removed.
     pub(super) fn members(&self) -> Vec<Site> {
-        (1..=self.recorder.site_count()).filter(|&site| !self.is_removed(site)).collect()
+        (1..=self.recorder.site_count())
+            .filter(|&site| !self.is_removed(site))
+            .collect()
     }
 
     pub(super) fn is_removed(&self, site: Site) -> bool {
@@ -143,12 +163,18 @@ impl Clients {
     }
 
     /// Starts `act` at random sites at a steady rate, whether or not earlier ones have ended.
-    async fn stream<F>(self: Arc<Self>, purpose: u64, a_second: f64, act: fn(Arc<Self>, Site, Dice) -> F)
-    where
+    async fn stream<F>(
+        self: Arc<Self>,
+        purpose: u64,
+        a_second: f64,
+        act: fn(Arc<Self>, Site, Dice) -> F,
+    ) where
         F: Future<Output = ()> + Send + 'static,
     {
         let sites = 0..self.recorder.site_count() + NEWCOMERS_MAX;
-        let room: Vec<_> = sites.map(|_| Arc::new(Semaphore::new(IN_FLIGHT_MAX))).collect();
+        let room: Vec<_> = sites
+            .map(|_| Arc::new(Semaphore::new(IN_FLIGHT_MAX)))
+            .collect();
         let (began, mut running) = (Instant::now(), JoinSet::new());
         for number in (0..).take_while(|_| !self.is_stopping()) {
             sleep_until(began + Duration::from_secs_f64(number as f64 / a_second)).await;
@@ -167,7 +193,9 @@ impl Clients {
     }
 
     async fn predict(self: Arc<Self>, site: Site, mut dice: Dice) {
-        self.recorder.predict(site, dice.below(QUESTIONS), dice.chance(0.05)).await;
+        self.recorder
+            .predict(site, dice.below(QUESTIONS), dice.chance(0.05))
+            .await;
     }
 
     fn take_victims(&self, count: usize) -> Vec<Patient> {
@@ -178,14 +206,22 @@ impl Clients {
     /// One who was erased lately, as often as one from any time.
     fn any_erased(&self, dice: &mut Dice) -> Option<Erased> {
         let erased = &lock(&self.memory).erased;
-        let among = if dice.chance(0.5) { erased.len().min(20) } else { erased.len() };
+        let among = if dice.chance(0.5) {
+            erased.len().min(20)
+        } else {
+            erased.len()
+        };
         erased.iter().rev().nth(dice.below(among)).copied()
     }
 
     async fn erase_one(self: Arc<Self>, site: Site, mut dice: Dice) {
         let patients = match dice.below(20) {
             0 => vec![Patient::Stranger(self.next_number())],
-            1 | 2 => self.any_erased(&mut dice).iter().map(|erased| erased.patient).collect(),
+            1 | 2 => self
+                .any_erased(&mut dice)
+                .iter()
+                .map(|erased| erased.patient)
+                .collect(),
             _ => self.take_victims(1),
         };
         self.erase(site, &patients, &mut dice).await;
@@ -196,11 +232,19 @@ impl Clients {
         let patients = self.take_victims(self.settings.storm);
         let (other, mut other_dice) = (self.any_site(&mut dice), Dice::new(&[dice.bits()]));
         let overlap = &patients[..patients.len() / 4];
-        tokio::join!(self.erase(site, &patients, &mut dice), self.erase(other, overlap, &mut other_dice));
+        tokio::join!(
+            self.erase(site, &patients, &mut dice),
+            self.erase(other, overlap, &mut other_dice)
+        );
     }
 
     pub(super) async fn erase(&self, site: Site, patients: &[Patient], dice: &mut Dice) {
-        let wait = [State::Accepted, State::Accepted, State::Fenced, State::Complete][dice.below(4)];
+        let wait = [
+            State::Accepted,
+            State::Accepted,
+            State::Fenced,
+            State::Complete,
+        ][dice.below(4)];
         self.erase_waiting_for(wait, site, patients, dice).await;
     }
 
@@ -216,11 +260,13 @@ impl Clients {
             if let Some(receipts) = self.recorder.erase(site, patients, wait).await {
                 let mut memory = lock(&self.memory);
                 let ids: Vec<_> = receipts.iter().map(|receipt| receipt.id).collect();
-                memory.erased.extend(patients.iter().zip(&ids).map(|(&patient, &id)| Erased {
-                    patient,
-                    id,
-                    taker: site,
-                }));
+                memory
+                    .erased
+                    .extend(patients.iter().zip(&ids).map(|(&patient, &id)| Erased {
+                        patient,
+                        id,
+                        taker: site,
+                    }));
                 memory.open.extend(&ids);
                 return ids;
             }
@@ -237,22 +283,30 @@ impl Clients {
         ids.truncate(IDS_A_POLL);
         let states = self.recorder.lookup(site, &ids).await.unwrap_or_default();
         let mut memory = lock(&self.memory);
-        for (id, _) in ids.iter().zip(states).filter(|(_, state)| *state == Some(State::Complete)) {
+        for (id, _) in ids
+            .iter()
+            .zip(states)
+            .filter(|(_, state)| *state == Some(State::Complete))
+        {
             memory.open.remove(id);
         }
     }
 
     /// Comes back to an acknowledged erasure in one of the ways that could show it undone.
     async fn revisit(self: Arc<Self>, site: Site, mut dice: Dice) {
-        let Some(Erased { patient, id, taker }) = self.any_erased(&mut dice) else { return };
+        let Some(Erased { patient, id, taker }) = self.any_erased(&mut dice) else {
+            return;
+        };
         match dice.below(4) {
             0 => _ = self.recorder.lookup(site, &[id]).await,
             1 => self.recorder.certificate(site, id).await,
-            // A request that only an absent site remembers suppresses nothing. The load would be stored, and the
-            // judge would no longer know what that site's checkpoints should hold.
+            // A request that only an absent site remembers suppresses nothing. The load would be
+            // stored, and the judge would no longer know what that site's checkpoints should hold.
             2 if lock(&self.memory).left_out != Some(taker) => {
                 let stay = self.recorder.patients.new_stay(patient);
-                self.recorder.load(site, Delivery::Erased(patient), &[stay]).await;
+                self.recorder
+                    .load(site, Delivery::Erased(patient), &[stay])
+                    .await;
             }
             _ => {
                 let others = (0..50).filter_map(|_| self.any_erased(&mut dice));

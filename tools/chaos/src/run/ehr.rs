@@ -1,4 +1,5 @@
-//! Each hospital's EHR: new stays, their next hours, corrections, and exports when the site has lost records.
+//! Each hospital's EHR: new stays, their next hours, corrections, and exports when the site has
+//! lost records.
 
 use std::slice::from_ref;
 use std::sync::Arc;
@@ -51,8 +52,8 @@ impl Ehr {
         }
     }
 
-    /// Even-numbered founders take new records, and so do newcomers. The others change by erasure alone, which
-    /// lets the judge know exactly what each of their checkpoints should hold.
+    /// Even-numbered founders take new records, and so do newcomers. The others change by erasure
+    /// alone, which lets the judge know exactly what each of their checkpoints should hold.
     fn admits_patients(&self) -> bool {
         self.site.is_multiple_of(2) || self.site > self.clients.recorder.founders().len()
     }
@@ -60,7 +61,9 @@ impl Ehr {
     pub(super) async fn run(mut self) {
         while !self.clients.is_stopping() {
             sleep(Duration::from_secs_f32(self.dice.between(0.0, 0.5))).await;
-            if self.site <= self.clients.recorder.site_count() && self.mend().await && self.admits_patients()
+            if self.site <= self.clients.recorder.site_count()
+                && self.mend().await
+                && self.admits_patients()
             {
                 self.admit().await;
                 self.feed(true).await;
@@ -68,11 +71,12 @@ impl Ehr {
         }
     }
 
-    /// Takes one step towards a site that has all its records, and holds it to its word when it says so. Returns
-    /// whether it answered and lacked nothing.
+    /// Takes one step towards a site that has all its records, and holds it to its word when it
+    /// says so. Returns whether it answered and lacked nothing.
     ///
-    /// The first try is the careless one: the feed goes on, and an export from before the loss is sent. Only if
-    /// the site still says that it lacks something does it get all that it confirmed, as the runbook says.
+    /// The first try is the careless one: the feed goes on, and an export from before the loss is
+    /// sent. Only if the site still says that it lacks something does it get all that it confirmed,
+    /// as the runbook says.
     pub(super) async fn mend(&mut self) -> bool {
         let status = self.clients.recorder.status(self.site).await;
         self.is_in_doubt |= status.as_ref().is_none_or(|status| status.records_missing);
@@ -84,7 +88,11 @@ impl Ehr {
             if status.serving && self.is_in_doubt {
                 (self.is_in_doubt, self.tried_old_export) = (false, false);
                 self.probe().await;
-                for chart in lock(&self.clients.memory).charts.entry(self.site).or_default() {
+                for chart in lock(&self.clients.memory)
+                    .charts
+                    .entry(self.site)
+                    .or_default()
+                {
                     chart.exported = chart.stay.rows.len();
                 }
             }
@@ -95,7 +103,10 @@ impl Ehr {
             self.tried_old_export = !self.tried_old_export;
             match self.tried_old_export {
                 true => self.send_old_export().await,
-                false => self.resend(self.charts().into_iter().map(|chart| chart.stay)).await,
+                false => {
+                    self.resend(self.charts().into_iter().map(|chart| chart.stay))
+                        .await
+                }
             }
         }
         false
@@ -103,7 +114,12 @@ impl Ehr {
 
     /// No route reads records back, but a load says how many of its rows the site did not have.
     pub(super) async fn probe(&self) {
-        let stays: Vec<_> = self.charts().into_iter().filter(|it| !it.is_erased).map(|it| it.stay).collect();
+        let stays: Vec<_> = self
+            .charts()
+            .into_iter()
+            .filter(|it| !it.is_erased)
+            .map(|it| it.stay)
+            .collect();
         for stays in stays.chunks(STAYS_A_REQUEST) {
             self.deliver(Delivery::Probe, stays).await;
         }
@@ -112,66 +128,128 @@ impl Ehr {
     /// Loads a new patient, who may be corrected, repeated, or erased while the load is under way.
     async fn admit(&mut self) {
         let (clients, number) = (&self.clients, self.clients.next_number());
-        let (patient, mut stay) =
-            (Patient::Arrival(number), clients.recorder.patients.population.arrival(number).1);
+        let (patient, mut stay) = (
+            Patient::Arrival(number),
+            clients.recorder.patients.population.arrival(number).1,
+        );
         let (is_corrected, is_erased) = (self.dice.chance(0.3), self.dice.chance(0.3));
         let (mut eraser, mut uncorrected) = (Dice::new(&[self.dice.bits()]), None);
         let load = async {
             // A try that timed out could still land after a correction, and undo it.
-            if self.deliver(Delivery::Fresh(patient), from_ref(&stay)).await == 1 && is_corrected {
+            if self
+                .deliver(Delivery::Fresh(patient), from_ref(&stay))
+                .await
+                == 1
+                && is_corrected
+            {
                 uncorrected = Some(stay.rows.clone());
-                stay.rows.iter_mut().step_by(2).for_each(|row| row.values[0] = 140.0);
-                self.deliver(Delivery::Fresh(patient), from_ref(&stay)).await;
+                stay.rows
+                    .iter_mut()
+                    .step_by(2)
+                    .for_each(|row| row.values[0] = 140.0);
+                self.deliver(Delivery::Fresh(patient), from_ref(&stay))
+                    .await;
             }
         };
         let erase = async {
             if is_erased {
                 sleep(Duration::from_secs_f32(0.3 * eraser.unit().powi(3))).await;
-                clients.erase(clients.any_site(&mut eraser), &[patient], &mut eraser).await;
+                clients
+                    .erase(clients.any_site(&mut eraser), &[patient], &mut eraser)
+                    .await;
             }
         };
         tokio::join!(load, erase);
-        let chart = Chart { patient, exported: stay.rows.len(), stay, uncorrected, is_erased };
-        lock(&clients.memory).charts.entry(self.site).or_default().push(chart);
+        let chart = Chart {
+            patient,
+            exported: stay.rows.len(),
+            stay,
+            uncorrected,
+            is_erased,
+        };
+        lock(&clients.memory)
+            .charts
+            .entry(self.site)
+            .or_default()
+            .push(chart);
         let charts = self.charts();
         let Chart { patient, stay, .. } = &charts[self.dice.below(charts.len())];
-        clients.recorder.load(self.site, Delivery::Repeat(*patient), from_ref(stay)).await;
+        clients
+            .recorder
+            .load(self.site, Delivery::Repeat(*patient), from_ref(stay))
+            .await;
     }
 
     /// Sends only the next hours of one stay.
     async fn feed(&mut self, is_exported: bool) {
         let charts = self.charts();
         let index = self.dice.below(charts.len());
-        let Some(mut chart) = charts.into_iter().nth(index).filter(|chart| !chart.is_erased) else { return };
-        let Some(last) = chart.stay.rows.last() else { return };
+        let Some(mut chart) = charts
+            .into_iter()
+            .nth(index)
+            .filter(|chart| !chart.is_erased)
+        else {
+            return;
+        };
+        let Some(last) = chart.stay.rows.last() else {
+            return;
+        };
         let hours = 1..=1 + self.dice.below(4) as u32;
         let next = Stay {
-            rows: hours.map(|later| Row { hour: last.hour + later, ..*last }).collect(),
+            rows: hours
+                .map(|later| Row {
+                    hour: last.hour + later,
+                    ..*last
+                })
+                .collect(),
             ..chart.stay.clone()
         };
-        self.deliver(Delivery::Fresh(chart.patient), from_ref(&next)).await;
+        self.deliver(Delivery::Fresh(chart.patient), from_ref(&next))
+            .await;
         chart.stay.rows.extend(next.rows);
         if is_exported {
             chart.exported = chart.stay.rows.len();
         }
-        lock(&self.clients.memory).charts.entry(self.site).or_default()[index] = chart;
+        lock(&self.clients.memory)
+            .charts
+            .entry(self.site)
+            .or_default()[index] = chart;
     }
 
     /// Everything from before the loss, and half of the time without the latest corrections.
     async fn send_old_export(&mut self) {
-        let (mut stale_left, mut stays) = (if self.dice.chance(0.5) { STALE_MAX } else { 0 }, Vec::new());
-        for Chart { patient, stay, uncorrected, exported, is_erased } in self.charts().into_iter().rev() {
-            let mut old = Stay { rows: stay.rows[..exported].to_vec(), ..stay.clone() };
+        let (mut stale_left, mut stays) = (
+            if self.dice.chance(0.5) { STALE_MAX } else { 0 },
+            Vec::new(),
+        );
+        for Chart {
+            patient,
+            stay,
+            uncorrected,
+            exported,
+            is_erased,
+        } in self.charts().into_iter().rev()
+        {
+            let mut old = Stay {
+                rows: stay.rows[..exported].to_vec(),
+                ..stay.clone()
+            };
             let Some(uncorrected) = uncorrected.filter(|_| stale_left > 0 && !is_erased) else {
                 stays.push(old);
                 continue;
             };
             stale_left -= 1;
             old.rows[..uncorrected.len()].clone_from_slice(&uncorrected);
-            let loaded = self.clients.recorder.load(self.site, Delivery::Resend, from_ref(&old)).await;
-            // If the site still had the correction, this rightly undid it. Then it is ours to make again.
+            let loaded = self
+                .clients
+                .recorder
+                .load(self.site, Delivery::Resend, from_ref(&old))
+                .await;
+            // If the site still had the correction, this rightly undid it. Then it is ours to make
+            // again.
             if loaded.is_none_or(|loaded| loaded.stored > 0 && loaded.unchanged > 0) {
-                self.deliver(Delivery::Fresh(patient), from_ref(&stay)).await;
+                self.deliver(Delivery::Fresh(patient), from_ref(&stay))
+                    .await;
             }
         }
         self.resend(stays).await;
@@ -179,8 +257,10 @@ impl Ehr {
 
     /// These stays, and all that the hospital had at the start, erased patients too.
     async fn resend(&self, stays: impl IntoIterator<Item = Stay, IntoIter: Send>) {
-        let mut stays =
-            stays.into_iter().chain(self.clients.recorder.patients.enrolled_at(self.site)).peekable();
+        let mut stays = stays
+            .into_iter()
+            .chain(self.clients.recorder.patients.enrolled_at(self.site))
+            .peekable();
         while stays.peek().is_some() {
             let batch: Vec<_> = stays.by_ref().take(STAYS_A_REQUEST).collect();
             self.deliver(Delivery::Resend, &batch).await;
@@ -190,7 +270,12 @@ impl Ehr {
     /// Sends until confirmed or the hospital is removed, and says how many tries that took.
     async fn deliver(&self, delivery: Delivery, stays: &[Stay]) -> u32 {
         let mut tries = 1;
-        while self.clients.recorder.load(self.site, delivery, stays).await.is_none()
+        while self
+            .clients
+            .recorder
+            .load(self.site, delivery, stays)
+            .await
+            .is_none()
             && !self.clients.is_removed(self.site)
         {
             tries += 1;
@@ -200,6 +285,10 @@ impl Ehr {
     }
 
     pub(super) fn charts(&self) -> Vec<Chart> {
-        lock(&self.clients.memory).charts.get(&self.site).cloned().unwrap_or_default()
+        lock(&self.clients.memory)
+            .charts
+            .get(&self.site)
+            .cloned()
+            .unwrap_or_default()
     }
 }

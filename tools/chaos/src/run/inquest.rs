@@ -26,25 +26,41 @@ const STAYS_A_REQUEST: usize = 1000;
 /// Waits until no records are missing, every erasure is complete and every member has settled.
 pub(super) async fn recover(clients: &Arc<Clients>, patience: Duration) -> Result<()> {
     let members = clients.members();
-    let sites: Vec<_> = members.iter().map(|&site| clients.recorder.site(site).clone()).collect();
-    let ehrs = Mutex::new(members.iter().map(|&site| Ehr::new(clients.clone(), site)).collect::<Vec<_>>());
+    let sites: Vec<_> = members
+        .iter()
+        .map(|&site| clients.recorder.site(site).clone())
+        .collect();
+    let ehrs = Mutex::new(
+        members
+            .iter()
+            .map(|&site| Ehr::new(clients.clone(), site))
+            .collect::<Vec<_>>(),
+    );
     let recovered = eventually("everything to complete", patience, || async {
         clients.clone().poll(1, Dice::new(&[])).await;
         let whole = join_all(ehrs.lock().await.iter_mut().map(Ehr::mend)).await;
-        ensure!(!whole.contains(&false), "a site is silent, or lacks records");
+        ensure!(
+            !whole.contains(&false),
+            "a site is silent, or lacks records"
+        );
         let open = lock(&clients.memory).open.len();
         ensure!(open == 0, "{open} erasures are open");
         settle(&sites, Duration::ZERO).await.map(drop)
     });
     // An EHR tries for ever.
-    timeout(2 * patience, recovered).await.context("a site takes no records")?
+    timeout(2 * patience, recovered)
+        .await
+        .context("a site takes no records")?
 }
 
 /// Has every site answer for its model, its records and the erasures.
 pub(super) async fn question(clients: &Arc<Clients>) {
     let (recorder, members) = (&clients.recorder, clients.members());
-    let (patients, ids): (Vec<_>, Vec<_>) =
-        lock(&clients.memory).erased.iter().map(|it| (it.patient, it.id)).unzip();
+    let (patients, ids): (Vec<_>, Vec<_>) = lock(&clients.memory)
+        .erased
+        .iter()
+        .map(|it| (it.patient, it.id))
+        .unzip();
     let examine = async |site| {
         for patients in patients.chunks(IDS_A_REQUEST) {
             recorder.placements(site, patients).await;
@@ -60,18 +76,31 @@ pub(super) async fn question(clients: &Arc<Clients>) {
         insist(|| recorder.sites(site)).await;
         let ehr = Ehr::new(clients.clone(), site);
         for chart in ehr.charts().iter().rev().take(20) {
-            recorder.load(site, Delivery::Repeat(chart.patient), std::slice::from_ref(&chart.stay)).await;
+            recorder
+                .load(
+                    site,
+                    Delivery::Repeat(chart.patient),
+                    std::slice::from_ref(&chart.stay),
+                )
+                .await;
         }
         _ = timeout(PATIENCE, ehr.probe()).await;
     };
-    stream::iter(1..=recorder.site_count()).for_each_concurrent(AT_ONCE, examine).await;
+    stream::iter(1..=recorder.site_count())
+        .for_each_concurrent(AT_ONCE, examine)
+        .await;
     let any_member = |index: usize| members[index % members.len()];
     for (index, ids) in ids.chunks(IDS_A_REQUEST).enumerate() {
         insist(|| recorder.lookup(any_member(index), ids)).await;
     }
-    let sample = ids.iter().step_by(ids.len().div_ceil(CERTIFICATES).max(1)).enumerate();
+    let sample = ids
+        .iter()
+        .step_by(ids.len().div_ceil(CERTIFICATES).max(1))
+        .enumerate();
     stream::iter(sample)
-        .for_each_concurrent(4, |(index, &id)| recorder.certificate(any_member(index), id))
+        .for_each_concurrent(4, |(index, &id)| {
+            recorder.certificate(any_member(index), id)
+        })
         .await;
 }
 
@@ -79,15 +108,26 @@ pub(super) async fn question(clients: &Arc<Clients>) {
 pub(super) async fn trace(clients: &Clients) {
     let (recorder, members) = (&clients.recorder, &clients.members());
     let versions = lock(&recorder.versions).clone();
-    let fetch =
-        |(index, name): (usize, _)| insist(move || recorder.version(members[index % members.len()], name));
-    let versions: Vec<_> =
-        stream::iter(versions.into_iter().enumerate()).map(fetch).buffer_unordered(AT_ONCE).collect().await;
-    let slots = versions.iter().flatten().flatten().flat_map(|version| &version.sites);
-    let slots: HashSet<_> =
-        slots.filter_map(|slot| Some((site_number(&slot.site)?, slot.contribution))).collect();
+    let fetch = |(index, name): (usize, _)| {
+        insist(move || recorder.version(members[index % members.len()], name))
+    };
+    let versions: Vec<_> = stream::iter(versions.into_iter().enumerate())
+        .map(fetch)
+        .buffer_unordered(AT_ONCE)
+        .collect()
+        .await;
+    let slots = versions
+        .iter()
+        .flatten()
+        .flatten()
+        .flat_map(|version| &version.sites);
+    let slots: HashSet<_> = slots
+        .filter_map(|slot| Some((site_number(&slot.site)?, slot.contribution)))
+        .collect();
     let fetch = async |(site, name)| _ = insist(|| recorder.contribution(site, name)).await;
-    stream::iter(slots).for_each_concurrent(AT_ONCE, fetch).await;
+    stream::iter(slots)
+        .for_each_concurrent(AT_ONCE, fetch)
+        .await;
 }
 
 /// A few tries, since 503 is always an honest answer.
@@ -101,23 +141,38 @@ async fn insist<T, F: Future<Output = Option<T>>>(mut call: impl FnMut() -> F) -
     call().await
 }
 
-/// Gives a fresh federation the members and the records that should be left, and never anyone who was erased.
-pub(super) async fn raise_twin(clients: &Arc<Clients>, twin: &Cluster, patience: Duration) -> Result<Event> {
+/// Gives a fresh federation the members and the records that should be left, and never anyone who
+/// was erased.
+pub(super) async fn raise_twin(
+    clients: &Arc<Clients>,
+    twin: &Cluster,
+    patience: Duration,
+) -> Result<Event> {
     let patients = &clients.recorder.patients;
-    let erased: HashSet<_> = lock(&clients.memory).erased.iter().map(|it| patients.id(it.patient)).collect();
+    let erased: HashSet<_> = lock(&clients.memory)
+        .erased
+        .iter()
+        .map(|it| patients.id(it.patient))
+        .collect();
     let erased = Arc::new(erased);
     twin.start_all().await?;
     let sites = twin.sites();
     for removed in (1..=sites.len()).filter(|&site| clients.is_removed(site)) {
-        twin.operate(&format!("remove site-1 site-{removed} --yes")).await?;
+        twin.operate(&format!("remove site-1 site-{removed} --yes"))
+            .await?;
     }
     let members = clients.members();
     let fill = |&number: &Site| {
         let (clients, erased, site) = (clients.clone(), erased.clone(), sites[number - 1].clone());
         tokio::spawn(async move {
-            let arrivals = Ehr::new(clients.clone(), number).charts().into_iter().map(|chart| chart.stay);
+            let arrivals = Ehr::new(clients.clone(), number)
+                .charts()
+                .into_iter()
+                .map(|chart| chart.stay);
             let stays = arrivals.chain(clients.recorder.patients.enrolled_at(number));
-            let mut stays = stays.filter(|stay| !erased.contains(&stay.patient)).peekable();
+            let mut stays = stays
+                .filter(|stay| !erased.contains(&stay.patient))
+                .peekable();
             while stays.peek().is_some() {
                 let batch: Vec<_> = stays.by_ref().take(STAYS_A_REQUEST).collect();
                 load(&site, &batch).await?;
@@ -125,8 +180,18 @@ pub(super) async fn raise_twin(clients: &Arc<Clients>, twin: &Cluster, patience:
             anyhow::Ok(())
         })
     };
-    try_join_all(members.iter().map(fill)).await?.into_iter().collect::<Result<()>>()?;
-    settle(&members.iter().map(|site| sites[site - 1].clone()).collect::<Vec<_>>(), patience).await?;
+    try_join_all(members.iter().map(fill))
+        .await?
+        .into_iter()
+        .collect::<Result<()>>()?;
+    settle(
+        &members
+            .iter()
+            .map(|site| sites[site - 1].clone())
+            .collect::<Vec<_>>(),
+        patience,
+    )
+    .await?;
     let ask = |question| retry(PATIENCE, move || patients.ask(twin.site(1), question, true));
     Ok(Event::Twin(try_join_all((0..QUESTIONS).map(ask)).await?))
 }

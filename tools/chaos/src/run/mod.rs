@@ -49,7 +49,8 @@ pub struct Settings {
 pub enum Subject<'a> {
     /// A running, empty one on this machine, and the faults to inject.
     Local(&'a Cluster, &'a [Fault]),
-    /// The folder that `tamsin init` made for a running, empty one, which something else breaks and heals.
+    /// The folder that `tamsin init` made for a running, empty one, which something else breaks and
+    /// heals.
     Remote(&'a Path),
 }
 
@@ -67,7 +68,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Writes a record to `path`. The twin is founded at the end, by `program` and as `spec` says the subject was.
+/// Writes a record to `path`. The twin is founded at the end, by `program` and as `spec` says the
+/// subject was.
 pub async fn run(
     subject: Subject<'_>,
     (program, spec): (&Path, Spec),
@@ -88,16 +90,22 @@ pub async fn run(
     load_population(sites, &population, |_| {}).await?;
     settle(sites, settings.patience).await?;
     let expected = match subject {
-        Subject::Local(cluster, faults) => {
-            settings.duration.max(cluster.spec().lease * LEASES_A_FAULT * faults.len() as u32)
-        }
+        Subject::Local(cluster, faults) => settings
+            .duration
+            .max(cluster.spec().lease * LEASES_A_FAULT * faults.len() as u32),
         Subject::Remote(_) => settings.duration,
     };
     let victims = take_census(&recorder, settings, expected).await?;
     let model = retry(PATIENCE, || sites[0].model()).await?;
     let founding = Arrangement {
-        models: Models { serving: model.serving.spec, candidate: None },
-        sites: Sites { members: (1..=sites.len()).collect(), removed: Vec::new() },
+        models: Models {
+            serving: model.serving.spec,
+            candidate: None,
+        },
+        sites: Sites {
+            members: (1..=sites.len()).collect(),
+            removed: Vec::new(),
+        },
     };
     recorder.write(&Event::Change(Span(0, 0), founding.clone()));
 
@@ -125,7 +133,9 @@ pub async fn run(
     if let Err(error) = inquest::recover(&clients, settings.patience).await {
         say(&format!("{error:#}"));
     }
-    clients.recorder.write(&Event::Healed(clients.recorder.now()));
+    clients
+        .recorder
+        .write(&Event::Healed(clients.recorder.now()));
     inquest::question(&clients).await;
     inquest::trace(&clients).await;
 
@@ -133,17 +143,34 @@ pub async fn run(
     if let Subject::Local(cluster, _) = subject {
         cluster.kill_all();
     }
-    let flags = [format!("--twin-of={}", subject.dir().display()), format!("--seed={seed}")];
-    let twin =
-        Cluster::init(program, Spec { sites: clients.recorder.site_count(), hubs: 1, ..spec }.with(flags))?;
-    clients.recorder.write(&inquest::raise_twin(&clients, &twin, settings.patience).await?);
+    let flags = [
+        format!("--twin-of={}", subject.dir().display()),
+        format!("--seed={seed}"),
+    ];
+    let twin = Cluster::init(
+        program,
+        Spec {
+            sites: clients.recorder.site_count(),
+            hubs: 1,
+            ..spec
+        }
+        .with(flags),
+    )?;
+    clients
+        .recorder
+        .write(&inquest::raise_twin(&clients, &twin, settings.patience).await?);
     clients.recorder.flush()
 }
 
 /// Chooses whom the run may erase, at most half of all patients, and records where each is kept.
-async fn take_census(recorder: &Recorder, settings: Settings, duration: Duration) -> Result<Vec<Patient>> {
+async fn take_census(
+    recorder: &Recorder,
+    settings: Settings,
+    duration: Duration,
+) -> Result<Vec<Patient>> {
     let population = &recorder.patients.population;
-    let a_second = f64::from(settings.erasures_a_second) + settings.storm as f64 / STORM_EVERY.as_secs_f64();
+    let a_second =
+        f64::from(settings.erasures_a_second) + settings.storm as f64 / STORM_EVERY.as_secs_f64();
     let mut victims: Vec<_> = (0..population.patients()).collect();
     Dice::new(&[settings.population.seed]).shuffle(&mut victims);
     let wanted = a_second * (duration + 4 * STORM_EVERY).as_secs_f64();
@@ -151,19 +178,33 @@ async fn take_census(recorder: &Recorder, settings: Settings, duration: Duration
 
     let mut held = vec![Vec::new(); recorder.founders().len()];
     for &victim in &victims {
-        population.hospitals_of(victim).iter().for_each(|&at| held[at].push(Patient::Enrolled(victim)));
+        population
+            .hospitals_of(victim)
+            .iter()
+            .for_each(|&at| held[at].push(Patient::Enrolled(victim)));
     }
     for (hospital, (site, held)) in recorder.founders().iter().zip(held).enumerate() {
         let mut placed = Vec::new();
         for patients in held.chunks(IDS_MAX) {
             let ids = recorder.patients.ids(patients);
-            for (&patient, places) in patients.iter().zip(retry(PATIENCE, || site.placements(&ids)).await?) {
-                ensure!(!places.is_empty(), "{} lacks {patient:?}; was the federation empty?", site.name());
+            for (&patient, places) in patients
+                .iter()
+                .zip(retry(PATIENCE, || site.placements(&ids)).await?)
+            {
+                ensure!(
+                    !places.is_empty(),
+                    "{} lacks {patient:?}; was the federation empty?",
+                    site.name()
+                );
                 placed.extend(places.into_iter().map(|place| (patient, place)));
             }
         }
         let patients = population.patients_at(hospital).count() as u64;
-        recorder.write(&Event::Census(Census { site: hospital + 1, patients, placed }));
+        recorder.write(&Event::Census(Census {
+            site: hospital + 1,
+            patients,
+            placed,
+        }));
     }
     Ok(victims.into_iter().map(Patient::Enrolled).collect())
 }

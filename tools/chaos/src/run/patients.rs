@@ -26,7 +26,10 @@ impl Patients {
             stay.rows.truncate(HOURS_A_QUESTION);
             (to_question(&stay.rows).into(), to_csv(&[stay]).into())
         };
-        Self { questions: (0..QUESTIONS).map(question).collect(), population }
+        Self {
+            questions: (0..QUESTIONS).map(question).collect(),
+            population,
+        }
     }
 
     pub(super) fn id(&self, patient: Patient) -> PatientId {
@@ -43,24 +46,42 @@ impl Patients {
         patients.iter().map(|&patient| self.id(patient)).collect()
     }
 
-    pub(super) async fn ask(&self, site: &Client, question: usize, as_batch: bool) -> Result<Answer, Error> {
+    pub(super) async fn ask(
+        &self,
+        site: &Client,
+        question: usize,
+        as_batch: bool,
+    ) -> Result<Answer, Error> {
         let (json, csv) = self.questions[question].clone();
         if as_batch {
             let batch = site.predict_batch(Format::Csv, csv).await?;
-            return Ok(Answer { version: batch.model_version, risks: batch.risks });
+            return Ok(Answer {
+                version: batch.model_version,
+                risks: batch.risks,
+            });
         }
         let prediction = site.predict_json(json).await?;
-        Ok(Answer { version: prediction.model_version, risks: vec![prediction.risk] })
+        Ok(Answer {
+            version: prediction.model_version,
+            risks: vec![prediction.risk],
+        })
     }
 
     /// The stays that a site is given at the start. A hospital that joins later has none.
     pub(super) fn enrolled_at(&self, site: Site) -> impl Iterator<Item = Stay> + Send {
         let is_founder = site <= self.population.settings().hospitals;
-        is_founder.then(|| self.population.stays_at(site - 1)).into_iter().flatten()
+        is_founder
+            .then(|| self.population.stays_at(site - 1))
+            .into_iter()
+            .flatten()
     }
 
     /// A stay under this patient's id that no site has seen.
     pub(super) fn new_stay(&self, patient: Patient) -> Stay {
-        Stay { patient: self.id(patient), encounter: "readmission".into(), ..self.population.held_out(0) }
+        Stay {
+            patient: self.id(patient),
+            encounter: "readmission".into(),
+            ..self.population.held_out(0)
+        }
     }
 }

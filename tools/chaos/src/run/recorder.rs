@@ -39,7 +39,8 @@ pub(super) struct Recorder {
     file: Mutex<std::io::Result<BufWriter<File>>>,
 }
 
-/// Written down when it is dropped, so that the record has a request even if we stop waiting for its reply.
+/// Written down when it is dropped, so that the record has a request even if we stop waiting for
+/// its reply.
 struct Call<'a, T, E: FnOnce(Reply<T>) -> Exchange> {
     recorder: &'a Recorder,
     site: Site,
@@ -50,24 +51,34 @@ struct Call<'a, T, E: FnOnce(Reply<T>) -> Exchange> {
 
 impl<T, E: FnOnce(Reply<T>) -> Exchange> Drop for Call<'_, T, E> {
     fn drop(&mut self) {
-        let (span, reply) =
-            (Span(self.sent, self.recorder.now()), std::mem::replace(&mut self.reply, Reply::Silence));
+        let (span, reply) = (
+            Span(self.sent, self.recorder.now()),
+            std::mem::replace(&mut self.reply, Reply::Silence),
+        );
         if let Some(exchange) = self.exchange.take() {
-            self.recorder.write(&Event::Call(self.site, span, exchange(reply)));
+            self.recorder
+                .write(&Event::Call(self.site, span, exchange(reply)));
         }
     }
 }
 
 impl Recorder {
     pub(super) fn create(path: &Path, federation: &Path, patients: Patients) -> Result<Self> {
-        let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let file =
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let recorder = Self {
             patients,
             versions: Mutex::default(),
-            founders: Client::sites(federation)?.iter().map(|site| site.with_timeout(TIMEOUT)).collect(),
+            founders: Client::sites(federation)?
+                .iter()
+                .map(|site| site.with_timeout(TIMEOUT))
+                .collect(),
             newcomers: Default::default(),
             trust: Trust::read(&federation.join("trust.json"))?,
-            began: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros),
+            began: (
+                Instant::now(),
+                SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros,
+            ),
             file: Mutex::new(Ok(BufWriter::new(file))),
         };
         recorder.write(&Event::Format(FORMAT));
@@ -84,7 +95,10 @@ impl Recorder {
     }
 
     pub(super) fn site(&self, site: Site) -> &Client {
-        let mut sites = self.founders.iter().chain(self.newcomers.iter().map_while(OnceLock::get));
+        let mut sites = self
+            .founders
+            .iter()
+            .chain(self.newcomers.iter().map_while(OnceLock::get));
         sites.nth(site - 1).expect("only admitted sites are called")
     }
 
@@ -98,8 +112,8 @@ impl Recorder {
     }
 
     pub(super) fn write(&self, event: &Event) {
-        let line =
-            serde_json::to_string(event).expect("an event has no map, and so no key that JSON refuses");
+        let line = serde_json::to_string(event)
+            .expect("an event has no map, and so no key that JSON refuses");
         let mut file = lock(&self.file);
         if let Ok(Err(error)) = file.as_mut().map(|file| writeln!(file, "{line}")) {
             *file = Err(error);
@@ -108,7 +122,10 @@ impl Recorder {
 
     pub(super) fn flush(&self) -> Result<()> {
         let mut file = lock(&self.file);
-        Ok(file.as_mut().map_err(|error| anyhow::anyhow!("cannot write the record: {error}"))?.flush()?)
+        Ok(file
+            .as_mut()
+            .map_err(|error| anyhow::anyhow!("cannot write the record: {error}"))?
+            .flush()?)
     }
 
     async fn call<'a, T: Clone, F: Future<Output = Result<T, Error>>>(
@@ -126,35 +143,64 @@ impl Recorder {
         request: impl FnOnce(&'a Client) -> F,
         exchange: impl FnOnce(Reply<T>) -> Exchange,
     ) -> Result<T, Error> {
-        let mut call =
-            Call { recorder: self, site, sent: self.now(), exchange: Some(exchange), reply: Reply::Silence };
+        let mut call = Call {
+            recorder: self,
+            site,
+            sent: self.now(),
+            exchange: Some(exchange),
+            reply: Reply::Silence,
+        };
         let outcome = request(self.site(site)).await;
         call.reply = match &outcome {
             Ok(value) => Reply::Ok(value.clone()),
-            Err(Error::Refused { problem, .. }) => Reply::Refused(problem.status, problem.kind.clone()),
+            Err(Error::Refused { problem, .. }) => {
+                Reply::Refused(problem.status, problem.kind.clone())
+            }
             Err(Error::Unreachable { .. }) => Reply::Silence,
             Err(error) => Reply::Garbled(error.to_string()),
         };
         outcome
     }
 
-    pub(super) async fn predict(&self, site: Site, question: usize, as_batch: bool) -> Option<Answer> {
+    pub(super) async fn predict(
+        &self,
+        site: Site,
+        question: usize,
+        as_batch: bool,
+    ) -> Option<Answer> {
         let request = |client| self.patients.ask(client, question, as_batch);
-        let answer = self.call(site, request, |reply| Exchange::Predict(question, reply)).await?;
+        let answer = self
+            .call(site, request, |reply| Exchange::Predict(question, reply))
+            .await?;
         lock(&self.versions).insert(answer.version);
         Some(answer)
     }
 
-    pub(super) async fn load(&self, site: Site, delivery: Delivery, stays: &[Stay]) -> Option<LoadReply> {
+    pub(super) async fn load(
+        &self,
+        site: Site,
+        delivery: Delivery,
+        stays: &[Stay],
+    ) -> Option<LoadReply> {
         let body = Bytes::from(tamsin_records::to_csv(stays));
-        self.call(site, |client| client.load(Format::Csv, body), |reply| Exchange::Load(delivery, reply))
-            .await
+        self.call(
+            site,
+            |client| client.load(Format::Csv, body),
+            |reply| Exchange::Load(delivery, reply),
+        )
+        .await
     }
 
-    pub(super) async fn erase(&self, site: Site, patients: &[Patient], wait: State) -> Option<Vec<Receipt>> {
+    pub(super) async fn erase(
+        &self,
+        site: Site,
+        patients: &[Patient],
+        wait: State,
+    ) -> Option<Vec<Receipt>> {
         let ids = self.patients.ids(patients);
         let exchange = |reply| Exchange::Erase(patients.to_vec(), wait, reply);
-        self.call(site, |client| client.erase(&ids, wait), exchange).await
+        self.call(site, |client| client.erase(&ids, wait), exchange)
+            .await
     }
 
     pub(super) async fn lookup(&self, site: Site, ids: &[Pseudonym]) -> Option<Vec<Option<State>>> {
@@ -166,9 +212,13 @@ impl Recorder {
                 },
                 _ => client.lookup(ids).await?,
             };
-            Ok(erasures.into_iter().map(|erasure| Some(erasure?.state)).collect())
+            Ok(erasures
+                .into_iter()
+                .map(|erasure| Some(erasure?.state))
+                .collect())
         };
-        self.call(site, request, |reply| Exchange::Lookup(ids.to_vec(), reply)).await
+        self.call(site, request, |reply| Exchange::Lookup(ids.to_vec(), reply))
+            .await
     }
 
     pub(super) async fn waiting_for(&self, site: Site, id: Pseudonym) {
@@ -180,13 +230,17 @@ impl Recorder {
                 .filter_map(|it| site_number(it))
                 .collect())
         };
-        self.call(site, request, |reply| Exchange::WaitingFor(id, reply)).await;
+        self.call(site, request, |reply| Exchange::WaitingFor(id, reply))
+            .await;
     }
 
     pub(super) async fn models(&self, site: Site) -> Option<Models> {
         let request = |client| async move {
             let model = Client::model(client).await?;
-            Ok(Models { serving: model.serving.spec, candidate: model.candidate.map(|it| it.spec) })
+            Ok(Models {
+                serving: model.serving.spec,
+                candidate: model.candidate.map(|it| it.spec),
+            })
         };
         self.call(site, request, Exchange::Models).await
     }
@@ -195,7 +249,9 @@ impl Recorder {
         let request = |client| async move {
             let Network { sites, .. } = Client::get(client, "/v1/network").await?;
             let [members, removed] = [false, true].map(|removed| {
-                let these = sites.iter().filter(|it| (it.state == Presence::Removed) == removed);
+                let these = sites
+                    .iter()
+                    .filter(|it| (it.state == Presence::Removed) == removed);
                 these.filter_map(|it| site_number(&it.site)).collect()
             });
             Ok(Sites { members, removed })
@@ -204,8 +260,10 @@ impl Recorder {
     }
 
     pub(super) async fn certificate(&self, site: Site, id: Pseudonym) {
-        let request = |client| async move { Ok(self.verify(&Client::certificate(client, id).await?)) };
-        self.call(site, request, |reply| Exchange::Certificate(id, reply)).await;
+        let request =
+            |client| async move { Ok(self.verify(&Client::certificate(client, id).await?)) };
+        self.call(site, request, |reply| Exchange::Certificate(id, reply))
+            .await;
     }
 
     fn verify(&self, file: &[u8]) -> Result<Certified, String> {
@@ -216,9 +274,16 @@ impl Recorder {
     pub(super) async fn placements(&self, site: Site, patients: &[Patient]) {
         let ids = &self.patients.ids(patients);
         let request = |client| async move {
-            Ok(Client::placements(client, ids).await?.iter().map(|places| !places.is_empty()).collect())
+            Ok(Client::placements(client, ids)
+                .await?
+                .iter()
+                .map(|places| !places.is_empty())
+                .collect())
         };
-        self.call(site, request, |reply| Exchange::Placements(patients.to_vec(), reply)).await;
+        self.call(site, request, |reply| {
+            Exchange::Placements(patients.to_vec(), reply)
+        })
+        .await;
     }
 
     pub(super) async fn status(&self, site: Site) -> Option<Status> {
@@ -227,14 +292,21 @@ impl Recorder {
 
     /// `Some(None)` is a refusal that asking again will not change.
     pub(super) async fn version(&self, site: Site, name: Digest) -> Option<Option<Version>> {
-        let outcome =
-            self.exchange(site, |client| client.version(name), |reply| Exchange::Version(name, reply));
+        let outcome = self.exchange(
+            site,
+            |client| client.version(name),
+            |reply| Exchange::Version(name, reply),
+        );
         final_answer(outcome.await)
     }
 
     pub(super) async fn contribution(&self, site: Site, name: Digest) -> Option<()> {
         let exchange = |reply| Exchange::Contribution(name, reply);
-        final_answer(self.exchange(site, |client| client.contribution(name), exchange).await).map(drop)
+        final_answer(
+            self.exchange(site, |client| client.contribution(name), exchange)
+                .await,
+        )
+        .map(drop)
     }
 }
 
@@ -268,7 +340,15 @@ fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
     let document: serde_json::Value = serde_json::from_slice(file)?;
     let Evidence { id, holders } = Evidence::deserialize(&document["content"]["evidence"])?;
     let retirements = holders.iter().flat_map(|holder| &holder.retirements);
-    let retired = retirements.flat_map(|it| &it.retired).map(|it| it.checkpoint).collect();
+    let retired = retirements
+        .flat_map(|it| &it.retired)
+        .map(|it| it.checkpoint)
+        .collect();
     let recovered = document["content"]["summary"]["recovered"] == true;
-    Ok(Certified { id, holders: holders.iter().map(|holder| holder.site).collect(), retired, recovered })
+    Ok(Certified {
+        id,
+        holders: holders.iter().map(|holder| holder.site).collect(),
+        retired,
+        recovered,
+    })
 }

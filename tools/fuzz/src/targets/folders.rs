@@ -10,8 +10,11 @@ use crate::Target;
 
 fn founded() -> TempDir {
     let dir = TempDir::new().unwrap();
-    let plan =
-        Plan::new(1, tamsin_learn::default_spec("mlp", 1).unwrap(), tamsin_learn::default_layout("mlp"));
+    let plan = Plan::new(
+        1,
+        tamsin_learn::default_spec("mlp", 1).unwrap(),
+        tamsin_learn::default_layout("mlp"),
+    );
     tamsin_node::init(dir.path(), &Plan { hubs: 3, ..plan }).unwrap();
     dir
 }
@@ -28,8 +31,10 @@ pub fn file(name: &'static str) -> Target {
 
 pub fn invitation() -> Target {
     let dir = founded();
-    let (file, _) =
-        InvitationFile::issue(&SiteConfig::open(&dir.path().join("site-1")).unwrap(), Duration::ZERO);
+    let (file, _) = InvitationFile::issue(
+        &SiteConfig::open(&dir.path().join("site-1")).unwrap(),
+        Duration::ZERO,
+    );
     Target::new([serde_json::to_vec(&file).unwrap()], move |input| {
         let path = dir.path().join("invitation.json");
         fs::write(&path, input).unwrap();

@@ -1,4 +1,5 @@
-//! What nodes say to each other. Signatures are not checked here, since a rogue node can sign anything.
+//! What nodes say to each other. Signatures are not checked here, since a rogue node can sign
+//! anything.
 
 use std::sync::Arc;
 
@@ -11,9 +12,9 @@ use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::hub::{self, Hub, Write};
 use tamsin_protocol::site::{self, ClientRequest, Disk, Site};
 use tamsin_protocol::{
-    ConfigChange, Contribution, Digest, Entry, Genesis, Holding, Incarnation, Layout, Manifest, Millis,
-    ModelSpec, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State, Ticket, ToHub, ToSite,
-    TrainingPlan, Wanted,
+    ConfigChange, Contribution, Digest, Entry, Genesis, Holding, Incarnation, Layout, Manifest,
+    Millis, ModelSpec, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State, Ticket,
+    ToHub, ToSite, TrainingPlan, Wanted,
 };
 
 use crate::Target;
@@ -28,13 +29,37 @@ fn key(seed: u8) -> SigningKey {
 }
 
 fn plan(seed: u64) -> TrainingPlan {
-    let spec = ModelSpec { learner: "any".into(), seed, features: String::new(), settings: String::new() };
-    TrainingPlan { spec, layout: Layout { shards: 1, slices: 1 } }
+    let spec = ModelSpec {
+        learner: "any".into(),
+        seed,
+        features: String::new(),
+        settings: String::new(),
+    };
+    TrainingPlan {
+        spec,
+        layout: Layout {
+            shards: 1,
+            slices: 1,
+        },
+    }
 }
 
 fn first_holding() -> Holding {
-    let after = &[RowHash { stay: 1, hour: 1, hash: 1 }];
-    Load { run: 1, confirmed: None, last: None, before: &[], after, write_off: false }.holding().0
+    let after = &[RowHash {
+        stay: 1,
+        hour: 1,
+        hash: 1,
+    }];
+    Load {
+        run: 1,
+        confirmed: None,
+        last: None,
+        before: &[],
+        after,
+        write_off: false,
+    }
+    .holding()
+    .0
 }
 
 struct EmptyDisk;
@@ -60,7 +85,12 @@ struct Hubs {
 impl Hubs {
     fn new() -> Self {
         let sites = vec![key(1).verifying_key()];
-        let genesis = Genesis { origin: ORIGIN.into(), sites, plan: plan(0), lease_ms: LEASE_MS };
+        let genesis = Genesis {
+            origin: ORIGIN.into(),
+            sites,
+            plan: plan(0),
+            lease_ms: LEASE_MS,
+        };
         let follower = State::new(&genesis);
         let settings = hub::Settings {
             index: 1,
@@ -74,7 +104,12 @@ impl Hubs {
         };
         let mut leader = Hub::new(settings, follower.clone(), 0);
         leader.observe(0, &[], 0);
-        let mut hubs = Self { leader, follower, entries: Vec::new(), now: 0 };
+        let mut hubs = Self {
+            leader,
+            follower,
+            entries: Vec::new(),
+            now: 0,
+        };
         hubs.step(Vec::new());
         hubs
     }
@@ -90,7 +125,8 @@ impl Hubs {
         }
         if let Some(write) = self.leader.next_write(self.now, self.now) {
             if let Write::Append(_, entry) = write {
-                self.follower.apply(&Entry::from_bytes(&entry.to_bytes()).unwrap());
+                self.follower
+                    .apply(&Entry::from_bytes(&entry.to_bytes()).unwrap());
                 self.entries.push(entry.to_bytes());
             }
             self.leader.written(self.now);
@@ -111,11 +147,19 @@ impl Hubs {
     fn evidence(&mut self) -> Option<Evidence> {
         let (batch, log_index) =
             ProofTask::new(self.leader.state(), SiteId(1), Wanted::Certificate(PATIENT)).ok()?;
-        let (roster_snapshot, entries) =
-            (self.leader.roster_snapshot(self.now, log_index, SiteId(1))?, self.entries.clone());
-        let source = move |log_index| Ok(Entry::from_bytes(&entries[log_index as usize - 1]).unwrap());
-        tamsin_proof::decode(&Prover::new(Box::new(source), key(0)).fulfil(batch, &roster_snapshot).unwrap())
-            .ok()
+        let (roster_snapshot, entries) = (
+            self.leader
+                .roster_snapshot(self.now, log_index, SiteId(1))?,
+            self.entries.clone(),
+        );
+        let source =
+            move |log_index| Ok(Entry::from_bytes(&entries[log_index as usize - 1]).unwrap());
+        tamsin_proof::decode(
+            &Prover::new(Box::new(source), key(0))
+                .fulfil(batch, &roster_snapshot)
+                .unwrap(),
+        )
+        .ok()
     }
 }
 
@@ -128,10 +172,19 @@ struct Hospital {
 
 impl Hospital {
     fn new() -> Self {
-        let incarnation = Incarnation { site: SiteId(1), run: 0 };
+        let incarnation = Incarnation {
+            site: SiteId(1),
+            run: 0,
+        };
         let (origin, signer) = (ORIGIN.into(), Box::new(key(1)));
         let mut rules = Site::new(
-            site::Settings { incarnation, origin, signer, secret: [0; 32], lease_ms: LEASE_MS },
+            site::Settings {
+                incarnation,
+                origin,
+                signer,
+                secret: [0; 32],
+                lease_ms: LEASE_MS,
+            },
             site::Memory::default(),
         );
         rules.greeted();
@@ -150,14 +203,21 @@ impl Hospital {
             ClientRequest::Confirm(vec![(PATIENT, first_holding())]),
             ClientRequest::Enrol(vec![PATIENT]),
         ];
-        Self { rules, requests, now: 0 }
+        Self {
+            rules,
+            requests,
+            now: 0,
+        }
     }
 
     fn step(&mut self, messages: Vec<ToSite>) -> Vec<ToHub> {
         self.now += STEP_MS;
-        messages.into_iter().for_each(|message| self.rules.receive(self.now, message, &EmptyDisk));
-        if let Some(request) =
-            self.requests.pop_if(|_| self.now.is_multiple_of(4 * STEP_MS) && self.now > 6 * STEP_MS)
+        messages
+            .into_iter()
+            .for_each(|message| self.rules.receive(self.now, message, &EmptyDisk));
+        if let Some(request) = self
+            .requests
+            .pop_if(|_| self.now.is_multiple_of(4 * STEP_MS) && self.now > 6 * STEP_MS)
         {
             self.rules.submit(self.now, request);
         }
@@ -170,12 +230,28 @@ impl Hospital {
                 site::Output::Recall => self.rules.recalled(Vec::new()),
                 site::Output::Install { version, .. } => self.rules.released(version.log_index),
                 site::Output::Erase { batch, pseudonyms } => {
-                    let shards = vec![ShardHead { slices: 1, checkpoint: Digest([batch as u8; 32]) }];
-                    let manifest =
-                        Manifest { spec: plan(0).spec.name(), shards, rows_serving: 1, rows_held: 1 };
+                    let shards = vec![ShardHead {
+                        slices: 1,
+                        checkpoint: Digest([batch as u8; 32]),
+                    }];
+                    let manifest = Manifest {
+                        spec: plan(0).spec.name(),
+                        shards,
+                        rows_serving: 1,
+                        rows_held: 1,
+                    };
                     self.rules.caught_up();
-                    self.rules.contributed(batch, Arc::new(Contribution { manifest, parts: Vec::new() }));
-                    self.rules.purged(vec![Purge { pseudonyms, retirements: Vec::new() }]);
+                    self.rules.contributed(
+                        batch,
+                        Arc::new(Contribution {
+                            manifest,
+                            parts: Vec::new(),
+                        }),
+                    );
+                    self.rules.purged(vec![Purge {
+                        pseudonyms,
+                        retirements: Vec::new(),
+                    }]);
                 }
                 _ => {}
             }
@@ -194,7 +270,8 @@ struct Conversation {
 }
 
 fn conversation() -> Conversation {
-    let (mut hubs, mut hospital, mut talk) = (Hubs::new(), Hospital::new(), Conversation::default());
+    let (mut hubs, mut hospital, mut talk) =
+        (Hubs::new(), Hospital::new(), Conversation::default());
     let mut replies = Vec::new();
     for _ in 0..44 {
         talk.to_site.push(replies.clone());
@@ -206,9 +283,13 @@ fn conversation() -> Conversation {
     }
     let state = hubs.leader.state();
     assert!(
-        state.status(PATIENT).unwrap().completed_ms.is_some() && state.member(SiteId(1)).unwrap().removed
+        state.status(PATIENT).unwrap().completed_ms.is_some()
+            && state.member(SiteId(1)).unwrap().removed
     );
-    Conversation { entries: hubs.entries, ..talk }
+    Conversation {
+        entries: hubs.entries,
+        ..talk
+    }
 }
 
 /// Plays as many steps as the input has before its first malformed one.
@@ -217,7 +298,10 @@ fn replay<M: Serialize + DeserializeOwned + 'static, Peer: 'static, R: 'static>(
     start: fn() -> Peer,
     step: fn(&mut Peer, Vec<M>) -> R,
 ) -> Target {
-    let seed: Vec<u8> = honest.iter().flat_map(|step| postcard::to_stdvec(step).unwrap()).collect();
+    let seed: Vec<u8> = honest
+        .iter()
+        .flat_map(|step| postcard::to_stdvec(step).unwrap())
+        .collect();
     Target::new([seed], move |mut input| {
         let mut peer = start();
         while let Ok((messages, rest)) = postcard::take_from_bytes(input) {
@@ -238,21 +322,36 @@ pub fn to_site() -> Target {
 
 pub fn entry() -> Target {
     Target::new(conversation().entries, |input| {
-        Entry::from_bytes(input).map(|entry| entry.fact_tree()).is_ok()
+        Entry::from_bytes(input)
+            .map(|entry| entry.fact_tree())
+            .is_ok()
     })
 }
 
-/// The issuing site can sign whatever it likes, so the checks behind its signature get every input too.
+/// The issuing site can sign whatever it likes, so the checks behind its signature get every input
+/// too.
 pub fn certificate() -> Target {
     let (hubs, sites) = (vec![key(0).verifying_key()], vec![key(1).verifying_key()]);
-    let trust = Trust { origin: ORIGIN.into(), hubs, sites, terms: Default::default() };
-    let genuine =
-        Signed::new(Certificate::from(conversation().evidence.unwrap()), ORIGIN, SiteId(1), &key(1));
+    let trust = Trust {
+        origin: ORIGIN.into(),
+        hubs,
+        sites,
+        terms: Default::default(),
+    };
+    let genuine = Signed::new(
+        Certificate::from(conversation().evidence.unwrap()),
+        ORIGIN,
+        SiteId(1),
+        &key(1),
+    );
     Target::new([serde_json::to_vec(&genuine).unwrap()], move |input| {
         let valid = tamsin_proof::verify(input, &trust).is_ok();
         if let Ok(parsed) = Signed::<Certificate>::parse(input) {
             assert_eq!(valid, parsed == genuine);
-            assert_eq!(parsed.content.check(SiteId(1), &trust).is_ok(), parsed.content == genuine.content);
+            assert_eq!(
+                parsed.content.check(SiteId(1), &trust).is_ok(),
+                parsed.content == genuine.content
+            );
         }
         valid
     })

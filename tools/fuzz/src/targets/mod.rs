@@ -10,7 +10,8 @@ use crate::Setup;
 /// Every target, by name, and how many mutations it gets in about a second of `cargo test`.
 pub const TARGETS: &[(&str, Setup, u64)] = &[
     ("csv", records::csv, 30_000),
-    // It exhausts memory now and then, so its mutations go to a real site, where a Parquet sandbox takes the blow.
+    // It exhausts memory now and then, so its mutations go to a real site, where a Parquet sandbox
+    // takes the blow.
     ("parquet", records::parquet, 0),
     ("psv", records::psv, 1_000),
     ("question", records::question, 30_000),
@@ -34,5 +35,9 @@ pub const TARGETS: &[(&str, Setup, u64)] = &[
     ("hub-settings", || folders::file("hub-1/hub.toml"), 1_000),
     ("access-list", || folders::file("site-1/access.toml"), 1_000),
     ("trust", || folders::file("site-1/trust.json"), 1_000),
-    ("checksums", || folders::file("site-1/checksums.json"), 1_000),
+    (
+        "checksums",
+        || folders::file("site-1/checksums.json"),
+        1_000,
+    ),
 ];

@@ -11,20 +11,44 @@ use crate::Target;
 
 /// Ordinary values, missing ones, and the extremes that a site accepts.
 fn stay() -> Vec<Row> {
-    let values = [80.0, f32::NAN, 0.0, f32::MAX, f32::MIN, 37.0, f32::MIN_POSITIVE];
-    let row = |(hour, value)| Row { hour, values: [value; MEASUREMENT_COUNT], label: Some(hour > 4) };
+    let values = [
+        80.0,
+        f32::NAN,
+        0.0,
+        f32::MAX,
+        f32::MIN,
+        37.0,
+        f32::MIN_POSITIVE,
+    ];
+    let row = |(hour, value)| Row {
+        hour,
+        values: [value; MEASUREMENT_COUNT],
+        label: Some(hour > 4),
+    };
     (1..).zip(values).map(row).collect()
 }
 
 fn check_risks(model: &dyn Model) {
-    assert!(model.risks(&stay()).iter().all(|risk| (0.0..=1.0).contains(risk)));
-    assert!(model.drivers(&stay()).iter().all(|driver| driver.effect.is_finite()));
+    assert!(
+        model
+            .risks(&stay())
+            .iter()
+            .all(|risk| (0.0..=1.0).contains(risk))
+    );
+    assert!(
+        model
+            .drivers(&stay())
+            .iter()
+            .all(|driver| driver.effect.is_finite())
+    );
 }
 
 pub fn features() -> Target {
     Target::new([default_spec("mlp", 1).unwrap().features], |input| {
         let features = Features::parse(&String::from_utf8_lossy(input));
-        features.map(|features| assert!(features.all(&stay()).iter().all(|input| input.is_finite()))).is_ok()
+        features
+            .map(|features| assert!(features.all(&stay()).iter().all(|input| input.is_finite())))
+            .is_ok()
     })
 }
 
@@ -32,23 +56,46 @@ pub fn features() -> Target {
 pub fn settings(name: &str) -> Target {
     let spec = default_spec(name, 1).unwrap();
     Target::new([spec.settings.clone()], move |input| {
-        learner(&ModelSpec { settings: String::from_utf8_lossy(input).into(), ..spec.clone() }).is_ok()
+        learner(&ModelSpec {
+            settings: String::from_utf8_lossy(input).into(),
+            ..spec.clone()
+        })
+        .is_ok()
     })
 }
 
 fn honest(name: &str) -> (Arc<dyn Learner>, Arc<Contribution>) {
     let spec = default_spec(name, 1).unwrap();
     let (learner, stay) = (learner(&spec).unwrap(), stay());
-    let checkpoint = learner.train(learner.start([1; 32]).unwrap(), &[&stay], [2; 32]).unwrap();
+    let checkpoint = learner
+        .train(learner.start([1; 32]).unwrap(), &[&stay], [2; 32])
+        .unwrap();
     let mut tally = learner.tally();
     tally.insert(0, &checkpoint).unwrap();
-    let (shards, rows) = (vec![ShardHead { slices: 1, checkpoint: Digest::default() }], stay.len() as u64);
-    let manifest = Manifest { spec: spec.name(), shards, rows_serving: rows, rows_held: rows };
-    (learner, Arc::new(Contribution { manifest, parts: tally.parts([3; 32]) }))
+    let (shards, rows) = (
+        vec![ShardHead {
+            slices: 1,
+            checkpoint: Digest::default(),
+        }],
+        stay.len() as u64,
+    );
+    let manifest = Manifest {
+        spec: spec.name(),
+        shards,
+        rows_serving: rows,
+        rows_held: rows,
+    };
+    (
+        learner,
+        Arc::new(Contribution {
+            manifest,
+            parts: tally.parts([3; 32]),
+        }),
+    )
 }
 
-/// Parts are too large to mutate whole, so the input is a list of edits: four bytes say where, and up to
-/// eight what to put there. An edit with nothing to put cuts the part short.
+/// Parts are too large to mutate whole, so the input is a list of edits: four bytes say where, and
+/// up to eight what to put there. An edit with nothing to put cuts the part short.
 fn patch(parts: &[Part], edits: &[u8]) -> Vec<Part> {
     let mut parts: Vec<Vec<u8>> = parts.iter().map(|part| part.bytes().to_vec()).collect();
     for (place, new) in edits.chunks(12).filter_map(<[u8]>::split_first_chunk::<4>) {
@@ -58,7 +105,10 @@ fn patch(parts: &[Part], edits: &[u8]) -> Vec<Part> {
         let offset = (low | middle << 8 | high << 16) % (part.len() + 1);
         match new {
             [] => part.truncate(offset),
-            _ => drop(part.splice(offset..part.len().min(offset + new.len()), new.iter().copied())),
+            _ => drop(part.splice(
+                offset..part.len().min(offset + new.len()),
+                new.iter().copied(),
+            )),
         }
     }
     parts.into_iter().map(Part::new).collect()
@@ -66,17 +116,29 @@ fn patch(parts: &[Part], edits: &[u8]) -> Vec<Part> {
 
 fn edits() -> [Vec<u8>; 4] {
     let edit = |offset: u32, new: [u8; 8]| [&(offset << 8).to_le_bytes()[..], &new].concat();
-    [Vec::new(), edit(0, [1; 8]), edit(64, [0; 8]), [edit(16, [0x7f; 8]), edit(4096, [0xff; 8])].concat()]
+    [
+        Vec::new(),
+        edit(0, [1; 8]),
+        edit(64, [0; 8]),
+        [edit(16, [0x7f; 8]), edit(4096, [0xff; 8])].concat(),
+    ]
 }
 
-/// A contribution that passes the hub's check merges with an honest one into a model that gives probabilities.
+/// A contribution that passes the hub's check merges with an honest one into a model that gives
+/// probabilities.
 pub fn contribution(name: &str) -> Target {
     let (learner, honest) = honest(name);
     Target::new(edits(), move |input| {
-        let rogue = Contribution { manifest: honest.manifest.clone(), parts: patch(&honest.parts, input) };
+        let rogue = Contribution {
+            manifest: honest.manifest.clone(),
+            parts: patch(&honest.parts, input),
+        };
         let accepted = learner.check(&rogue).is_ok();
         if accepted {
-            let merged = learner.merger().merge(&[honest.clone(), Arc::new(rogue)]).unwrap();
+            let merged = learner
+                .merger()
+                .merge(&[honest.clone(), Arc::new(rogue)])
+                .unwrap();
             check_risks(&*learner.model(&merged).unwrap());
         }
         accepted
@@ -88,7 +150,10 @@ pub fn model(name: &str) -> Target {
     let (learner, honest) = honest(name);
     let merged = learner.merger().merge(&[honest]).unwrap();
     Target::new(edits(), move |input| {
-        learner.model(&patch(&merged, input)).map(|model| check_risks(&*model)).is_ok()
+        learner
+            .model(&patch(&merged, input))
+            .map(|model| check_risks(&*model))
+            .is_ok()
     })
 }
 
@@ -97,6 +162,8 @@ pub fn onnx() -> Target {
     const INPUTS: usize = 4;
     Target::new(crate::stored_seeds("onnx"), |input| {
         let network = tamsin_onnx::Network::read(input, INPUTS);
-        network.map(|network| network.run(&[0.5; INPUTS], &mut Vec::new())).is_ok()
+        network
+            .map(|network| network.run(&[0.5; INPUTS], &mut Vec::new()))
+            .is_ok()
     })
 }

@@ -4,7 +4,9 @@ use std::fs;
 
 use bytes::Bytes;
 use tamsin_fhir::{DEFAULT_MAPPING, Mapping};
-use tamsin_records::{Batch, Format, Labels, Row, parse, parse_question, read_file, to_csv, to_question};
+use tamsin_records::{
+    Batch, Format, Labels, Row, parse, parse_question, read_file, to_csv, to_question,
+};
 use tempfile::TempDir;
 
 use crate::{Target, stored_seeds};
@@ -13,7 +15,11 @@ const LABELS: &str = "patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T14:
 
 fn check_rows(rows: &[Row]) {
     assert!(!rows.is_empty() && rows.is_sorted_by(|a, b| a.hour < b.hour));
-    assert!(rows.iter().flat_map(|row| row.values).all(|value| !value.is_infinite()));
+    assert!(
+        rows.iter()
+            .flat_map(|row| row.values)
+            .all(|value| !value.is_infinite())
+    );
 }
 
 /// Whatever was accepted is fit to store, and reads back the same from CSV.
@@ -22,12 +28,19 @@ fn check_batch(batch: Batch) {
         check_rows(&stay.rows);
         assert!(stay.rows.iter().all(|row| row.label.is_some()));
     }
-    assert!(parse(Format::Csv, to_csv(&batch.stays).into(), Labels::Required).unwrap().stays == batch.stays);
+    assert!(
+        parse(Format::Csv, to_csv(&batch.stays).into(), Labels::Required)
+            .unwrap()
+            .stays
+            == batch.stays
+    );
 }
 
 fn request(format: Format, seeds: &str) -> Target {
     Target::new(stored_seeds(seeds), move |input| {
-        parse(format, Bytes::copy_from_slice(input), Labels::Required).map(check_batch).is_ok()
+        parse(format, Bytes::copy_from_slice(input), Labels::Required)
+            .map(check_batch)
+            .is_ok()
     })
 }
 
@@ -50,7 +63,9 @@ pub fn psv() -> Target {
 
 pub fn question() -> Target {
     Target::new(stored_seeds("question"), |input| {
-        let Ok(question) = parse_question(input) else { return false };
+        let Ok(question) = parse_question(input) else {
+            return false;
+        };
         check_rows(&question.hours);
         let again = parse_question(&to_question(&question.hours)).unwrap();
         assert_eq!(to_question(&again.hours), to_question(&question.hours));
@@ -62,20 +77,33 @@ pub fn question() -> Target {
 fn fhir_reader() -> impl Fn(&[u8], &[u8], &Mapping) -> bool {
     let dir = TempDir::new().unwrap();
     move |resources, labels, mapping| {
-        let (resources_file, labels_file) = (dir.path().join("export.ndjson"), dir.path().join("labels.csv"));
-        fs::write(&resources_file, resources).and_then(|()| fs::write(&labels_file, labels)).unwrap();
+        let (resources_file, labels_file) = (
+            dir.path().join("export.ndjson"),
+            dir.path().join("labels.csv"),
+        );
+        fs::write(&resources_file, resources)
+            .and_then(|()| fs::write(&labels_file, labels))
+            .unwrap();
         let export = tamsin_fhir::read_export(&[resources_file], &labels_file, mapping);
-        export.map(|export| export.stays.iter().for_each(|stay| check_rows(&stay.rows))).is_ok()
+        export
+            .map(|export| export.stays.iter().for_each(|stay| check_rows(&stay.rows)))
+            .is_ok()
     }
 }
 
 pub fn fhir_export() -> Target {
     let (read, mapping) = (fhir_reader(), Mapping::default());
-    Target::new(stored_seeds("fhir"), move |input| read(input, LABELS.as_bytes(), &mapping))
+    Target::new(stored_seeds("fhir"), move |input| {
+        read(input, LABELS.as_bytes(), &mapping)
+    })
 }
 
 pub fn fhir_labels() -> Target {
-    let (read, mapping, export) = (fhir_reader(), Mapping::default(), stored_seeds("fhir").remove(0));
+    let (read, mapping, export) = (
+        fhir_reader(),
+        Mapping::default(),
+        stored_seeds("fhir").remove(0),
+    );
     Target::new([LABELS], move |input| read(&export, input, &mapping))
 }
 

@@ -14,20 +14,38 @@ const CHANGES_THEN_RECOVERIES: &str = "join-then-recover,propose-then-recover,sw
 fn keeps_every_promise(faults: &str, flags: &str) -> Value {
     let scratch = tempfile::tempdir().unwrap();
     let output = crate::lab()
-        .args("chaos --json --sites 4 --records 120k --shards 4 --slices 4 --lease 1500ms".split(' '))
+        .args(
+            "chaos --json --sites 4 --records 120k --shards 4 --slices 4 --lease 1500ms".split(' '),
+        )
         .args("--duration 30s --rate 200 --erasures 8 --storm 40".split(' '))
         .args(["--faults", faults])
         .args(flags.split(' '))
         .current_dir(scratch.path())
         .output()
         .unwrap();
-    let [said, verdict] = [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes));
-    assert!(output.status.success(), "{said}\n{verdict}\nThe record and logs are in {:?}", scratch.keep());
-    said.lines().filter(|line| line.contains("skipped")).for_each(|line| eprintln!("{line}"));
+    let [said, verdict] =
+        [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(
+        output.status.success(),
+        "{said}\n{verdict}\nThe record and logs are in {:?}",
+        scratch.keep()
+    );
+    said.lines()
+        .filter(|line| line.contains("skipped"))
+        .for_each(|line| eprintln!("{line}"));
 
     let verdict: Value = serde_json::from_str(&verdict).unwrap();
     assert!(verdict["faults"].as_u64() > Some(0), "{verdict:#}");
-    for promise in ["durable", "forward", "fenced", "one-function", "gone", "certified", "recovers", "twin"] {
+    for promise in [
+        "durable",
+        "forward",
+        "fenced",
+        "one-function",
+        "gone",
+        "certified",
+        "recovers",
+        "twin",
+    ] {
         assert_tested(&verdict, promise);
     }
     verdict
@@ -52,17 +70,26 @@ fn a_learner_that_replays_keeps_every_promise() {
 
 #[test]
 fn damaged_files_and_disks_break_no_promise() {
-    assert_tested(&keeps_every_promise(DAMAGE, "--hubs 3 --learner mlp --seed 3"), "names-damage");
+    assert_tested(
+        &keeps_every_promise(DAMAGE, "--hubs 3 --learner mlp --seed 3"),
+        "names-damage",
+    );
 }
 
 #[test]
 fn changes_of_model_and_membership_break_no_promise() {
-    assert_tested(&keeps_every_promise(CHANGES, "--hubs 1 --learner mlp --seed 4"), "in-force");
+    assert_tested(
+        &keeps_every_promise(CHANGES, "--hubs 1 --learner mlp --seed 4"),
+        "in-force",
+    );
 }
 
 #[test]
 fn recoveries_break_no_promise() {
-    assert_tested(&keeps_every_promise(RECOVERIES, "--hubs 3 --learner ridge --seed 5"), "never-early");
+    assert_tested(
+        &keeps_every_promise(RECOVERIES, "--hubs 3 --learner ridge --seed 5"),
+        "never-early",
+    );
 }
 
 #[test]
@@ -74,5 +101,8 @@ fn the_model_and_the_membership_survive_a_recovery() {
 #[test]
 fn a_removal_survives_a_recovery() {
     let faults = "remove-then-recover,remove-down-site-then-recover";
-    assert_tested(&keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 2"), "in-force");
+    assert_tested(
+        &keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 2"),
+        "in-force",
+    );
 }

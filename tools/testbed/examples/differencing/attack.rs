@@ -40,32 +40,57 @@ impl Scene {
         let mut tally = learner.tally();
         tally.insert(0, &train(&*learner, others)?)?;
         let others = contribute(&*tally, rows(others), &[]);
-        Ok(Self { site: (train(&*learner, site)?, rows(site)), others, learner })
+        Ok(Self {
+            site: (train(&*learner, site)?, rows(site)),
+            others,
+            learner,
+        })
     }
 
     /// The success of a hub, and then of another hospital.
     ///
-    /// Each sees the site `copies` times before the erasure and as many after, with fresh noise each time.
-    /// Fresh noise really comes only with other changes, so that is the worst case: it knows them all.
+    /// Each sees the site `copies` times before the erasure and as many after, with fresh noise
+    /// each time. Fresh noise really comes only with other changes, so that is the worst case: it
+    /// knows them all.
     pub fn attack(&self, line_up: &[&[Row]], copies: usize) -> Result<[Success; 2]> {
-        let checkpoints =
-            line_up.iter().map(|stay| train(&*self.learner, &[stay])).collect::<Result<Vec<_>>>()?;
-        let suspects: Vec<_> =
-            checkpoints.iter().map(|checkpoint| Moments::of_checkpoint(checkpoint)).collect();
+        let checkpoints = line_up
+            .iter()
+            .map(|stay| train(&*self.learner, &[stay]))
+            .collect::<Result<Vec<_>>>()?;
+        let suspects: Vec<_> = checkpoints
+            .iter()
+            .map(|checkpoint| Moments::of_checkpoint(checkpoint))
+            .collect();
         let mut world = Moments::of_contribution(&self.others.parts);
         add(&mut world.0, 1.0, &Moments::of_checkpoint(&self.site.0).0);
 
         let erase = |(number, checkpoint): (usize, &Vec<u8>)| {
-            let before = self.watch(Some((checkpoint, line_up[number].len())), copies, [number, 0])?;
+            let before = self.watch(
+                Some((checkpoint, line_up[number].len())),
+                copies,
+                [number, 0],
+            )?;
             let after = self.watch(None, copies, [number, 1])?;
-            Ok((as_hub(&before, &after, &world, &suspects), as_hospital(&before, &after, &world, &suspects)))
+            Ok((
+                as_hub(&before, &after, &world, &suspects),
+                as_hospital(&before, &after, &world, &suspects),
+            ))
         };
-        let findings = checkpoints.par_iter().enumerate().map(erase).collect::<Result<(Vec<_>, Vec<_>)>>()?;
+        let findings = checkpoints
+            .par_iter()
+            .enumerate()
+            .map(erase)
+            .collect::<Result<(Vec<_>, Vec<_>)>>()?;
         Ok([findings.0, findings.1].map(|findings| judge(&findings, &world, &suspects)))
     }
 
     /// Averages what the site sends, and what is served, while it holds `patient` or does not.
-    fn watch(&self, patient: Option<(&[u8], usize)>, copies: usize, occasion: [usize; 2]) -> Result<View> {
+    fn watch(
+        &self,
+        patient: Option<(&[u8], usize)>,
+        copies: usize,
+        occasion: [usize; 2],
+    ) -> Result<View> {
         let (mut tally, mut rows) = (self.learner.tally(), self.site.1);
         tally.insert(0, &self.site.0)?;
         if let Some((checkpoint, hours)) = patient {
@@ -73,7 +98,11 @@ impl Scene {
             rows += hours as u64;
         }
         let (mut merger, share) = (self.learner.merger(), 1.0 / copies as f64);
-        let mut view = View { sent: Moments(Vec::new()), base: 0.0, weights: Vec::new() };
+        let mut view = View {
+            sent: Moments(Vec::new()),
+            base: 0.0,
+            weights: Vec::new(),
+        };
         for copy in 0..copies {
             let contribution = contribute(&*tally, rows, &[occasion[0], occasion[1], copy]);
             let sent = Moments::of_contribution(&contribution.parts);
@@ -95,17 +124,23 @@ struct View {
     weights: Vec<f64>,
 }
 
-/// The difference is the patient's own moments plus white noise, so the nearest suspect is the likeliest.
+/// The difference is the patient's own moments plus white noise, so the nearest suspect is the
+/// likeliest.
 fn as_hub(before: &View, after: &View, world: &Moments, suspects: &[Moments]) -> Finding {
     let mut difference = before.sent.clone();
     add(&mut difference.0, -1.0, &after.sent.0);
-    let nearness = |suspect: &Moments| 2.0 * dot(&difference.0, &suspect.0) - dot(&suspect.0, &suspect.0);
-    // Every hour leans the way of the average hour, so this draws the patient's terms out of the noise.
-    (best(suspects.iter().map(nearness)), difference.times(&world.totals()))
+    let nearness =
+        |suspect: &Moments| 2.0 * dot(&difference.0, &suspect.0) - dot(&suspect.0, &suspect.0);
+    // Every hour leans the way of the average hour, so this draws the patient's terms out of the
+    // noise.
+    (
+        best(suspects.iter().map(nearness)),
+        difference.times(&world.totals()),
+    )
 }
 
-/// Undoes the solve, which leaves the patient's terms times their errors. A real hospital would have
-/// to estimate the federation's moments; this one is given them.
+/// Undoes the solve, which leaves the patient's terms times their errors. A real hospital would
+/// have to estimate the federation's moments; this one is given them.
 fn as_hospital(before: &View, after: &View, world: &Moments, suspects: &[Moments]) -> Finding {
     let View { base, weights, .. } = after;
     let ridge = dot(&world.pull(*base, weights), weights) / dot(weights, weights);
@@ -128,22 +163,39 @@ fn judge(findings: &[Finding], world: &Moments, suspects: &[Moments]) -> Success
     let (average, terms) = (world.totals(), world.side() - 1);
     let own = |vector: &[f64]| apart_from(vector[..terms].to_vec(), &average);
     let rebuilt = |floor: Option<f64>| {
-        let cosines = findings.par_iter().zip(suspects).map(|((_, guess), patient)| {
-            let guess = floor.map_or_else(|| own(guess), |floor| own(&world.filter(&own(guess), floor)));
-            // A hospital cannot tell the sign, so we give it away.
-            cosine(&guess, &own(&patient.totals())).abs()
-        });
+        let cosines = findings
+            .par_iter()
+            .zip(suspects)
+            .map(|((_, guess), patient)| {
+                let guess = floor.map_or_else(
+                    || own(guess),
+                    |floor| own(&world.filter(&own(guess), floor)),
+                );
+                // A hospital cannot tell the sign, so we give it away.
+                cosine(&guess, &own(&patient.totals())).abs()
+            });
         cosines.sum::<f64>() / suspects.len() as f64
     };
-    let picked = findings.iter().enumerate().filter(|(patient, (suspect, _))| patient == suspect).count();
+    let picked = findings
+        .iter()
+        .enumerate()
+        .filter(|(patient, (suspect, _))| patient == suspect)
+        .count();
     Success {
         picked: picked as f64 / suspects.len() as f64,
-        rebuilt: FILTER_FLOORS.map(Some).into_iter().map(rebuilt).fold(rebuilt(None), f64::max),
+        rebuilt: FILTER_FLOORS
+            .map(Some)
+            .into_iter()
+            .map(rebuilt)
+            .fold(rebuilt(None), f64::max),
     }
 }
 
 fn best(scores: impl Iterator<Item = f64>) -> usize {
-    scores.enumerate().max_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(index, _)| index)
+    scores
+        .enumerate()
+        .max_by(|a, b| a.1.total_cmp(&b.1))
+        .map_or(0, |(index, _)| index)
 }
 
 fn rows(stays: &[&[Row]]) -> u64 {
@@ -155,8 +207,15 @@ fn train(learner: &dyn Learner, stays: &[&[Row]]) -> Result<Vec<u8>> {
 }
 
 fn contribute(tally: &dyn Tally, rows: u64, occasion: &[usize]) -> Arc<Contribution> {
-    let manifest =
-        Manifest { spec: Digest::default(), shards: Vec::new(), rows_serving: rows, rows_held: rows };
+    let manifest = Manifest {
+        spec: Digest::default(),
+        shards: Vec::new(),
+        rows_serving: rows,
+        rows_held: rows,
+    };
     let noise = Digest::of("differencing", &[format!("{occasion:?}").as_bytes()]);
-    Arc::new(Contribution { manifest, parts: tally.parts(noise.0) })
+    Arc::new(Contribution {
+        manifest,
+        parts: tally.parts(noise.0),
+    })
 }

@@ -13,7 +13,14 @@ pub struct Moments(pub Vec<f64>);
 
 impl Moments {
     pub fn of_checkpoint(bytes: &[u8]) -> Self {
-        Self(bytes[16..].as_chunks().0.iter().map(|cell| i64::from_le_bytes(*cell) as f64).collect())
+        Self(
+            bytes[16..]
+                .as_chunks()
+                .0
+                .iter()
+                .map(|cell| i64::from_le_bytes(*cell) as f64)
+                .collect(),
+        )
     }
 
     pub fn of_contribution(parts: &[Part]) -> Self {
@@ -51,13 +58,17 @@ impl Moments {
 
     /// For each term, its sum weighted by the errors of the score `base + weights · terms`.
     pub fn pull(&self, base: f64, weights: &[f64]) -> Vec<f64> {
-        let mut error: Vec<f64> = weights.iter().map(|weight| -weight).chain([ONE / SEPTIC]).collect();
+        let mut error: Vec<f64> = weights
+            .iter()
+            .map(|weight| -weight)
+            .chain([ONE / SEPTIC])
+            .collect();
         error[0] -= base;
         self.times(&error)[..weights.len()].to_vec()
     }
 
-    /// Wiener's filter: keeps `guess` along directions in which these moments are above `floor` times
-    /// the total weight, and shrinks it along the rest, where it is mostly noise.
+    /// Wiener's filter: keeps `guess` along directions in which these moments are above `floor`
+    /// times the total weight, and shrinks it along the rest, where it is mostly noise.
     pub fn filter(&self, guess: &[f64], floor: f64) -> Vec<f64> {
         // Conjugate gradients for (moments + floor) dropped = floor · guess.
         let floor = floor * self.0[0];
@@ -79,8 +90,13 @@ impl Moments {
 
 /// A served model's base and weights.
 pub fn model(parts: &[Part]) -> (f64, Vec<f64>) {
-    let numbers: Vec<f64> =
-        parts[0].bytes()[8..].as_chunks().0.iter().copied().map(f64::from_le_bytes).collect();
+    let numbers: Vec<f64> = parts[0].bytes()[8..]
+        .as_chunks()
+        .0
+        .iter()
+        .copied()
+        .map(f64::from_le_bytes)
+        .collect();
     (numbers[0], numbers[2..].to_vec())
 }
 
@@ -89,7 +105,9 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
 }
 
 pub fn add(sum: &mut [f64], times: f64, vector: &[f64]) {
-    sum.iter_mut().zip(vector).for_each(|(sum, value)| *sum += times * value);
+    sum.iter_mut()
+        .zip(vector)
+        .for_each(|(sum, value)| *sum += times * value);
 }
 
 /// What is left of `vector` at right angles to `along`.

@@ -19,13 +19,24 @@ impl Cluster {
 
     /// Every file in the nodes' folders and every log, but no backup.
     pub fn files(&self) -> Vec<PathBuf> {
-        [files_below(self.dir()), files_below(&self.scratch().join("logs"))].concat()
+        [
+            files_below(self.dir()),
+            files_below(&self.scratch().join("logs")),
+        ]
+        .concat()
     }
 
-    /// Rewrites a file of a node's folder, such as `site.toml`. The node reads it when it next starts.
-    pub fn edit(&self, node: &str, file: &str, change: impl FnOnce(String) -> String) -> Result<()> {
+    /// Rewrites a file of a node's folder, such as `site.toml`. The node reads it when it next
+    /// starts.
+    pub fn edit(
+        &self,
+        node: &str,
+        file: &str,
+        change: impl FnOnce(String) -> String,
+    ) -> Result<()> {
         let path = self.dir().join(node).join(file);
-        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text =
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(fs::write(path, change(text))?)
     }
 
@@ -40,7 +51,10 @@ impl Cluster {
 
     /// Copies all that a stopped or paused node has written, and says where to.
     pub fn backup(&self, node: &str) -> Result<PathBuf> {
-        let backup = tempfile::Builder::new().prefix("backup-").tempdir_in(self.scratch())?.keep();
+        let backup = tempfile::Builder::new()
+            .prefix("backup-")
+            .tempdir_in(self.scratch())?
+            .keep();
         copy(&self.data(node), &backup)?;
         Ok(backup)
     }
@@ -51,8 +65,8 @@ impl Cluster {
         Ok(copy(backup, &self.data(node))?)
     }
 
-    /// Like [`restore`](Self::restore), but as the rollback of a virtual disk is: each file that was there all
-    /// along is still the same file, so nothing shows that it is a copy.
+    /// Like [`restore`](Self::restore), but as the rollback of a virtual disk is: each file that
+    /// was there all along is still the same file, so nothing shows that it is a copy.
     pub fn roll_back(&self, node: &str, backup: &Path) -> Result<()> {
         ensure!(self.pid(node).is_none(), "{node} is running");
         let data = self.data(node);
@@ -64,15 +78,23 @@ impl Cluster {
         Ok(copy(backup, &data)?)
     }
 
-    /// Moves all that a stopped node has written to a disk of its own, with room for as much again and 64 MiB.
-    /// Returns `None` where we may not mount one.
+    /// Moves all that a stopped node has written to a disk of its own, with room for as much again
+    /// and 64 MiB. Returns `None` where we may not mount one.
     pub fn small_disk(&self, node: &str) -> Result<Option<SmallDisk>> {
         let (data, backup) = (self.data(node), self.backup(node)?);
-        let used: u64 = files_below(&data).iter().flat_map(fs::metadata).map(|file| file.len()).sum();
+        let used: u64 = files_below(&data)
+            .iter()
+            .flat_map(fs::metadata)
+            .map(|file| file.len())
+            .sum();
         let size = format!("size={}", 2 * used + (64 << 20));
-        let mount =
-            Command::new("mount").args(["-t", "tmpfs", "-o", &size, "small-disk"]).arg(&data).output();
-        let disk = mount.is_ok_and(|output| output.status.success()).then(|| SmallDisk(data.clone()));
+        let mount = Command::new("mount")
+            .args(["-t", "tmpfs", "-o", &size, "small-disk"])
+            .arg(&data)
+            .output();
+        let disk = mount
+            .is_ok_and(|output| output.status.success())
+            .then(|| SmallDisk(data.clone()));
         if disk.is_some() {
             copy(&backup, &data)?;
         }
@@ -88,23 +110,36 @@ impl Cluster {
         Ok(fs::remove_dir_all(backup)?)
     }
 
-    /// A copy of this federation as `init` made it, with the same keys, on ports of its own. Nothing runs yet.
+    /// A copy of this federation as `init` made it, with the same keys, on ports of its own.
+    /// Nothing runs yet.
     pub fn twin(&self) -> Result<Self> {
-        self.sibling(|dir, ports| self.copy_as_founded(dir, ports)).map(Self::of)
+        self.sibling(|dir, ports| self.copy_as_founded(dir, ports))
+            .map(Self::of)
     }
 
     fn copy_as_founded(&self, dir: &Path, ports: &Ports) -> Result<()> {
         for file in files_below(self.dir()) {
             let relative = file.strip_prefix(self.dir())?;
-            if relative.iter().nth(1).is_some_and(|folder| folder == "data") {
+            if relative
+                .iter()
+                .nth(1)
+                .is_some_and(|folder| folder == "data")
+            {
                 continue;
             }
             let target = dir.join(relative);
             copy_file(&file, &target)?;
-            if ["cluster.json", "site.toml", "hub.toml"].iter().any(|name| file.ends_with(name)) {
+            if ["cluster.json", "site.toml", "hub.toml"]
+                .iter()
+                .any(|name| file.ends_with(name))
+            {
                 fs::write(
                     &target,
-                    renumber(&fs::read_to_string(&file)?, &self.ports().range, ports.range.start),
+                    renumber(
+                        &fs::read_to_string(&file)?,
+                        &self.ports().range,
+                        ports.range.start,
+                    ),
                 )?;
             }
         }
@@ -118,7 +153,10 @@ pub struct SmallDisk(PathBuf);
 impl SmallDisk {
     /// Takes all the room that is free now.
     pub fn fill(&self) -> Result<()> {
-        let mut filler = fs::File::options().create(true).append(true).open(self.0.join("filler"))?;
+        let mut filler = fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.0.join("filler"))?;
         match io::copy(&mut io::repeat(0), &mut filler) {
             Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error.into()),
             _ => Ok(()),
@@ -142,7 +180,13 @@ pub fn files_below(folder: &Path) -> Vec<PathBuf> {
     let entries = folder.read_dir().into_iter().flatten().flatten();
     entries
         .map(|entry| entry.path())
-        .flat_map(|path| if path.is_dir() { files_below(&path) } else { vec![path] })
+        .flat_map(|path| {
+            if path.is_dir() {
+                files_below(&path)
+            } else {
+                vec![path]
+            }
+        })
         .collect()
 }
 
@@ -152,7 +196,11 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
     for entry in from.read_dir()? {
         let entry = entry?;
         let (source, target) = (entry.path(), to.join(entry.file_name()));
-        if source.is_dir() { copy(&source, &target)? } else { _ = fs::copy(source, target)? }
+        if source.is_dir() {
+            copy(&source, &target)?
+        } else {
+            _ = fs::copy(source, target)?
+        }
     }
     Ok(())
 }
@@ -162,12 +210,17 @@ fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
     fs::copy(from, to).map(drop)
 }
 
-/// Moves every number in `text` that is one of the ports `from` to the same place among those from `to`.
+/// Moves every number in `text` that is one of the ports `from` to the same place among those from
+/// `to`.
 fn renumber(text: &str, from: &Range<u16>, to: u16) -> String {
-    let words = text.as_bytes().chunk_by(|a, b| a.is_ascii_alphanumeric() == b.is_ascii_alphanumeric());
-    let moved = words.map(String::from_utf8_lossy).map(|word| match word.parse() {
-        Ok(port) if from.contains(&port) => (port - from.start + to).to_string(),
-        _ => word.into_owned(),
-    });
+    let words = text
+        .as_bytes()
+        .chunk_by(|a, b| a.is_ascii_alphanumeric() == b.is_ascii_alphanumeric());
+    let moved = words
+        .map(String::from_utf8_lossy)
+        .map(|word| match word.parse() {
+            Ok(port) if from.contains(&port) => (port - from.start + to).to_string(),
+            _ => word.into_owned(),
+        });
     moved.collect()
 }

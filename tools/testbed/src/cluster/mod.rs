@@ -44,7 +44,12 @@ impl Deref for Cluster {
 
 impl Cluster {
     fn of(federation: LocalFederation) -> Self {
-        Self { federation, paused: Mutex::default(), used: Mutex::default(), newcomers: Mutex::default() }
+        Self {
+            federation,
+            paused: Mutex::default(),
+            used: Mutex::default(),
+            newcomers: Mutex::default(),
+        }
     }
 
     /// Runs `tamsin init` with the binary at `program`. Nothing runs yet.
@@ -62,7 +67,11 @@ impl Cluster {
     /// What a running node has used over all its runs, where the system tells.
     pub fn usage(&self, node: &str) -> Option<Usage> {
         let now = Usage::of_family(self.pid(node)?)?;
-        Some(lock(&self.used).get(node).map_or(now, |earlier| earlier.then(now)))
+        Some(
+            lock(&self.used)
+                .get(node)
+                .map_or(now, |earlier| earlier.then(now)),
+        )
     }
 
     /// Starts every node that is not running, and waits until they are [ready](Self::ready).
@@ -103,7 +112,11 @@ impl Cluster {
 
     /// The clients of the sites that are running and not paused.
     pub fn awake(&self) -> Vec<Client> {
-        self.sites().iter().filter(|site| self.is_awake(site.name())).cloned().collect()
+        self.sites()
+            .iter()
+            .filter(|site| self.is_awake(site.name()))
+            .cloned()
+            .collect()
     }
 
     fn is_awake(&self, node: &str) -> bool {
@@ -124,10 +137,21 @@ impl Cluster {
     /// Waits for a hub that is awake and says that it leads, and returns its name.
     pub async fn leader(&self) -> Result<String> {
         eventually("a hub to lead", PATIENCE, || async {
-            for name in self.nodes().into_iter().skip(self.spec().sites).filter(|name| self.is_awake(name)) {
+            for name in self
+                .nodes()
+                .into_iter()
+                .skip(self.spec().sites)
+                .filter(|name| self.is_awake(name))
+            {
                 let hub = Client::named(self.dir(), &name)?;
-                let metrics = hub.send(hub.request(Method::GET, "/metrics")).await.unwrap_or_default();
-                if String::from_utf8_lossy(&metrics).lines().any(|line| line == "tamsin_leading 1") {
+                let metrics = hub
+                    .send(hub.request(Method::GET, "/metrics"))
+                    .await
+                    .unwrap_or_default();
+                if String::from_utf8_lossy(&metrics)
+                    .lines()
+                    .any(|line| line == "tamsin_leading 1")
+                {
                     return Ok(name);
                 }
             }

@@ -18,20 +18,33 @@ impl Usage {
     /// Of one process alone.
     pub fn of_process(pid: u32) -> Option<Self> {
         let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
-        let peak_kib: u64 =
-            read("status")?.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+        let peak_kib: u64 = read("status")?
+            .split_once("VmHWM:")?
+            .1
+            .split_whitespace()
+            .next()?
+            .parse()
+            .ok()?;
         let stat = read("stat")?;
         let user_and_kernel = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: f64 = user_and_kernel.filter_map(|field| field.parse::<f64>().ok()).sum();
-        Some(Self { peak_bytes: 1024 * peak_kib, cpu_seconds: ticks / TICKS_A_SECOND })
+        let ticks: f64 = user_and_kernel
+            .filter_map(|field| field.parse::<f64>().ok())
+            .sum();
+        Some(Self {
+            peak_bytes: 1024 * peak_kib,
+            cpu_seconds: ticks / TICKS_A_SECOND,
+        })
     }
 
     /// Of a process and its living descendants.
     pub(super) fn of_family(pid: u32) -> Option<Self> {
         let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
-        let children: String =
-            threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
-        let children = children.split_whitespace().filter_map(|child| Self::of_family(child.parse().ok()?));
+        let children: String = threads
+            .flat_map(|thread| fs::read_to_string(thread.path().join("children")))
+            .collect();
+        let children = children
+            .split_whitespace()
+            .filter_map(|child| Self::of_family(child.parse().ok()?));
         Some(children.fold(Self::of_process(pid)?, |sum, child| Self {
             peak_bytes: sum.peak_bytes + child.peak_bytes,
             cpu_seconds: sum.cpu_seconds + child.cpu_seconds,

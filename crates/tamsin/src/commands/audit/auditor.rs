@@ -1,8 +1,9 @@
 //! Audits a site that keeps working.
 //!
-//! Agreement needs no care: if retraining gives the ledger's digest, the ledger's checkpoint is right. A difference
-//! may only mean that records changed during the reading, so it counts only if the site was *at rest*: settled
-//! on the same commitments before and after. Otherwise that shard is read again.
+//! Agreement needs no care: if retraining gives the ledger's digest, the ledger's checkpoint is
+//! right. A difference may only mean that records changed during the reading, so it counts only if
+//! the site was *at rest*: settled on the same commitments before and after. Otherwise that shard
+//! is read again.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -26,7 +27,10 @@ const READING_ROWS: u64 = 5_000_000;
 pub enum Choice {
     All,
     Sample(usize),
-    Erasure { id: Pseudonym, retired: BTreeSet<Digest> },
+    Erasure {
+        id: Pseudonym,
+        retired: BTreeSet<Digest>,
+    },
 }
 
 impl Choice {
@@ -49,7 +53,9 @@ impl Choice {
 
 fn random() -> Result<Digest> {
     let mut bytes = [0; 32];
-    getrandom::fill(&mut bytes).ok().context("the system gives no random numbers")?;
+    getrandom::fill(&mut bytes)
+        .ok()
+        .context("the system gives no random numbers")?;
     Ok(Digest(bytes))
 }
 
@@ -63,16 +69,32 @@ pub struct Auditor<'a> {
 
 impl Auditor<'_> {
     pub async fn audit(&self) -> Result<Report> {
-        let Statement { extract, annex, layout, .. } = self.challenge(false).await?;
+        let Statement {
+            extract,
+            annex,
+            layout,
+            ..
+        } = self.challenge(false).await?;
         let learner = tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?;
-        let plan = TrainingPlan { spec: annex.spec, learner, layout };
+        let plan = TrainingPlan {
+            spec: annex.spec,
+            learner,
+            layout,
+        };
         let (scope, mut pending) = self.choice.shards(layout)?;
-        let rows_held = extract.extract.slot.map_or(0, |(_, manifest)| manifest.rows_held);
+        let rows_held = extract
+            .extract
+            .slot
+            .map_or(0, |(_, manifest)| manifest.rows_held);
         let shard_rows = rows_held.div_ceil(layout.shards.into());
         let at_once = (READING_ROWS / shard_rows.max(1)).max(1) as usize;
         let progress = crate::progress::bar("records retrained", Some(0));
 
-        let mut report = Report { scope, admissions: annex.admissions, readings: Vec::new() };
+        let mut report = Report {
+            scope,
+            admissions: annex.admissions,
+            readings: Vec::new(),
+        };
         let mut deadline = Instant::now() + self.patience;
         while !pending.is_empty() {
             let shards: Vec<u32> = pending.drain(..at_once.min(pending.len())).collect();
@@ -81,16 +103,21 @@ impl Auditor<'_> {
             let (mut reading, at_rest) = self.read(&plan, &shards, &progress).await?;
             if !at_rest {
                 let mut replays = std::mem::take(&mut reading.replays);
-                replays.retain(|replay| reading.agrees(replay) && reading.files.faults().is_empty());
+                replays
+                    .retain(|replay| reading.agrees(replay) && reading.files.faults().is_empty());
                 reading.replays = replays;
-                // Only a site that is purging an old backup may have erased patients, and not for long.
+                // Only a site that is purging an old backup may have erased patients, and not for
+                // long.
                 if is_last_try && reading.files.erased_patients > 0 {
                     report.readings.push(reading);
                     break;
                 }
             }
-            pending
-                .extend(shards.iter().filter(|&&shard| reading.replays.iter().all(|it| it.shard != shard)));
+            pending.extend(
+                shards
+                    .iter()
+                    .filter(|&&shard| reading.replays.iter().all(|it| it.shard != shard)),
+            );
             if reading.replays.is_empty() {
                 let (site, left) = (self.config.id, pending.len());
                 ensure!(
@@ -108,12 +135,17 @@ impl Auditor<'_> {
     }
 
     async fn challenge(&self, pause_loads: bool) -> Result<Statement> {
-        let challenge = Challenge { nonce: random()?, pause_loads };
-        let statement: Statement = retry(PATIENCE, || self.site.post("/v1/audit", &challenge)).await?;
+        let challenge = Challenge {
+            nonce: random()?,
+            pause_loads,
+        };
+        let statement: Statement =
+            retry(PATIENCE, || self.site.post("/v1/audit", &challenge)).await?;
         let (signed, extract) = (&statement.extract, &statement.extract.extract);
         let expected = (self.config.id, challenge.nonce, statement.annex.digest());
         ensure!(
-            signed.is_genuine(&self.config.trust) && (extract.site, extract.nonce, extract.annex) == expected,
+            signed.is_genuine(&self.config.trust)
+                && (extract.site, extract.nonce, extract.annex) == expected,
             "{} answered with an extract of the ledger that no hub signed for this audit",
             self.config.id
         );
@@ -128,55 +160,95 @@ impl Auditor<'_> {
         progress: &ProgressBar,
     ) -> Result<(Reading, bool)> {
         let before = self.challenge(true).await?;
-        let inspection = Inspection::read(&tamsin_site::engine_settings(self.config), plan.clone(), shards);
+        let inspection = Inspection::read(
+            &tamsin_site::engine_settings(self.config),
+            plan.clone(),
+            shards,
+        );
         let (after, inspection) = (self.challenge(false).await?, inspection?);
         ensure!(
             (&before.annex.spec, before.layout) == (&plan.spec, plan.layout),
             Exit::TryAgain("the site changed its learner or layout during the audit".into())
         );
         let (extract, unchanged) = (&before.extract.extract, before.annex == after.annex);
-        let at_rest =
-            before.settled && after.settled && unchanged && extract.slot == after.extract.extract.slot;
+        let at_rest = before.settled
+            && after.settled
+            && unchanged
+            && extract.slot == after.extract.extract.slot;
 
         let retrain = |&shard: &u32| inspection.retrain(shard, |rows| progress.inc(rows));
-        let mut retrained: Vec<Retrained> = shards.par_iter().map(retrain).collect::<Result<_, _>>()?;
+        let mut retrained: Vec<Retrained> =
+            shards.par_iter().map(retrain).collect::<Result<_, _>>()?;
         retrained.sort_by_key(|retrained| retrained.shard);
-        let replay = |&Retrained { shard, rows, ref heads, .. }: &Retrained| {
+        let replay = |&Retrained {
+                          shard,
+                          rows,
+                          ref heads,
+                          ..
+                      }: &Retrained| {
             let slices = extract.committed(shard).map(|committed| committed.slices);
-            let head = heads.iter().find(|head| Some(head.slices) == slices).or(heads.last());
-            Some(Replay { shard, rows, head: *head? })
+            let head = heads
+                .iter()
+                .find(|head| Some(head.slices) == slices)
+                .or(heads.last());
+            Some(Replay {
+                shard,
+                rows,
+                head: *head?,
+            })
         };
         let replays = retrained.iter().filter_map(replay).collect();
 
         let sees_all = at_rest && shards.len() == plan.layout.shards as usize;
         let contribution = match &extract.slot {
             Some((_, manifest)) if sees_all => Some(
-                Contribution { manifest: manifest.clone(), parts: inspection.parts(&retrained)? }
-                    .name(extract.site),
+                Contribution {
+                    manifest: manifest.clone(),
+                    parts: inspection.parts(&retrained)?,
+                }
+                .name(extract.site),
             ),
             _ => None,
         };
-        let genuine: BTreeSet<Digest> =
-            retrained.iter().flat_map(|it| &it.heads).map(|head| head.checkpoint).collect();
+        let genuine: BTreeSet<Digest> = retrained
+            .iter()
+            .flat_map(|it| &it.heads)
+            .map(|head| head.checkpoint)
+            .collect();
         let unexplained = inspection.checkpoints.difference(&genuine);
         let stray_checkpoints = match &self.choice {
             _ if sees_all && !before.annex.has_candidate => Some(unexplained.count()),
-            Choice::Erasure { retired, .. } => {
-                Some(unexplained.filter(|digest| retired.contains(digest)).count())
-            }
+            Choice::Erasure { retired, .. } => Some(
+                unexplained
+                    .filter(|digest| retired.contains(digest))
+                    .count(),
+            ),
             _ => None,
         };
         let count = |test: &dyn Fn(&Pseudonym) -> bool| {
-            inspection.pseudonyms.iter().filter(|pseudonym| test(pseudonym)).count()
+            inspection
+                .pseudonyms
+                .iter()
+                .filter(|pseudonym| test(pseudonym))
+                .count()
         };
         let files = Files {
             patients: inspection.pseudonyms.len(),
-            // Attesting follows the purge and enrolling precedes the write, so each is asked on its safe side.
+            // Attesting follows the purge and enrolling precedes the write, so each is asked on its
+            // safe side.
             erased_patients: count(&|pseudonym| before.annex.is_erased(pseudonym)),
             unlisted_patients: count(&|pseudonym| !after.annex.is_listed(pseudonym)),
             stray_bytes: inspection.stray_bytes as usize,
             stray_checkpoints,
         };
-        Ok((Reading { extract: before.extract, files, replays, contribution }, at_rest))
+        Ok((
+            Reading {
+                extract: before.extract,
+                files,
+                replays,
+                contribution,
+            },
+            at_rest,
+        ))
     }
 }

@@ -17,10 +17,12 @@ use self::auditor::{Auditor, Choice};
 
 /// Retrain a running site's shards from nothing, and compare every bit with the ledger
 ///
-/// Run it on the site's machine. It reads the site's files and retrains in its own process, so the site has no say in
-/// the outcome. Erasures and predictions go on meanwhile; loads wait while the files are read.
+/// Run it on the site's machine. It reads the site's files and retrains in its own process, so the
+/// site has no say in the outcome. Erasures and predictions go on meanwhile; loads wait while the
+/// files are read.
 ///
-/// Exits with 0 only if every bit agrees and no erased patient is present, and with 3 if the site was too busy to tell.
+/// Exits with 0 only if every bit agrees and no erased patient is present, and with 3 if the site
+/// was too busy to tell.
 #[derive(clap::Args)]
 pub struct Args {
     /// The site's folder, such as DIR/site-1
@@ -28,7 +30,8 @@ pub struct Args {
     /// Retrain only this many shards, drawn at random
     #[arg(long, value_name = "SHARDS", conflicts_with = "certificate")]
     sample: Option<NonZeroUsize>,
-    /// Retrain only the shard of this certificate's patient, and look for the checkpoints that it says were deleted
+    /// Retrain only the shard of this certificate's patient, and look for the checkpoints that it
+    /// says were deleted
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
     /// Where to write the signed report [default: a new file in the site's data/audits]
@@ -51,20 +54,32 @@ pub async fn run(args: Args) -> Result<()> {
     let token_file = args.token_file.unwrap_or_else(|| config.admin_token_file());
     let site = Client::new(&config.url, &config.ca_file())?.with_token_file(&token_file)?;
     let choice = match (args.certificate, args.sample) {
-        (Some(file), _) => {
-            of_certificate(&file, &config).with_context(|| format!("cannot use {}", file.display()))?
-        }
+        (Some(file), _) => of_certificate(&file, &config)
+            .with_context(|| format!("cannot use {}", file.display()))?,
         (None, Some(shards)) => Choice::Sample(shards.get()),
         (None, None) => Choice::All,
     };
-    let report = Auditor { config: &config, site, choice, patience: args.patience }.audit().await?;
+    let report = Auditor {
+        config: &config,
+        site,
+        choice,
+        patience: args.patience,
+    }
+    .audit()
+    .await?;
     let report = Signed::new(report, &config.trust.origin, config.id, &config.signing_key);
-    let explanation = report.verify(&config.trust).context("the audit's own report is not valid")?;
+    let explanation = report
+        .verify(&config.trust)
+        .context("the audit's own report is not valid")?;
 
     let file = args.report.map_or_else(|| new_report_file(&config), Ok)?;
-    fs::write(&file, report.to_json()).with_context(|| format!("cannot write {}", file.display()))?;
+    fs::write(&file, report.to_json())
+        .with_context(|| format!("cannot write {}", file.display()))?;
     if args.json {
-        println!("{}", json!({"passed": explanation.favourable, "report": file, "explanation": explanation}));
+        println!(
+            "{}",
+            json!({"passed": explanation.favourable, "report": file, "explanation": explanation})
+        );
     } else {
         println!("{explanation}\n\nThe signed report is {}.", file.display());
     }
@@ -76,15 +91,29 @@ fn of_certificate(file: &Path, config: &SiteConfig) -> Result<Choice> {
     let certificate = Signed::<Certificate>::parse(&fs::read(file)?)?;
     certificate.verify(&config.trust)?;
     let evidence = certificate.content.evidence;
-    let own = evidence.holders.into_iter().filter(|holder| holder.site == config.id);
-    let retired = own.flat_map(|holder| holder.retirements).flat_map(|retirement| retirement.retired);
-    Ok(Choice::Erasure { id: evidence.id, retired: retired.map(|head| head.checkpoint).collect() })
+    let own = evidence
+        .holders
+        .into_iter()
+        .filter(|holder| holder.site == config.id);
+    let retired = own
+        .flat_map(|holder| holder.retirements)
+        .flat_map(|retirement| retirement.retired);
+    Ok(Choice::Erasure {
+        id: evidence.id,
+        retired: retired.map(|head| head.checkpoint).collect(),
+    })
 }
 
 fn new_report_file(config: &SiteConfig) -> Result<PathBuf> {
     let folder = config.data_dir.join("audits");
-    fs::create_dir_all(&folder)
-        .with_context(|| format!("cannot make {}; name a file with --report", folder.display()))?;
-    let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string().replace(':', "");
+    fs::create_dir_all(&folder).with_context(|| {
+        format!(
+            "cannot make {}; name a file with --report",
+            folder.display()
+        )
+    })?;
+    let time = humantime::format_rfc3339_millis(SystemTime::now())
+        .to_string()
+        .replace(':', "");
     Ok(folder.join(format!("{time}.json")))
 }

@@ -16,8 +16,8 @@ const RECORDS: u64 = 250_000;
 
 /// Show the whole story on this machine: found, load, train, serve, erase, verify
 ///
-/// Starts five hospitals and a hub as real processes in a temporary folder, with synthetic patients, and
-/// deletes it all afterwards. It fails if anything that it shows does not hold.
+/// Starts five hospitals and a hub as real processes in a temporary folder, with synthetic
+/// patients, and deletes it all afterwards. It fails if anything that it shows does not hold.
 #[derive(clap::Args)]
 pub struct Args {
     /// Then keep running with live traffic, and print how to sign in to the console. Ctrl-C ends it
@@ -27,8 +27,13 @@ pub struct Args {
 
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> Result<()> {
-    let cluster =
-        LocalFederation::init(std::env::current_exe()?, Spec { print_logs: false, ..Spec::new(HOSPITALS) })?;
+    let cluster = LocalFederation::init(
+        std::env::current_exe()?,
+        Spec {
+            print_logs: false,
+            ..Spec::new(HOSPITALS)
+        },
+    )?;
     let population = Arc::new(Population::new(Settings::new(HOSPITALS, RECORDS)));
     unless_interrupted(story::tell(&cluster, &population)).await?;
     if args.serve {

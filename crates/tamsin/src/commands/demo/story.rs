@@ -1,4 +1,5 @@
-//! The demonstration's chapters. Each says what it does, does it to real processes, and checks the result.
+//! The demonstration's chapters. Each says what it does, does it to real processes, and checks the
+//! result.
 
 use std::ffi::OsStr;
 use std::slice;
@@ -26,8 +27,14 @@ struct Story<'a> {
 }
 
 pub async fn tell(cluster: &LocalFederation, population: &Arc<Population>) -> Result<()> {
-    let held_out = (0..HELD_OUT).map(|number| population.held_out(number)).collect();
-    let story = Story { cluster, population, held_out };
+    let held_out = (0..HELD_OUT)
+        .map(|number| population.held_out(number))
+        .collect();
+    let story = Story {
+        cluster,
+        population,
+        held_out,
+    };
     let started = Instant::now();
     story.train().await?;
     story.predict().await?;
@@ -36,7 +43,10 @@ pub async fn tell(cluster: &LocalFederation, population: &Arc<Population>) -> Re
     story.storm().await?;
     story.outage().await?;
     story.audit().await?;
-    println!("\nAll of that took {:.1} s.", started.elapsed().as_secs_f64());
+    println!(
+        "\nAll of that took {:.1} s.",
+        started.elapsed().as_secs_f64()
+    );
     Ok(())
 }
 
@@ -57,7 +67,10 @@ impl Story<'_> {
         println!("   Started {HOSPITALS} hospitals and a hub, each its own process.");
         load_population(self.cluster.sites(), self.population, |_| ()).await?;
         let version = short(self.settle().await?);
-        let (records, patients) = (HumanCount(RECORDS), HumanCount(self.population.patients().into()));
+        let (records, patients) = (
+            HumanCount(RECORDS),
+            HumanCount(self.population.patients().into()),
+        );
         println!(
             "   Loaded and trained on {records} hourly records of {patients} synthetic patients in {:.1?}.",
             started.elapsed()
@@ -72,15 +85,25 @@ impl Story<'_> {
     async fn predict(&self) -> Result<()> {
         chapter("2. Any hospital answers at the bedside");
         let mut answers = Vec::new();
-        for stay in
-            self.held_out.iter().filter(|stay| stay.rows.iter().any(|row| row.label == Some(true))).take(8)
+        for stay in self
+            .held_out
+            .iter()
+            .filter(|stay| stay.rows.iter().any(|row| row.label == Some(true)))
+            .take(8)
         {
             answers.push(retry(PATIENCE, || self.cluster.site(1).explain(&stay.rows)).await?);
         }
-        let sickest =
-            answers.into_iter().max_by(|a, b| a.risk.total_cmp(&b.risk)).context("nobody is septic")?;
-        let drivers: Vec<_> =
-            sickest.drivers.iter().flatten().take(3).map(|driver| driver.measurement.as_str()).collect();
+        let sickest = answers
+            .into_iter()
+            .max_by(|a, b| a.risk.total_cmp(&b.risk))
+            .context("nobody is septic")?;
+        let drivers: Vec<_> = sickest
+            .drivers
+            .iter()
+            .flatten()
+            .take(3)
+            .map(|driver| driver.measurement.as_str())
+            .collect();
         println!(
             "   A patient's risk of sepsis is {:.0}%, driven by {}.",
             100.0 * sickest.risk,
@@ -92,22 +115,40 @@ impl Story<'_> {
     async fn erase_one(&self) -> Result<Pseudonym> {
         chapter("3. A patient asks to be erased");
         let (patient, holders) = self.traveller(|holders| holders.len() == 3 && holders[0] != 0)?;
-        let names: Vec<_> = holders.iter().map(|&at| self.cluster.sites()[at].name()).collect();
-        println!("   They were seen at {}, and ask at site-1, which never saw them.", names.join(", "));
+        let names: Vec<_> = holders
+            .iter()
+            .map(|&at| self.cluster.sites()[at].name())
+            .collect();
+        println!(
+            "   They were seen at {}, and ask at site-1, which never saw them.",
+            names.join(", ")
+        );
         let started = Instant::now();
         let mut id = Pseudonym::default();
         for (state, meaning) in [
             (State::Accepted, "the request now survives any crash"),
             (State::Fenced, "no prediction anywhere owes them anything"),
-            (State::Complete, "purged and retrained at every hospital that held them"),
+            (
+                State::Complete,
+                "purged and retrained at every hospital that held them",
+            ),
         ] {
             id = self.reach(&patient, state).await?;
-            println!("   {:>5} ms  {state:<9} {meaning}", started.elapsed().as_millis());
+            println!(
+                "   {:>5} ms  {state:<9} {meaning}",
+                started.elapsed().as_millis()
+            );
         }
-        let stays: Vec<_> =
-            self.population.stays_at(holders[0]).filter(|stay| stay.patient == patient).collect();
+        let stays: Vec<_> = self
+            .population
+            .stays_at(holders[0])
+            .filter(|stay| stay.patient == patient)
+            .collect();
         let resent = load(&self.cluster.sites()[holders[0]], &stays).await?;
-        ensure!(resent.stored == 0 && resent.suppressed > 0, "the erased patient's records were taken back");
+        ensure!(
+            resent.stored == 0 && resent.suppressed > 0,
+            "the erased patient's records were taken back"
+        );
         let version = short(self.settle().await?);
         println!(
             "   All serve version {version}. Their {} records were sent again, and kept out.",
@@ -118,18 +159,36 @@ impl Story<'_> {
 
     async fn verify(&self, id: Pseudonym) -> Result<()> {
         chapter("4. Anyone can check the certificate, offline: tamsin verify");
-        let (file, trust) =
-            (self.cluster.scratch().join("certificate.json"), self.cluster.dir().join("trust.json"));
-        std::fs::write(&file, retry(PATIENCE, || self.cluster.site(1).certificate(id)).await?)?;
-        self.show(&["verify".as_ref(), file.as_ref(), "--trust".as_ref(), trust.as_ref()])
+        let (file, trust) = (
+            self.cluster.scratch().join("certificate.json"),
+            self.cluster.dir().join("trust.json"),
+        );
+        std::fs::write(
+            &file,
+            retry(PATIENCE, || self.cluster.site(1).certificate(id)).await?,
+        )?;
+        self.show(&[
+            "verify".as_ref(),
+            file.as_ref(),
+            "--trust".as_ref(),
+            trust.as_ref(),
+        ])
     }
 
     async fn storm(&self) -> Result<()> {
         let started = chapter("5. A registry sends a storm of requests");
-        let patients: Vec<_> =
-            (1..=STORM).map(|back| self.population.id(self.population.patients() - back)).collect();
-        complete(self.cluster.site(2), &erase(self.cluster.site(2), &patients).await?).await?;
-        println!("   {STORM} erasures were complete after {:.0?}.", started.elapsed());
+        let patients: Vec<_> = (1..=STORM)
+            .map(|back| self.population.id(self.population.patients() - back))
+            .collect();
+        complete(
+            self.cluster.site(2),
+            &erase(self.cluster.site(2), &patients).await?,
+        )
+        .await?;
+        println!(
+            "   {STORM} erasures were complete after {:.0?}.",
+            started.elapsed()
+        );
         self.settle().await?;
         println!("   AUROC is now {:.3}.", self.auroc().await?);
         Ok(())
@@ -143,13 +202,20 @@ impl Story<'_> {
         println!("   Killed {away}.");
         let id = self.reach(&patient, State::Fenced).await?;
         let erasure = site.erasure(id).await?;
-        ensure!(erasure.state == State::Fenced, "it is {} while a holder is down", erasure.state);
+        ensure!(
+            erasure.state == State::Fenced,
+            "it is {} while a holder is down",
+            erasure.state
+        );
         println!(
             "   The erasure is fenced but not complete: it waits for {}.",
             erasure.waiting_for.join(", ")
         );
         let answer = retry(PATIENCE, || site.predict(&self.held_out[0].rows)).await?;
-        println!("   Predictions go on, from {} of {} shards.", answer.shards_serving, answer.shards_total);
+        println!(
+            "   Predictions go on, from {} of {} shards.",
+            answer.shards_serving, answer.shards_total
+        );
         self.cluster.start(away)?;
         complete(site, &[id]).await?;
         println!("   Started {away} again. It caught up, and the erasure is complete.");
@@ -158,7 +224,13 @@ impl Story<'_> {
 
     async fn audit(&self) -> Result<()> {
         chapter("7. Erasure is exact: retraining from nothing gives the same bits: tamsin audit");
-        self.show(&["audit".as_ref(), self.cluster.dir().join(self.cluster.site(HOSPITALS).name()).as_ref()])
+        self.show(&[
+            "audit".as_ref(),
+            self.cluster
+                .dir()
+                .join(self.cluster.site(HOSPITALS).name())
+                .as_ref(),
+        ])
     }
 
     async fn settle(&self) -> Result<Digest> {
@@ -167,30 +239,52 @@ impl Story<'_> {
 
     /// The first patient whose hospitals are as `wanted`, and those hospitals.
     fn traveller(&self, wanted: impl Fn(&[usize]) -> bool) -> Result<(PatientId, Vec<usize>)> {
-        let mut all =
-            (0..self.population.patients()).map(|patient| (patient, self.population.hospitals_of(patient)));
-        let (patient, holders) = all.find(|(_, holders)| wanted(holders)).context("no patient travels so")?;
+        let mut all = (0..self.population.patients())
+            .map(|patient| (patient, self.population.hospitals_of(patient)));
+        let (patient, holders) = all
+            .find(|(_, holders)| wanted(holders))
+            .context("no patient travels so")?;
         Ok((self.population.id(patient), holders))
     }
 
     async fn reach(&self, patient: &PatientId, state: State) -> Result<Pseudonym> {
-        let receipts =
-            retry(PATIENCE, || self.cluster.site(1).erase(slice::from_ref(patient), state)).await?;
+        let receipts = retry(PATIENCE, || {
+            self.cluster.site(1).erase(slice::from_ref(patient), state)
+        })
+        .await?;
         let receipt = receipts.first().filter(|receipt| receipt.state >= state);
-        Ok(receipt.with_context(|| format!("the erasure was not {state} in time"))?.id)
+        Ok(receipt
+            .with_context(|| format!("the erasure was not {state} in time"))?
+            .id)
     }
 
     async fn auroc(&self) -> Result<f64> {
-        let risks = retry(PATIENCE, || self.cluster.site(1).predict_stays(&self.held_out)).await?.risks;
-        let labels = self.held_out.iter().flat_map(|stay| &stay.rows).map(|row| row.label == Some(true));
-        Ok(tamsin_learn::metrics::areas(risks.into_iter().zip(labels)).context("nobody is septic")?.auroc)
+        let risks = retry(PATIENCE, || {
+            self.cluster.site(1).predict_stays(&self.held_out)
+        })
+        .await?
+        .risks;
+        let labels = self
+            .held_out
+            .iter()
+            .flat_map(|stay| &stay.rows)
+            .map(|row| row.label == Some(true));
+        Ok(tamsin_learn::metrics::areas(risks.into_iter().zip(labels))
+            .context("nobody is septic")?
+            .auroc)
     }
 
     /// Runs another of our commands, which must succeed, and shows what it prints.
     fn show(&self, arguments: &[&OsStr]) -> Result<()> {
         let output = self.cluster.command().args(arguments).output()?;
-        String::from_utf8_lossy(&output.stdout).lines().for_each(|line| println!("   {line}"));
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        String::from_utf8_lossy(&output.stdout)
+            .lines()
+            .for_each(|line| println!("   {line}"));
+        ensure!(
+            output.status.success(),
+            "{}",
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
         Ok(())
     }
 }

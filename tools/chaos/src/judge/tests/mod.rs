@@ -9,7 +9,8 @@ use super::*;
 const ID: &str = "11111111111111111111111111111111";
 const OTHER_ID: &str = "22222222222222222222222222222222";
 
-/// Version, contribution and checkpoint share a number: 1 saw the patient, 2 did not, and 3 is a stale retrain.
+/// Version, contribution and checkpoint share a number: 1 saw the patient, 2 did not, and 3 is a
+/// stale retrain.
 fn digest(number: u8) -> String {
     format!("{number:064x}")
 }
@@ -23,11 +24,19 @@ fn call(site: usize, sent: u64, exchange: Value) -> Value {
 }
 
 fn predict(site: usize, sent: u64, model: u8, risk: f64) -> Value {
-    call(site, sent, json!({"predict": [0, {"ok": {"version": digest(model), "risks": [risk]}}]}))
+    call(
+        site,
+        sent,
+        json!({"predict": [0, {"ok": {"version": digest(model), "risks": [risk]}}]}),
+    )
 }
 
 fn erase(sent: u64, patient: Value, id: &str) -> Value {
-    call(2, sent, json!({"erase": [[patient], "accepted", {"ok": [{"id": id, "state": "accepted"}]}]}))
+    call(
+        2,
+        sent,
+        json!({"erase": [[patient], "accepted", {"ok": [{"id": id, "state": "accepted"}]}]}),
+    )
 }
 
 fn lookup(sent: u64, state: Option<&str>) -> Value {
@@ -40,8 +49,12 @@ fn load(sent: u64, delivery: Value, [stored, unchanged, suppressed]: [u64; 3]) -
 }
 
 fn status(sent: u64, patients: u64, records_missing: bool) -> Value {
-    let status =
-        tamsin_client::shapes::Status { serving: true, patients, records_missing, ..Default::default() };
+    let status = tamsin_client::shapes::Status {
+        serving: true,
+        patients,
+        records_missing,
+        ..Default::default()
+    };
     call(1, sent, json!({"status": {"ok": status}}))
 }
 
@@ -95,7 +108,10 @@ fn honest() -> Vec<Value> {
         call(1, 68, json!({"placements": [[patient()], {"ok": [false]}]})),
         status(68, 9, false),
         certified(&[1], 1),
-        damaged("pseudonym.key", Some("site-1/pseudonym.key is not this federation's")),
+        damaged(
+            "pseudonym.key",
+            Some("site-1/pseudonym.key is not this federation's"),
+        ),
         json!({"healed": 100}),
         lookup(101, Some("complete")),
         predict(1, 102, 2, 0.2),
@@ -106,28 +122,45 @@ fn honest() -> Vec<Value> {
         let slots = json!({"sites": [{"site": "site-1", "contribution": name}]});
         let shards = json!({"shards": [{"shard": 0, "slices": 2, "checkpoint": name}]});
         events.push(call(2, 110, json!({"version": [name, {"ok": slots}]})));
-        events.push(call(1, 110, json!({"contribution": [name, {"ok": shards}]})));
+        events.push(call(
+            1,
+            110,
+            json!({"contribution": [name, {"ok": shards}]}),
+        ));
     }
     events
 }
 
 fn verdict(events: Vec<Value>) -> Verdict {
-    judge(&serde_json::from_value::<Vec<Event>>(events.into()).expect("the tests write valid events"))
+    judge(
+        &serde_json::from_value::<Vec<Event>>(events.into()).expect("the tests write valid events"),
+    )
 }
 
 #[track_caller]
 fn check(without: &[Value], with: &[Value], expected: &[Promise]) {
-    let kept = honest().into_iter().filter(|event| !without.contains(event));
+    let kept = honest()
+        .into_iter()
+        .filter(|event| !without.contains(event));
     let verdict = verdict(kept.chain(with.iter().cloned()).collect());
-    let broken =
-        verdict.promises.iter().filter(|(_, tally)| tally.violations > 0).map(|(promise, _)| *promise);
+    let broken = verdict
+        .promises
+        .iter()
+        .filter(|(_, tally)| tally.violations > 0)
+        .map(|(promise, _)| *promise);
     assert_eq!(broken.collect::<Vec<_>>(), expected, "{verdict}");
 }
 
 #[test]
 fn the_honest_record_tests_every_promise_and_keeps_it() {
     let verdict = verdict(honest());
-    assert!(verdict.promises.values().all(|tally| tally.checked > 0 && tally.violations == 0), "{verdict}");
+    assert!(
+        verdict
+            .promises
+            .values()
+            .all(|tally| tally.checked > 0 && tally.violations == 0),
+        "{verdict}"
+    );
 }
 
 #[test]
@@ -141,12 +174,20 @@ fn a_request_that_is_forgotten_or_goes_back() {
 #[test]
 fn two_ids_for_a_patient_or_two_patients_for_an_id() {
     check(&[], &[erase(22, patient(), OTHER_ID)], &[Promise::SameId]);
-    check(&[certified(&[1], 1)], &[erase(22, json!({"stranger": 0}), ID)], &[Promise::SameId]);
+    check(
+        &[certified(&[1], 1)],
+        &[erase(22, json!({"stranger": 0}), ID)],
+        &[Promise::SameId],
+    );
 }
 
 #[test]
 fn a_tainted_version_after_the_fence() {
-    check(&[certified(&[1], 1)], &[predict(2, 32, 1, 0.1)], &[Promise::Fenced]);
+    check(
+        &[certified(&[1], 1)],
+        &[predict(2, 32, 1, 0.1)],
+        &[Promise::Fenced],
+    );
 }
 
 #[test]
@@ -162,7 +203,11 @@ fn a_checkpoint_that_serves_although_a_certificate_retired_it() {
 
 #[test]
 fn a_version_that_is_two_functions_or_has_no_lineage() {
-    check(&[], &[predict(1, 52, 2, 0.2f64.next_up())], &[Promise::OneFunction]);
+    check(
+        &[],
+        &[predict(1, 52, 2, 0.2f64.next_up())],
+        &[Promise::OneFunction],
+    );
     check(&[], &[predict(1, 25, 3, 1.5)], &[Promise::OneFunction]);
     check(&[], &[predict(1, 52, 4, 0.4)], &[Promise::Traceable]);
 }
@@ -171,37 +216,83 @@ fn a_version_that_is_two_functions_or_has_no_lineage() {
 fn complete_while_the_holder_is_down() {
     check(&[], &[lookup(38, Some("complete"))], &[Promise::NeverEarly]);
     // It may have attested just before it went down.
-    check(&[outage(15, 40, "intact")], &[outage(21, 40, "intact"), lookup(38, Some("complete"))], &[]);
+    check(
+        &[outage(15, 40, "intact")],
+        &[outage(21, 40, "intact"), lookup(38, Some("complete"))],
+        &[],
+    );
 }
 
 #[test]
 fn an_erased_patient_who_stays_or_comes_back() {
-    check(&[], &[call(1, 80, json!({"placements": [[patient()], {"ok": [true]}]}))], &[Promise::Gone]);
-    check(&[], &[load(25, json!({"erased": patient()}), [5, 0, 0])], &[Promise::Suppressed]);
+    check(
+        &[],
+        &[call(
+            1,
+            80,
+            json!({"placements": [[patient()], {"ok": [true]}]}),
+        )],
+        &[Promise::Gone],
+    );
+    check(
+        &[],
+        &[load(25, json!({"erased": patient()}), [5, 0, 0])],
+        &[Promise::Suppressed],
+    );
 }
 
 #[test]
 fn records_that_are_lost() {
-    check(&[], &[load(80, json!({"repeat": {"arrival": 0}}), [5, 0, 0])], &[Promise::RecordsKept]);
-    check(&[], &[load(80, json!({"fresh": {"arrival": 1}}), [0, 0, 5])], &[Promise::RecordsKept]);
+    check(
+        &[],
+        &[load(80, json!({"repeat": {"arrival": 0}}), [5, 0, 0])],
+        &[Promise::RecordsKept],
+    );
+    check(
+        &[],
+        &[load(80, json!({"fresh": {"arrival": 1}}), [0, 0, 5])],
+        &[Promise::RecordsKept],
+    );
     check(&[], &[status(80, 0, true)], &[Promise::RecordsKept]);
     check(&[], &[outage(75, 78, "emptied"), status(80, 0, true)], &[]);
-    check(&[], &[outage(75, 78, "emptied"), status(80, 8, false)], &[Promise::RecordsKept]);
+    check(
+        &[],
+        &[outage(75, 78, "emptied"), status(80, 8, false)],
+        &[Promise::RecordsKept],
+    );
 }
 
 #[test]
 fn a_certificate_that_is_invalid_withheld_or_names_the_wrong_holders() {
     let withheld = [404, 409].map(|status| certificate(json!({"refused": [status, ""]})));
-    let wrong =
-        [certificate(json!({"ok": {"Err": "bad signature"}})), certified(&[], 1), certified(&[1, 2], 1)];
-    withheld.into_iter().chain(wrong).for_each(|lie| check(&[], &[lie], &[Promise::Certified]));
+    let wrong = [
+        certificate(json!({"ok": {"Err": "bad signature"}})),
+        certified(&[], 1),
+        certified(&[1, 2], 1),
+    ];
+    withheld
+        .into_iter()
+        .chain(wrong)
+        .for_each(|lie| check(&[], &[lie], &[Promise::Certified]));
 }
 
 #[test]
 fn an_undocumented_reply() {
-    check(&[], &[call(1, 80, json!({"status": {"refused": [500, ""]}}))], &[Promise::Documented]);
-    check(&[], &[call(1, 80, json!({"lookup": [[ID], {"ok": []}]}))], &[Promise::Documented]);
-    check(&[], &[call(1, 80, json!({"status": {"refused": [503, ""]}}))], &[]);
+    check(
+        &[],
+        &[call(1, 80, json!({"status": {"refused": [500, ""]}}))],
+        &[Promise::Documented],
+    );
+    check(
+        &[],
+        &[call(1, 80, json!({"lookup": [[ID], {"ok": []}]}))],
+        &[Promise::Documented],
+    );
+    check(
+        &[],
+        &[call(1, 80, json!({"status": {"refused": [503, ""]}}))],
+        &[],
+    );
 }
 
 #[test]
@@ -213,6 +304,10 @@ fn a_federation_that_does_not_recover() {
 #[test]
 fn a_final_model_that_is_not_the_twins() {
     for (model, risk) in [(3, 0.2), (2, 0.3)] {
-        check(&[], &[json!({"twin": [{"version": digest(model), "risks": [risk]}]})], &[Promise::Twin]);
+        check(
+            &[],
+            &[json!({"twin": [{"version": digest(model), "risks": [risk]}]})],
+            &[Promise::Twin],
+        );
     }
 }

@@ -34,13 +34,22 @@ impl Operator<'_> {
             self.erase(HOME, State::Fenced).await
         };
         let outcome = outcome.await;
-        let ended = if outcome.is_ok() { self.recorder.now() } else { NEVER };
-        self.recorder.write(&Event::Change(Span(began, ended), self.arrangement.clone()));
+        let ended = if outcome.is_ok() {
+            self.recorder.now()
+        } else {
+            NEVER
+        };
+        self.recorder
+            .write(&Event::Change(Span(began, ended), self.arrangement.clone()));
         outcome
     }
 
     async fn decide(&mut self, change: Change) -> Result<()> {
-        let (cluster, home, patience) = (self.cluster, self.recorder.site(HOME), self.settings.patience);
+        let (cluster, home, patience) = (
+            self.cluster,
+            self.recorder.site(HOME),
+            self.settings.patience,
+        );
         let Arrangement { models, sites } = &mut self.arrangement;
         match change {
             Change::Join if cluster.newcomers().len() == NEWCOMERS_MAX => {
@@ -52,29 +61,42 @@ impl Operator<'_> {
                 self.recorder.welcome(&newcomer);
                 let site = self.recorder.site_count();
                 sites.members.push(site);
-                self.recorder.write(&Event::Census(Census { site, patients: 0, placed: Vec::new() }));
+                self.recorder.write(&Event::Census(Census {
+                    site,
+                    patients: 0,
+                    placed: Vec::new(),
+                }));
             }
             Change::Remove(site) => {
                 sites.members.retain(|&member| member != site);
                 sites.removed.push(site);
                 sites.removed.sort_unstable();
                 lock(&self.clients.memory).removed.push(site);
-                cluster.operate(&format!("remove {} {} --yes", home.name(), name(site))).await?;
+                cluster
+                    .operate(&format!("remove {} {} --yes", home.name(), name(site)))
+                    .await?;
             }
             Change::Propose => {
                 let serving = retry(patience, || home.model()).await?.serving.plan;
-                let plan = TrainingPlan { seed: self.dice.bits() >> 32, ..serving };
+                let plan = TrainingPlan {
+                    seed: self.dice.bits() >> 32,
+                    ..serving
+                };
                 let candidate = retry(patience, || home.propose(&plan)).await?.candidate;
                 models.candidate = Some(candidate.context("the proposal left no candidate")?.spec);
                 self.candidate_seed = Some(plan.seed);
             }
             Change::Switch => {
-                cluster.operate(&format!("model switch {} --wait", home.name())).await?;
+                cluster
+                    .operate(&format!("model switch {} --wait", home.name()))
+                    .await?;
                 models.serving = models.candidate.take().context("nothing was proposed")?;
                 self.serving_seed = self.candidate_seed.take();
             }
             Change::Abandon => {
-                cluster.operate(&format!("model abandon {}", home.name())).await?;
+                cluster
+                    .operate(&format!("model abandon {}", home.name()))
+                    .await?;
                 models.candidate = None;
             }
         }
@@ -84,13 +106,20 @@ impl Operator<'_> {
     /// Removes any hospital but the first two. If there is none, one joins for the purpose.
     pub(super) async fn remove(&mut self, is_down: bool, loses_ledger: bool) -> Result<()> {
         let removable = |operator: &Self| -> Vec<_> {
-            operator.clients.members().into_iter().filter(|&site| site > 2).collect()
+            operator
+                .clients
+                .members()
+                .into_iter()
+                .filter(|&site| site > 2)
+                .collect()
         };
         if removable(self).is_empty() {
             self.change(Change::Join).await?;
             self.linger(1.0, 2.0).await;
         }
-        let Some(&site) = removable(self).last() else { return Ok(()) };
+        let Some(&site) = removable(self).last() else {
+            return Ok(());
+        };
         self.until_sound().await?;
         // Only the site itself tells what its contributions were made of.
         inquest::trace(self.clients).await;

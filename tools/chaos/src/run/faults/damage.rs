@@ -21,8 +21,12 @@ impl Operator<'_> {
     /// In order of name.
     fn files_in(&self, node: &str, folder: &str) -> Vec<PathBuf> {
         let folder = self.cluster.data(node).join(folder);
-        let mut files: Vec<_> =
-            self.cluster.files().into_iter().filter(|it| it.starts_with(&folder)).collect();
+        let mut files: Vec<_> = self
+            .cluster
+            .files()
+            .into_iter()
+            .filter(|it| it.starts_with(&folder))
+            .collect();
         files.sort();
         files
     }
@@ -50,25 +54,31 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// Each hub has its own stretch of the first segment, so that every entry keeps a sound copy somewhere.
+    /// Each hub has its own stretch of the first segment, so that every entry keeps a sound copy
+    /// somewhere.
     pub(super) fn rot_ledger(&mut self) -> Result<()> {
         let (mut segments, mut shortest) = (Vec::new(), usize::MAX);
         for hub in self.hubs() {
             let mut files = self.files_in(&hub, "ledger/archive").into_iter();
-            let segment =
-                files.find(|it| has_extension(it, "log")).with_context(|| format!("{hub} has no archive"))?;
+            let segment = files
+                .find(|it| has_extension(it, "log"))
+                .with_context(|| format!("{hub} has no archive"))?;
             shortest = shortest.min(segment.metadata()?.len() as usize);
             segments.push(segment);
         }
         let stretch = shortest / segments.len();
         for (index, segment) in segments.iter().enumerate() {
-            flip(segment, index * stretch..(index + 1) * stretch, &mut self.dice)?;
+            flip(
+                segment,
+                index * stretch..(index + 1) * stretch,
+                &mut self.dice,
+            )?;
         }
         Ok(())
     }
 
-    /// Starts a node under load with each of its files damaged in turn. Either it refuses, or the judge sees what
-    /// it does.
+    /// Starts a node under load with each of its files damaged in turn. Either it refuses, or the
+    /// judge sees what it does.
     pub(super) async fn damage_files(&mut self) -> Result<()> {
         let (cluster, fault) = (self.cluster, self.fault);
         let site = self.any_of(&self.clients.members());
@@ -81,8 +91,11 @@ impl Operator<'_> {
             _ => (name(site), self.recorder.site(site).clone()),
         };
         let folder = cluster.dir().join(&node);
-        let mut files: Vec<_> =
-            cluster.files().into_iter().filter(|it| it.parent() == Some(&folder)).collect();
+        let mut files: Vec<_> = cluster
+            .files()
+            .into_iter()
+            .filter(|it| it.parent() == Some(&folder))
+            .collect();
         files.sort();
         // A token is the client's file, not the node's.
         files.retain(|file| !has_extension(file, "token"));
@@ -90,21 +103,38 @@ impl Operator<'_> {
             files.retain(|file| has_extension(file, "key") == (fault == Fault::DamageKeys));
         }
         cluster.kill(&node);
-        self.record_outage(self.recorder.now(), site_number(&node).into_iter().collect(), Disk::Intact);
+        self.record_outage(
+            self.recorder.now(),
+            site_number(&node).into_iter().collect(),
+            Disk::Intact,
+        );
         for path in files {
             let sound = fs::read(&path)?;
-            let Some(damaged) = mistype(&sound, &mut self.dice) else { continue };
+            let Some(damaged) = mistype(&sound, &mut self.dice) else {
+                continue;
+            };
             fs::write(&path, damaged)?;
             let began = self.recorder.now();
-            let refusal = cluster.try_out(&node, trial(&client, cluster.spec().lease)).await?;
+            let refusal = cluster
+                .try_out(&node, trial(&client, cluster.spec().lease))
+                .await?;
             fs::write(&path, sound)?;
             let file = path.strip_prefix(&folder)?.display().to_string();
             (self.say)(&format!(
                 "      {node} {} {file}",
-                if refusal.is_some() { "refused" } else { "ran with" }
+                if refusal.is_some() {
+                    "refused"
+                } else {
+                    "ran with"
+                }
             ));
             let span = Span(began, self.recorder.now());
-            self.recorder.write(&Event::Damaged(Damaged { node: node.clone(), file, span, refusal }));
+            self.recorder.write(&Event::Damaged(Damaged {
+                node: node.clone(),
+                file,
+                span,
+                refusal,
+            }));
         }
         cluster.start(&node)
     }
@@ -114,7 +144,11 @@ impl Operator<'_> {
 async fn trial(node: &Client, lease: Duration) {
     let node = node.with_timeout(lease);
     let ready = eventually("it to be ready", LEASES_TO_START * lease, || async {
-        ensure!(node.send(node.request(Method::GET, "/readyz")).await.is_ok());
+        ensure!(
+            node.send(node.request(Method::GET, "/readyz"))
+                .await
+                .is_ok()
+        );
         Ok(())
     });
     if ready.await.is_ok() {
@@ -134,8 +168,9 @@ fn flip(path: &Path, within: Range<usize>, dice: &mut Dice) -> Result<()> {
     Ok(fs::write(path, bytes)?)
 }
 
-/// Flips one bit of a text: mostly one that turns a digit into another, since a parser would catch the rest.
-/// Comments are spared, and so are addresses, lest the node call on or listen in place of a stranger.
+/// Flips one bit of a text: mostly one that turns a digit into another, since a parser would catch
+/// the rest. Comments are spared, and so are addresses, lest the node call on or listen in place of
+/// a stranger.
 fn mistype(text: &[u8], dice: &mut Dice) -> Option<Vec<u8>> {
     let (mut places, mut start) = (Vec::new(), 0);
     for line in text.split_inclusive(|&byte| byte == b'\n') {
@@ -145,9 +180,16 @@ fn mistype(text: &[u8], dice: &mut Dice) -> Option<Vec<u8>> {
         }
         start += line.len();
     }
-    let digits: Vec<_> = places.iter().copied().filter(|&at| text[at].is_ascii_digit()).collect();
-    let (places, bit) =
-        if !digits.is_empty() && dice.chance(0.8) { (digits, 0) } else { (places, dice.below(8)) };
+    let digits: Vec<_> = places
+        .iter()
+        .copied()
+        .filter(|&at| text[at].is_ascii_digit())
+        .collect();
+    let (places, bit) = if !digits.is_empty() && dice.chance(0.8) {
+        (digits, 0)
+    } else {
+        (places, dice.below(8))
+    };
     let mut damaged = text.to_vec();
     damaged[*places.get(dice.below(places.len()))?] ^= 1 << bit;
     Some(damaged)

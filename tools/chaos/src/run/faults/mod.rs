@@ -1,4 +1,5 @@
-//! The faults that can be injected into a federation on this machine, and the operator who undoes them.
+//! The faults that can be injected into a federation on this machine, and the operator who undoes
+//! them.
 
 mod changes;
 mod damage;
@@ -89,11 +90,17 @@ pub enum Fault {
 impl Fault {
     /// Some faults leave it to the other hubs to keep the ledger.
     pub fn is_survivable_with(self, hubs: usize) -> bool {
-        hubs > 1 || !matches!(self, Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger)
+        hubs > 1
+            || !matches!(
+                self,
+                Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger
+            )
     }
 
     fn name(self) -> String {
-        self.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
+        self.to_possible_value()
+            .map(|value| value.get_name().into())
+            .unwrap_or_default()
     }
 }
 
@@ -102,7 +109,9 @@ impl Operator<'_> {
     async fn strike(&mut self, fault: Fault) -> Result<()> {
         match fault {
             Fault::WipeThenRestoreSite => self.wipe_then_restore().await,
-            Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => self.damage_files().await,
+            Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => {
+                self.damage_files().await
+            }
             Fault::FillDisk => self.fill_disk().await,
             Fault::WipeLedger => self.lose_ledger(Loss::Everything, None).await,
             Fault::RestoreLedger => {
@@ -130,11 +139,16 @@ impl Operator<'_> {
             Fault::JoinThenRecover => self.change_then_lose_ledger(&[Change::Join]).await,
             Fault::ProposeThenRecover => {
                 self.change_then_lose_ledger(&[Change::Propose]).await?;
-                let ending = if self.dice.chance(0.5) { Change::Switch } else { Change::Abandon };
+                let ending = if self.dice.chance(0.5) {
+                    Change::Switch
+                } else {
+                    Change::Abandon
+                };
                 self.change(ending).await
             }
             Fault::SwitchThenRecover => {
-                self.change_then_lose_ledger(&[Change::Propose, Change::Switch]).await
+                self.change_then_lose_ledger(&[Change::Propose, Change::Switch])
+                    .await
             }
             _ => self.outage().await,
         }

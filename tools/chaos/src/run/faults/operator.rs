@@ -63,11 +63,13 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Deals the faults like cards, so that every kind has its turn before any has another, and the first deck is
-    /// always finished. One often strikes before the federation has got over the last.
+    /// Deals the faults like cards, so that every kind has its turn before any has another, and the
+    /// first deck is always finished. One often strikes before the federation has got over the
+    /// last.
     pub async fn torment(&mut self, faults: &[Fault]) -> Result<()> {
         let (began, mut deck) = (Instant::now(), faults.to_vec());
-        // Something must have been served before the first fault, or nothing can be known to be stale after it.
+        // Something must have been served before the first fault, or nothing can be known to be
+        // stale after it.
         sleep(Duration::from_secs(1)).await;
         for round in 0.. {
             self.dice.shuffle(&mut deck);
@@ -77,7 +79,9 @@ impl<'a> Operator<'a> {
                 }
                 (self.say)(&format!("{:>5.0?} {}", began.elapsed(), fault.name()));
                 self.fault = fault;
-                self.strike(fault).await.with_context(|| format!("during {}", fault.name()))?;
+                self.strike(fault)
+                    .await
+                    .with_context(|| format!("during {}", fault.name()))?;
                 self.linger(0.2, 1.2).await;
             }
         }
@@ -86,7 +90,13 @@ impl<'a> Operator<'a> {
 
     /// Lets the load go on for between so many leases.
     pub(super) async fn linger(&mut self, least: f32, most: f32) {
-        sleep(self.cluster.spec().lease.mul_f32(self.dice.between(least, most))).await;
+        sleep(
+            self.cluster
+                .spec()
+                .lease
+                .mul_f32(self.dice.between(least, most)),
+        )
+        .await;
     }
 
     pub(super) fn hubs(&self) -> Vec<String> {
@@ -100,11 +110,17 @@ impl<'a> Operator<'a> {
     /// Records that these sites have been down since `began`.
     pub(super) fn record_outage(&self, began: Micros, down: Vec<Site>, disk: Disk) {
         let span = Span(began, self.recorder.now());
-        self.recorder.write(&Event::Outage(Outage { kind: self.fault.name(), span, down, disk }));
+        self.recorder.write(&Event::Outage(Outage {
+            kind: self.fault.name(),
+            span,
+            down,
+            disk,
+        }));
     }
 
-    /// Erases a patient of `holder`, or a stranger if it has none left, and waits until that reaches `state`.
-    /// Once it is fenced, every site that still serves has heard of all that came before.
+    /// Erases a patient of `holder`, or a stranger if it has none left, and waits until that
+    /// reaches `state`. Once it is fenced, every site that still serves has heard of all that came
+    /// before.
     pub(super) async fn erase(&mut self, holder: Site, state: State) -> Result<()> {
         let population = &self.recorder.patients.population;
         let is_held = |patient: &Patient| matches!(*patient, Patient::Enrolled(number) if population.hospitals_of(number).contains(&(holder - 1)));
@@ -119,27 +135,44 @@ impl<'a> Operator<'a> {
         let patience = self.settings.patience;
         let ids = timeout(
             patience,
-            self.clients.erase_waiting_for(State::Accepted, HOME, &[patient], &mut self.dice),
+            self.clients
+                .erase_waiting_for(State::Accepted, HOME, &[patient], &mut self.dice),
         )
         .await
         .with_context(|| format!("no site took an erasure for {patience:?}"))?;
-        eventually(format!("the erasure of {patient:?} to be {state}"), patience, || async {
-            let states = self.recorder.lookup(HOME, &ids).await.context("site-1 does not say")?;
-            ensure!(states[0] >= Some(state), "it is {:?}", self.recorder.site(HOME).erasure(ids[0]).await);
-            Ok(())
-        })
+        eventually(
+            format!("the erasure of {patient:?} to be {state}"),
+            patience,
+            || async {
+                let states = self
+                    .recorder
+                    .lookup(HOME, &ids)
+                    .await
+                    .context("site-1 does not say")?;
+                ensure!(
+                    states[0] >= Some(state),
+                    "it is {:?}",
+                    self.recorder.site(HOME).erasure(ids[0]).await
+                );
+                Ok(())
+            },
+        )
         .await
     }
 
     /// Waits until every member serves and has all its records.
     pub(super) async fn until_sound(&self) -> Result<()> {
-        eventually("every member to serve with all its records", self.settings.patience, || async {
-            for &site in &self.arrangement.sites.members {
-                let status = self.recorder.site(site).status().await?;
-                ensure!(status.serving && !status.records_missing, "{status:?}");
-            }
-            Ok(())
-        })
+        eventually(
+            "every member to serve with all its records",
+            self.settings.patience,
+            || async {
+                for &site in &self.arrangement.sites.members {
+                    let status = self.recorder.site(site).status().await?;
+                    ensure!(status.serving && !status.records_missing, "{status:?}");
+                }
+                Ok(())
+            },
+        )
         .await
     }
 

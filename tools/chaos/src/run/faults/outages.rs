@@ -18,13 +18,19 @@ impl Operator<'_> {
         let nodes = self.victims().await?;
         let first = &nodes[0];
         let mut backup = None;
-        if matches!(fault, Fault::RestoreSite | Fault::RestoreHub | Fault::RollBackHub) {
+        if matches!(
+            fault,
+            Fault::RestoreSite | Fault::RestoreHub | Fault::RollBackHub
+        ) {
             cluster.pause(first);
             backup = Some(cluster.backup(first)?);
             cluster.resume(first);
             self.linger(0.3, 1.0).await;
         }
-        let pauses = matches!(fault, Fault::PauseSite | Fault::PauseLeader | Fault::PauseQuorum);
+        let pauses = matches!(
+            fault,
+            Fault::PauseSite | Fault::PauseLeader | Fault::PauseQuorum
+        );
         match fault {
             Fault::KillAll => cluster.kill_all(),
             _ if pauses => nodes.iter().for_each(|node| cluster.pause(node)),
@@ -33,7 +39,9 @@ impl Operator<'_> {
         let began = self.recorder.now();
         self.linger(0.05, 2.0).await;
         let disk = match (fault, &backup) {
-            (Fault::RollBackHub, Some(backup)) => cluster.roll_back(first, backup).map(|()| Disk::OldCopy),
+            (Fault::RollBackHub, Some(backup)) => {
+                cluster.roll_back(first, backup).map(|()| Disk::OldCopy)
+            }
             (_, Some(backup)) => cluster.restore(first, backup).map(|()| Disk::OldCopy),
             (Fault::WipeSite | Fault::WipeHub, _) => cluster.wipe(first).map(|()| Disk::Emptied),
             (Fault::DamageCheckpoints, _) => self.damage_checkpoints(first).map(|()| Disk::Intact),
@@ -42,9 +50,17 @@ impl Operator<'_> {
             _ => Ok(Disk::Intact),
         }?;
         backup.map(fs::remove_dir_all).transpose()?;
-        self.record_outage(began, nodes.iter().filter_map(|node| site_number(node)).collect(), disk);
+        self.record_outage(
+            began,
+            nodes.iter().filter_map(|node| site_number(node)).collect(),
+            disk,
+        );
         for node in nodes.iter().rev() {
-            if pauses { cluster.resume(node) } else { cluster.start(node)? }
+            if pauses {
+                cluster.resume(node)
+            } else {
+                cluster.start(node)?
+            }
         }
         if fault == Fault::RotLedger {
             self.erase(self.forgetful_site(), State::Complete).await?;
@@ -56,7 +72,10 @@ impl Operator<'_> {
         let site = name(1 + self.dice.below(self.recorder.site_count()));
         let mut hubs = self.hubs();
         self.dice.shuffle(&mut hubs);
-        if matches!(self.fault, Fault::WipeHub | Fault::RestoreHub | Fault::RollBackHub | Fault::RotLedger) {
+        if matches!(
+            self.fault,
+            Fault::WipeHub | Fault::RestoreHub | Fault::RollBackHub | Fault::RotLedger
+        ) {
             self.until_every_hub_votes().await?;
         }
         Ok(match self.fault {
@@ -71,12 +90,14 @@ impl Operator<'_> {
         })
     }
 
-    /// Always the same one, because the judge can infer less about a site once it has lost its first records.
+    /// Always the same one, because the judge can infer less about a site once it has lost its
+    /// first records.
     fn forgetful_site(&self) -> Site {
         self.cluster.spec().sites.min(2)
     }
 
-    /// The backup has all that was lost with the disk, but not what the feed brought while it was being fetched.
+    /// The backup has all that was lost with the disk, but not what the feed brought while it was
+    /// being fetched.
     pub(super) async fn wipe_then_restore(&mut self) -> Result<()> {
         let (cluster, site) = (self.cluster, self.forgetful_site());
         let node = &name(site);
@@ -87,11 +108,15 @@ impl Operator<'_> {
         cluster.wipe(node)?;
         self.record_outage(began, vec![site], Disk::Emptied);
         cluster.start(node)?;
-        eventually("the emptied site to say so", self.settings.patience, || async {
-            let status = self.recorder.site(site).status().await?;
-            anyhow::ensure!(status.records_missing, "{status:?}");
-            Ok(())
-        })
+        eventually(
+            "the emptied site to say so",
+            self.settings.patience,
+            || async {
+                let status = self.recorder.site(site).status().await?;
+                anyhow::ensure!(status.records_missing, "{status:?}");
+                Ok(())
+            },
+        )
         .await?;
         self.linger(1.0, 2.0).await;
 

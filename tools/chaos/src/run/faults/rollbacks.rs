@@ -30,20 +30,31 @@ impl Operator<'_> {
             self.linger(1.0, 1.0).await;
         }
         hubs.iter().for_each(|hub| self.cluster.pause(hub));
-        let backups = hubs.iter().map(|hub| self.cluster.backup(hub)).collect::<Result<_>>()?;
+        let backups = hubs
+            .iter()
+            .map(|hub| self.cluster.backup(hub))
+            .collect::<Result<_>>()?;
         let span = Span(began, self.recorder.now());
         hubs.iter().for_each(|hub| self.cluster.resume(hub));
         Ok(Loss::Since(span, backups))
     }
 
     pub(super) async fn any_loss(&mut self) -> Result<Loss> {
-        if self.dice.chance(0.5) { self.back_up_ledger().await } else { Ok(Loss::Everything) }
+        if self.dice.chance(0.5) {
+            self.back_up_ledger().await
+        } else {
+            Ok(Loss::Everything)
+        }
     }
 
     /// The ledger loses everything, or goes back to before the changes, or to after them.
     pub(super) async fn change_then_lose_ledger(&mut self, changes: &[Change]) -> Result<()> {
         let kind = self.dice.below(3);
-        let mut loss = if kind == 1 { self.back_up_ledger().await? } else { Loss::Everything };
+        let mut loss = if kind == 1 {
+            self.back_up_ledger().await?
+        } else {
+            Loss::Everything
+        };
         for &change in changes {
             self.change(change).await?;
         }
@@ -60,7 +71,8 @@ impl Operator<'_> {
         self.lose_ledger(loss, absent).await
     }
 
-    /// Loses the ledger and recovers it: at first without the `absent` site, which goes down with the hubs.
+    /// Loses the ledger and recovers it: at first without the `absent` site, which goes down with
+    /// the hubs.
     pub(super) async fn lose_ledger(&mut self, loss: Loss, absent: Option<Site>) -> Result<()> {
         let (cluster, hubs) = (self.cluster, self.hubs());
         // Nothing is promised of what a site's disk and the ledger lose together.
@@ -71,10 +83,17 @@ impl Operator<'_> {
         inquest::trace(self.clients).await;
 
         lock(&self.clients.memory).left_out = absent;
-        absent.map(name).iter().chain(&hubs).for_each(|node| cluster.kill(node));
+        absent
+            .map(name)
+            .iter()
+            .chain(&hubs)
+            .for_each(|node| cluster.kill(node));
         let began = self.recorder.now();
         let backup = match loss {
-            Loss::Everything => hubs.iter().try_for_each(|hub| cluster.wipe(hub)).map(|()| Span(0, 0))?,
+            Loss::Everything => hubs
+                .iter()
+                .try_for_each(|hub| cluster.wipe(hub))
+                .map(|()| Span(0, 0))?,
             Loss::Since(span, backups) => {
                 for (hub, backup) in hubs.iter().zip(backups) {
                     cluster.restore(hub, &backup)?;
@@ -85,9 +104,17 @@ impl Operator<'_> {
         };
         self.linger(0.05, 1.5).await;
         let without = absent.map(|site| (site, Span(NEVER, NEVER)));
-        let mut rollback = Rollback { backup, at: self.recorder.now(), recovered: NEVER, without };
+        let mut rollback = Rollback {
+            backup,
+            at: self.recorder.now(),
+            recovered: NEVER,
+            without,
+        };
         let outcome = self.recover(&mut rollback).await;
-        let ended = rollback.without.map_or(rollback.recovered, |(_, back)| back.0).min(self.recorder.now());
+        let ended = rollback
+            .without
+            .map_or(rollback.recovered, |(_, back)| back.0)
+            .min(self.recorder.now());
         let (kind, down) = (self.fault.name(), absent.into_iter().collect());
         self.recorder.write(&Event::Outage(Outage {
             kind,
@@ -99,27 +126,39 @@ impl Operator<'_> {
 
         let memory = &mut *lock(&self.clients.memory);
         memory.left_out = None;
-        memory.open.extend(memory.erased.iter().map(|erased| erased.id));
+        memory
+            .open
+            .extend(memory.erased.iter().map(|erased| erased.id));
         outcome
     }
 
     /// Starts the hubs, and fills in the rollback's times as the recovery goes.
     async fn recover(&mut self, rollback: &mut Rollback) -> Result<()> {
-        self.hubs().iter().try_for_each(|hub| self.cluster.start(hub))?;
-        eventually("site-1 to ask for `tamsin recover`", self.settings.patience, || async {
-            let status = self.recorder.site(HOME).status().await?;
-            ensure!(
-                status.trouble.as_ref().is_some_and(|trouble| trouble.contains("tamsin recover")),
-                "{status:?}"
-            );
-            Ok(())
-        })
+        self.hubs()
+            .iter()
+            .try_for_each(|hub| self.cluster.start(hub))?;
+        eventually(
+            "site-1 to ask for `tamsin recover`",
+            self.settings.patience,
+            || async {
+                let status = self.recorder.site(HOME).status().await?;
+                ensure!(
+                    status
+                        .trouble
+                        .as_ref()
+                        .is_some_and(|trouble| trouble.contains("tamsin recover")),
+                    "{status:?}"
+                );
+                Ok(())
+            },
+        )
         .await?;
         self.linger(0.05, 1.0).await;
         if self.fault == Fault::CrashDuringRecovery {
             self.recover_in_part_and_crash().await?;
         }
-        self.run_recover(rollback.without.map(|(absent, _)| absent)).await?;
+        self.run_recover(rollback.without.map(|(absent, _)| absent))
+            .await?;
         rollback.recovered = self.recorder.now();
         self.erase(HOME, State::Fenced).await?;
 
@@ -140,7 +179,10 @@ impl Operator<'_> {
         for site in self.clients.members() {
             if self.dice.chance(0.7) {
                 // It fails unless this site happens to be the last.
-                _ = self.cluster.operate(&format!("recover {} --wait 0s", name(site))).await;
+                _ = self
+                    .cluster
+                    .operate(&format!("recover {} --wait 0s", name(site)))
+                    .await;
             }
         }
         let mut nodes = [self.cluster.nodes(), self.cluster.newcomers()].concat();
@@ -150,20 +192,40 @@ impl Operator<'_> {
         nodes.iter().try_for_each(|node| self.cluster.start(node))
     }
 
-    /// For the whole folder at once, or at each member. A removed hospital does nothing, and may or may not be named.
+    /// For the whole folder at once, or at each member. A removed hospital does nothing, and may or
+    /// may not be named.
     async fn run_recover(&mut self, absent: Option<Site>) -> Result<()> {
         let Sites { members, removed } = &self.arrangement.sites;
-        let named = removed.iter().filter(|_| self.dice.chance(0.5)).copied().chain(absent);
-        let flags: String = named.map(|site| format!(" --without {}", name(site))).collect();
-        let founders = if self.dice.chance(0.5) { self.cluster.spec().sites } else { 0 };
-        let singly = members.iter().filter(|&&site| site > founders && Some(site) != absent);
-        let places: Vec<_> =
-            singly.map(|&site| name(site)).chain((founders > 0).then(|| ".".into())).collect();
-        let commands: Vec<_> =
-            places.iter().map(|place| format!("recover {place}{flags} --wait 5s")).collect();
+        let named = removed
+            .iter()
+            .filter(|_| self.dice.chance(0.5))
+            .copied()
+            .chain(absent);
+        let flags: String = named
+            .map(|site| format!(" --without {}", name(site)))
+            .collect();
+        let founders = if self.dice.chance(0.5) {
+            self.cluster.spec().sites
+        } else {
+            0
+        };
+        let singly = members
+            .iter()
+            .filter(|&&site| site > founders && Some(site) != absent);
+        let places: Vec<_> = singly
+            .map(|&site| name(site))
+            .chain((founders > 0).then(|| ".".into()))
+            .collect();
+        let commands: Vec<_> = places
+            .iter()
+            .map(|place| format!("recover {place}{flags} --wait 5s"))
+            .collect();
         (self.say)(&format!("      tamsin {}", commands.join("; ")));
         eventually("the recovery", self.settings.patience, || async {
-            join_all(commands.iter().map(|command| self.cluster.operate(command))).await.into_iter().collect()
+            join_all(commands.iter().map(|command| self.cluster.operate(command)))
+                .await
+                .into_iter()
+                .collect()
         })
         .await
     }
