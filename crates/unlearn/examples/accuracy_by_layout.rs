@@ -47,7 +47,7 @@ fn main() -> Result<()> {
 fn auroc(learner: &str, stays: &[Stay], shard_records: u64, slices: u32, seed: u64) -> Result<f64> {
     let pseudonym = |stay: &Stay| {
         let hash = Digest::of(
-            "example pseudonym",
+            "example token",
             &[&seed.to_le_bytes(), stay.patient.expose().as_bytes()],
         );
         Pseudonym(std::array::from_fn(|index| hash.0[index]))

@@ -106,7 +106,7 @@ fn measure(case: &str) -> Result<()> {
 fn patients() -> Vec<Patient> {
     let mut patients = BTreeMap::new();
     for stay in Population::new(synth::Settings::new(1, RECORDS)).stays_at(0) {
-        let hash = Digest::of("example pseudonym", &[stay.patient.expose().as_bytes()]);
+        let hash = Digest::of("example token", &[stay.patient.expose().as_bytes()]);
         let pseudonym = Pseudonym(std::array::from_fn(|index| hash.0[index]));
         let patient = Patient {
             pseudonym,

@@ -21,7 +21,7 @@ type Term = [u8; 16];
 
 pub fn pseudonym(person: Person) -> Pseudonym {
     Pseudonym(
-        Digest::of("test pseudonym", &[&person.to_le_bytes()]).0[..16]
+        Digest::of("test token", &[&person.to_le_bytes()]).0[..16]
             .try_into()
             .unwrap(),
     )
