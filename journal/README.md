@@ -4,6 +4,8 @@ One page for each decision: the problem, the options with their figures, and our
 commit named beside it; for current ones, see [the benchmarks](../docs/benchmarks.md). "The starting design" is
 the sketch that we had before any code. F is the cost of one full retrain.
 
+The entries use today's names, but quote commands as they were run. To read the commits that they cite, see [the words](the-words.md).
+
 ## Learning
 
 - [A learner that subtracts](a-learner-that-subtracts.md): least squares makes erasure a subtraction, and cost no accuracy.
@@ -57,6 +59,7 @@ the sketch that we had before any code. F is the cost of one full retrain.
 - [A second reading](a-second-reading.md): bugs in what the simulator leaves out.
 - [Judging from outside](judging-from-outside.md): telling what a version owes to whom from what clients see.
 - [The chaos test gets an operator](chaos-with-an-operator.md): recoveries, removals and damaged keys, judged from outside.
+- [The chaos runs of 0.1](chaos-runs-of-0.1.md): what each kind of fault cost in refusals and waits.
 - [The suite on two cores](two-cores.md): four failures after twenty green runs.
 - [Two programs](two-programs.md): keeping the tools out of what hospitals run.
 - [A benchmark that checks](a-benchmark-that-checks.md): measuring from outside, and checking the answers.

@@ -58,5 +58,6 @@ The first run with thresholds looked like the cure, and was luck. No test guards
   for each slot that changes. One small load a second would add about 7 GB a year. The cure is to page these from disk.
 - The mirror has no copy of the site's requests. The ledger refills them, so they are lost only together with the ledger.
 - Nothing reads records just to check them, so rot in either copy waits for a load, an erasure, a replay or a restart.
+  (Since then, [a scrub does](loss-by-content.md).)
 - A batch gives way only between stays, and not while its thread has turned to another table. One lease is still the bound.
 - A correction that was refused for a disk error can come back, if the site dies before it has cut the bytes off again.

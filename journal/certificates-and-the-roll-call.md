@@ -17,7 +17,7 @@ they cannot see each other's rosters. Every signature in that certificate is gen
 |---|---|
 | Sites sign their roster root with every fence | On paper only. It doubles the signatures on every erasure's path and in the ledger, and proves nothing for a patient whom the hub says nobody holds, since that has no fence. |
 | Sites check their own root in each head before cosigning | On paper only. The proof would need each roster as it was at that head, so the hub would keep every past roster. |
-| **A roster snapshot when somebody wants proof** | Built (ce4ea7e). Each live site signs the current head together with its own roster root. Erasures pay nothing, and one roll serves every erasure complete by then. |
+| **A roster snapshot when somebody wants proof** | Built (ce4ea7e). Each live site signs the current head together with its own roster root. Erasures pay nothing, and one snapshot serves every erasure complete by then. |
 
 One hole stays, and we believe no format can close it: the hub can call a holder unreachable, which looks the same as a
 hospital that is down. Certificates must verify while a bystander is down, so `verify` names such sites, and
@@ -31,7 +31,7 @@ issuer signs afresh. The second is why proofs inside an entry are a list of left
 proof states a tree size that nobody signs there, and several sizes fit one path.
 
 Rosters are a binary trie on the pseudonym's bits rather than a sorted Merkle list, where one insertion moves every later
-leaf. Nodes are shared between copies, so a roll snapshots all rosters for nothing. A proof touches a few other patients'
+leaf. Nodes are shared between copies, so a snapshot of all rosters costs nothing. A proof touches a few other patients'
 hashes, which someone with the pseudonym key can test guesses against. A verifiable random function would stop that, at a
 curve operation for each pseudonym at both the site and the hub; we did not build it, and [docs/proof.md](../docs/proof.md) says so.
 

@@ -8,7 +8,7 @@ still count as ready. So sites repeat their progress to the leading hub each sec
 Nothing that is promised rests on this. The same report carries a site's trouble, so `tamsin model status` shows at one
 hospital why another cannot train. I built only this one (16f955c).
 
-The check for readiness is made by the site that takes the order, just before it, and not by the ledger's compare-and-swap. If another
+The check for readiness is made by the site that takes the request to switch, just before it, and not by the ledger's compare-and-swap. If another
 admin abandons and proposes in those milliseconds, the switch goes to a candidate that is still training. That is safe but poor.
 
 **The command stays home.** A model spec holds a Python learner's fingerprint and nothing that can be run. I first put the

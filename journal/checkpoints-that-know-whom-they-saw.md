@@ -22,7 +22,7 @@ checkpoint saw from the marks that the toy learner leaves in its bytes.
 **Wrong guesses.**
 
 - I thought that it was enough to look at the checkpoints when the erasure is taken in. Training that is under way goes on to
-  make more that saw the patient, and an order can wait behind a subtraction. So the register opens an erasure when it is
+  make more that saw the patient, and an erasure can wait behind a subtraction. So the register opens an erasure when it is
   ordered, and sets every later checkpoint against it.
 - I took patients out of a candidate one at a time. If the first one's records were damaged the shard started over, and the second
   was then subtracted from a head that never had them. The property test found that at once. The label now decides that too.

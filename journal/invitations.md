@@ -1,5 +1,7 @@
 # Letting a hospital in, when hubs may neither vouch for it nor hold the pseudonym key
 
+*How newcomers and removals outlive a lost ledger has changed, and the simulator now has both: see [a recovery that forgets nobody](a-recovery-that-forgets-nobody.md).*
+
 **The problem.** A newcomer makes its own keys. It needs the pseudonym key, which only sites have. Sites only dial out, so it
 cannot call its inviter. And an auditor with yesterday's `trust.json` must be able to check its signatures.
 
@@ -10,8 +12,8 @@ cannot call its inviter. And an auditor with yesterday's `trust.json` must be ab
 | A one-time key pair signed by the inviter, with the pseudonym key in the file | One exchange. But the file stays in a mailbox for years, and the pseudonym key never changes. |
 | **The same, with the pseudonym key masked in the ledger and only the mask in the file** | A used file is worthless, and so is the hub's copy. It takes both. |
 
-Only the last was built (056d227, 6ee1c1c, 7401cd9). Inviter signs ticket, ticket signs newcomer, and certificates carry
-that chain. The hub's whole part is to let each ticket be used once. Asking again with the same key gives the same number,
+Only the last was built (056d227, 6ee1c1c, 7401cd9). The inviter signs a one-time key, the *ticket*. The ticket signs the
+newcomer's key, and certificates carry both signatures. The hub's whole part is to let each ticket be used once. Asking again with the same key gives the same number,
 and `join` saves its key before it asks, so a lost reply does not burn the invitation.
 
 Expiry is by the hub's wall clock, the one decision that is. A monotonic clock does not last for days across restarts.

@@ -1,5 +1,7 @@
 # Judging from outside
 
+*The test has since [gained faults and promises](chaos-with-an-operator.md), and certificates [no longer name a checkpoint too many](checkpoints-that-know-whom-they-saw.md).*
+
 ## The problem
 
 The simulator's oracle looks inside the nodes, and was written with the protocol in mind. We wanted a check that

@@ -1,4 +1,4 @@
-# Keys, TLS and pseudonyms without an authority that stays online
+# Keys, TLS and access tokens without an authority that stays online
 
 **The problem.** Forty hospitals that do not fully trust each other need mutual TLS, certificates that renew, and
 newcomers with their own keys. The usual answer is a certificate authority that keeps running. Whoever holds its key can
@@ -37,12 +37,12 @@ and do not renew. That is a gap.
 
 ## Access tokens live beside the settings (664ba53)
 
-In `data/`, a restored backup would bring a revoked pseudonym back. In the ledger, checking or revoking one would need a hub,
+In `data/`, a restored backup would bring a revoked token back. In the ledger, checking or revoking one would need a hub,
 and hubs would learn who works where. So they are in `access.toml`, which only the command line writes.
 
 A running site must notice a change. A watcher thread gives no moment at which a revocation is sure to hold, and a `stat`
 on every request is a system call on the prediction path. Instead the site trusts its copy for 100 ms, and the command
-sleeps for 100 ms after it writes. When the command returns, the pseudonym is dead.
+sleeps for 100 ms after it writes. When the command returns, the token is dead.
 
 A check costs 340 ns, a third of a percent of a prediction's budget of 100 µs. `init` for 400 sites and 5 hubs takes
 0.7 s, with every file synced. Both on a 32-core Xeon VM busy with other work, in a development build, at 4de9a0f.

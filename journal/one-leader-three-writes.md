@@ -19,7 +19,7 @@ These were weighed on paper, before any code; only the chosen one was built.
 
 ## What was chosen
 
-The leader drafts one entry from everything that is waiting, appends it by compare-and-swap, and only then
+The leader builds one entry from everything that is waiting, appends it by compare-and-swap, and only then
 speaks. That one rule gives acknowledgements, leases and linearizable reads; a write with nothing to say is
 a *touch*, which adds no entry. Batching needs no timer, because whatever arrives during a write goes into
 the next. An erasure is three writes (`Erase`, `Publish` with its attestations, `Fence`), and a storm is not
@@ -27,9 +27,9 @@ many more.
 
 Three details turned out to matter.
 
-- **Slot a contribution that is behind.** The starting design included one only if no later erasure named
+- **Include a contribution that is behind.** The starting design included one only if no later erasure named
   its site. Under a steady trickle into one site, every contribution would arrive just too late. Instead each
-  slot records the position that it is clean through, which only rises. An erasure is cleared when all its
+  slot records the log index that it is clean through, which only rises. An erasure is cleared when all its
   holders' slots have passed it, so a slow site holds up only its own patients.
 - **A busy holder is not a silent one.** Withdrawing every holder that takes over a second would, in a large
   storm, withdraw all of them and refuse every prediction. A silent holder gets one second; one that still

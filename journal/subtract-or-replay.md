@@ -36,6 +36,6 @@ restart with every slice kept. The shard is out of service meanwhile, and its er
 **Details that turned out to matter.**
 - A name must cover all that a slice fed the learner, but hashing every patient again for each erasure grows with the site.
   A slice's content is therefore the *sum* of its patients' keyed fingerprints, which one subtraction updates.
-- While a head is being updated it is tainted, so a steady stream of orders would never leave a moment to contribute.
-  New orders wait for the round under way, and then go together.
+- While a head is being updated it is tainted, so a steady stream of erasures would never leave a moment to contribute.
+  New erasures wait for the round under way, and then go together.
 - A correction needs the old records after they have been overwritten. They wait in memory, and loads wait beyond 32 MB of them.

@@ -21,7 +21,7 @@ Weighed on paper; only the last was built.
 ## What was chosen
 
 A restart, a wiped disk, an old backup and a dropped connection are one code path
-(`protocol/site/holdings.rs`), which therefore runs all the time instead of once a year. Suppression moves to
+(`protocol/src/site/holdings.rs`), which therefore runs all the time instead of once a year. Suppression moves to
 the hub: a load makes one round trip to enrol its patients, and hears who is erased. Sites that do not hold a
 patient never hear of the erasure at all.
 
@@ -46,7 +46,7 @@ exact, and would put 12M digests in the ledger.
 Each site keeps the newest head that a hub signed, and saves it before it acknowledges anything. A hub shown
 a head that its log lacks writes `Halt`, after which nothing is served or completed. With an operator's
 consent (`tamsin recover`) each site enrols the patients that the ledger forgot, puts back the requests in its
-journal, and vouches.
+recovery log, and vouches.
 
 The first sketch assigned a recovered request to its holders as soon as it was put back. That is wrong: the
 holder's enrolment may be lost too and come back later, and the request would by then be complete with no
@@ -68,7 +68,7 @@ At first it was when the erased patients had left the index, which lives in memo
 answered predictions while their frames were still being overwritten. Waiting for their purges to be reported would be
 right, but those wait for the replay, which can take days, and the site would serve nobody meanwhile.
 
-So the sweep now makes a report of its own, once in each process: the first order's records are overwritten, every
+So the sweep now makes a report of its own, once in each process: the first batch's records are overwritten, every
 checkpoint file that saw them is deleted, and both are synced. Every start waits for it, even if the index has nobody
 to erase, since a backup may hold a torn frame or a stray checkpoint of anyone. A learner that subtracts needs the old
 checkpoint until it has, so that brief step is waited for.

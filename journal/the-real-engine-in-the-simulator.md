@@ -1,6 +1,6 @@
 # The real engine in the simulator
 
-**Problem.** The simulator ran the protocol against a 150-line stand-in for `lineage`, whose disk was two sets of patients. So
+**Problem.** The simulator ran the protocol against a 150-line stand-in for the unlearning engine, whose disk was two sets of patients. So
 it could not see what `complete` is about: bytes in files. A restored site answered with erased patients still on its disk,
 and 100,000 seeds had passed, because the stand-in forgot a patient and wiped them in one step.
 

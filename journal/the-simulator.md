@@ -1,5 +1,7 @@
 # What the simulator found
 
+*The simulator now [runs the real engine](the-real-engine-in-the-simulator.md), and the recovery in which it found these bugs [was replaced](a-recovery-that-forgets-nobody.md).*
+
 ## The problem
 
 The worst faults of this protocol are orderings a few milliseconds wide, between a lease, a retrain, a takeover and a restored disk. Real processes
@@ -20,7 +22,7 @@ switches on a random half of the kinds of fault, and draws delays from several o
 | A removed hospital with a patient on no roster retried the enrolment for ever, and never attested. | 1 of 40,000 | 992566b |
 | A site showed a later head and hung up before the next write. The hub forgot, and trusted the ledger. | 3 of 1,000,000 | fed399b |
 | A ledger restored to the middle of an earlier recovery still counted that recovery's vouches. | 2 of 1,000,000 | 6756c9a |
-| A request still queued for the site's journal was left out of the recovery, and then acknowledged. | 8 of 1,000,000 | bbc6e4a |
+| A request still queued for the site's recovery log was left out of the recovery, and then acknowledged. | 8 of 1,000,000 | bbc6e4a |
 | A load that outlasted a whole recovery wrote patients who were no longer on the roster, and their erasure completed without that site. | 1 of 30,000 rollback-heavy seeds | 190a146 |
 
 No seed has broken a promise without a rollback.
@@ -52,6 +54,6 @@ Each of these was planted by hand at f6dbcf3 and run on 2,000 seeds. A test keep
 | a new leader forgets its predecessor's leases | 21 |
 | count a lease from the grant, not the asking | 42 |
 | complete with one holder silent | 844 |
-| slot a stale retrain | 6 |
+| publish a stale retrain | 6 |
 | sign for a low watermark before leaving the older versions | 932 |
 | serve from a backup before purging it | 161 |

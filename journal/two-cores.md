@@ -1,5 +1,7 @@
 # The suite on two cores
 
+*The first and fourth fixes were replaced by [checkpoints that know whom they saw](checkpoints-that-know-whom-they-saw.md), which also ended the excess that the fourth left.*
+
 The tests were written on 32 cores, and must pass on two. We ran the whole Rust suite many times at once, each run
 pinned with `taskset` to its own cores of a 32-core Xeon VM that was busy with other work. A run takes six minutes
 on two cores. `scripts/test` at b622f07, from a fresh clone on two cores, took 25 minutes, 14 of them compiling.

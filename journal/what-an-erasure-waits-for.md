@@ -27,7 +27,7 @@ erasure depends on writing one: the newest stays in memory, the one before it is
 further back. The budget is gone.
 
 What must be written are the two journals. A ballast file to delete at need would hand its room to whatever filled the disk.
-So each journal sets room aside in its own file with `fallocate`: 4 MiB for retired checkpoints, and 60,000 requests.
+So each of the two logs sets room aside in its own file with `fallocate`: 4 MiB for retired checkpoints, and 60,000 requests.
 Loads are refused while less than 16 MiB would be left.
 
 **What remains.** A file system that copies on write, such as ZFS, sets nothing aside and needs room even to overwrite. There

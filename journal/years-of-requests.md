@@ -19,7 +19,7 @@ from 110 MB to 1.3 GB, and was still that large 40 s later. A direct link betwee
 |---|---|---|---|---|---|
 | standard maps, cloned for the snapshot thread | efce184 | 131 s | 9.9 s (13 to 15 s) | 830 to 880 ms | 2,150 / 1,286 MB |
 | copy-on-write pages; rosters stored with their hashes | 8b6b84b | 178 s | 4.7 s (6 to 7 s) | 8 ms | 1,061 / 982 MB |
-| and an attested tenure shrunk from 42 to 16 bytes | cfafdbe | 132 s | 3.9 s (4.1 to 4.4 s) | 10 ms | 873 / 815 MB |
+| and an attested holder's entry shrunk from 42 to 16 bytes | cfafdbe | 132 s | 3.9 s (4.1 to 4.4 s) | 10 ms | 873 / 815 MB |
 
 The 178 s ran at the highest load, and I did not repeat it.
 
@@ -29,7 +29,7 @@ Pages behind `Arc` (`protocol/src/state/paged.rs`) make a clone cost one count f
 (The lists have since become `imbl`'s; [the maps are still ours](libraries-or-handwork.md).)
 
 A snapshot is due when the entries since the last took a second to apply. That bounds the replay directly, where a count of entries or bytes
-would not: an enrolment costs far more than a manifest of the same size. It is used only if the ledger's hash chain at its position matches, and only by the release that
+would not: an enrolment costs far more than a manifest of the same size. It is used only if the ledger's hash chain at its log index matches, and only by the release that
 wrote it, so an upgrade costs one full replay.
 
 ## What is not solved
