@@ -11,12 +11,14 @@ use std::sync::Arc;
 use tamsin_learn::Stop;
 use tamsin_protocol::{Contribution, Digest, Manifest, Part, Pseudonym, ShardHead, SiteId};
 use tamsin_records::{Row, Stay};
+use tamsin_store::{Chart, Disk, Folders, Frame, Secret, SystemDisk};
 
-use crate::checkpoint::state_in;
-use crate::disk::{Disk, SystemDisk};
-use crate::keys::Secret;
-use crate::store::{Chart, Folders, Frame};
-use crate::{Error, Placement, Settings, TrainingPlan};
+use crate::checkpoint::file::state_in;
+use crate::checkpoint::{digest_of, noise_seed};
+use crate::error::Error;
+use crate::placement::Placement;
+use crate::settings::Settings;
+use crate::training_plan::TrainingPlan;
 
 /// What a scan of every byte found.
 pub struct Inspection {
@@ -186,7 +188,7 @@ impl Inspection {
             state = plan.train(*site, at, state, &patients, &Stop::default())?;
             heads.push(ShardHead {
                 slices: at.slice + 1,
-                checkpoint: self.secret.checkpoint_digest(&state),
+                checkpoint: digest_of(&self.secret, &state),
             });
             let slice_rows = patients
                 .iter()
@@ -213,6 +215,6 @@ impl Inspection {
             .iter()
             .filter_map(|retrained| retrained.heads.last().copied())
             .collect();
-        Ok(tally.parts(self.secret.noise(&heads)))
+        Ok(tally.parts(noise_seed(&self.secret, &heads)))
     }
 }

@@ -11,8 +11,8 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use serde::Serialize;
 use tamsin_protocol::Layout;
 
-use crate::Placement;
-use crate::replay_queue::{ReplayQueue, Ticket};
+use crate::placement::Placement;
+use crate::train::replay_queue::{PendingId, ReplayQueue};
 
 /// The least share of data serving is found to within one part in this many of the time that
 /// requests span.
@@ -65,7 +65,7 @@ pub struct Forecast {
 /// One request, as one of its holders sees it.
 struct Arrival {
     hour: f64,
-    ticket: Ticket,
+    pending_id: PendingId,
     at: Placement,
 }
 
@@ -137,7 +137,7 @@ impl Scenario {
             .extend((0..self.storm_requests).map(|_| 12.0 * self.days + unit() * self.storm_hours));
         hours.sort_by(f64::total_cmp);
         let mut arrivals: Vec<_> = (0..self.hospitals).map(|_| VecDeque::new()).collect();
-        for (ticket, &hour) in (0..).zip(&hours) {
+        for (pending_id, &hour) in (0..).zip(&hours) {
             let mut below = |bound: u32| (unit() * f64::from(bound)) as u32;
             let at = Placement {
                 shard: below(self.layout.shards),
@@ -148,7 +148,7 @@ impl Scenario {
             for holder in first..first + holders {
                 arrivals[(holder % self.hospitals) as usize].push_back(Arrival {
                     hour,
-                    ticket,
+                    pending_id,
                     at,
                 });
             }
@@ -177,15 +177,19 @@ impl Scenario {
             let (sampled, kept) = (sample, replay_queue.kept(shard));
             sample = ((now / sample_hours) as usize).min(SAMPLES - 1);
             least_served[sampled + 1..sample + 1].fill(served);
-            if let Some(Arrival { ticket, at, .. }) = arrival {
+            if let Some(Arrival { pending_id, at, .. }) = arrival {
                 replay_queue.roll_back(at);
-                replay_queue.await_replay(at, ticket);
+                replay_queue.await_replay(at, pending_id);
             } else {
                 let trained = replay_queue.finish(shard);
                 totals.slices_trained += 1;
-                for ticket in trained.cleared.into_iter().map(|ticket| ticket as usize) {
-                    totals.waits_hours[ticket] =
-                        totals.waits_hours[ticket].max(now - hours[ticket]);
+                for pending_id in trained
+                    .cleared
+                    .into_iter()
+                    .map(|pending_id| pending_id as usize)
+                {
+                    totals.waits_hours[pending_id] =
+                        totals.waits_hours[pending_id].max(now - hours[pending_id]);
                 }
             }
             served = served + u64::from(replay_queue.kept(shard)) - u64::from(kept);

@@ -2,52 +2,42 @@
 
 use std::ops::ControlFlow;
 
-use crate::Error;
-use crate::lineage::LineageId;
-use crate::sweep::Swept;
-use crate::trainer::Made;
-
-type Stage = Box<dyn FnOnce() -> Next + Send>;
+type Stage<T> = Box<dyn FnOnce() -> Next<T> + Send>;
 
 /// What a stage of a job leaves to do.
-pub(crate) enum Next {
-    Stage(Stage),
-    Done(Box<Outcome>),
+pub(crate) enum Next<T> {
+    Stage(Stage<T>),
+    Done(T),
 }
 
-pub(crate) enum Outcome {
-    Trained {
-        lineage: LineageId,
-        shard: u32,
-        made: Result<Made, Error>,
-    },
-    Swept(Swept),
-}
+impl<T: 'static> Next<T> {
+    pub fn stage(stage: impl FnOnce() -> Self + Send + 'static) -> Self {
+        Self::Stage(Box::new(stage))
+    }
 
-impl From<Outcome> for Next {
-    fn from(outcome: Outcome) -> Self {
-        Self::Done(Box::new(outcome))
+    fn map<U: 'static>(self, wrap: fn(T) -> U) -> Next<U> {
+        match self {
+            Self::Stage(stage) => Next::stage(move || stage().map(wrap)),
+            Self::Done(outcome) => Next::Done(wrap(outcome)),
+        }
     }
 }
 
-/// Training or disk work. It comes in stages, so that a simulation can let anything happen between
+/// Work that yields a `T`. It comes in stages, so that a simulation can let anything happen between
 /// them.
-pub struct Job {
+pub struct StagedJob<T> {
     /// What to call its thread.
     pub name: &'static str,
     /// Whether it is long enough that it should give way to predictions.
     pub bulk: bool,
-    stage: Stage,
+    stage: Stage<T>,
 }
 
-/// A job's result, for [`Scheduler::finish`](crate::Scheduler::finish).
-pub struct Finished(pub(crate) Box<Outcome>);
-
-impl Job {
+impl<T: 'static> StagedJob<T> {
     pub(crate) fn new(
         name: &'static str,
         bulk: bool,
-        stage: impl FnOnce() -> Next + Send + 'static,
+        stage: impl FnOnce() -> Next<T> + Send + 'static,
     ) -> Self {
         Self {
             name,
@@ -56,23 +46,23 @@ impl Job {
         }
     }
 
-    pub(crate) fn then(stage: impl FnOnce() -> Next + Send + 'static) -> Next {
-        Next::Stage(Box::new(stage))
+    pub(crate) fn map<U: 'static>(self, wrap: fn(T) -> U) -> StagedJob<U> {
+        StagedJob::new(self.name, self.bulk, move || (self.stage)().map(wrap))
     }
 
     /// Runs the next stage.
-    pub fn advance(self) -> ControlFlow<Finished, Self> {
+    pub fn advance(self) -> ControlFlow<T, Self> {
         match (self.stage)() {
             Next::Stage(stage) => ControlFlow::Continue(Self { stage, ..self }),
-            Next::Done(outcome) => ControlFlow::Break(Finished(outcome)),
+            Next::Done(outcome) => ControlFlow::Break(outcome),
         }
     }
 
     /// Runs all that is left.
-    pub fn run(self) -> Finished {
+    pub fn run(self) -> T {
         match self.advance() {
             ControlFlow::Continue(rest) => rest.run(),
-            ControlFlow::Break(finished) => finished,
+            ControlFlow::Break(outcome) => outcome,
         }
     }
 }

@@ -1,67 +1,63 @@
-//! A site's records and checkpoints on disk: plan, replay, purge, collect.
+//! The unlearning engine: it trains a site's shards, and erases patients from them exactly.
 //!
 //! The [`Engine`] is the way in. Behind it, the [`Scheduler`] makes every decision and hands out
-//! all slow work as jobs. It has no thread or clock: `runner` gives it those, and the simulator
-//! runs it on a [`MemoryDisk`] without. An erasure passes through these modules in turn:
+//! all slow work as jobs. It has no thread or clock, so the simulator runs the very same code from
+//! a seed. The records themselves are kept by [`tamsin_store`].
 //!
-//! 1. `store` forgets the patient, so that no later training can read them.
-//! 2. `erasures` opens a ticket, `retirement` names the checkpoints that saw the patient, and each
-//!    `lineage` lets go of them.
-//! 3. The lineage's trainer makes new ones: `replay` retrains slices in the order that
-//!    `replay_queue` gives, and `subtract` subtracts the patient where the learner can do so
-//!    exactly.
-//! 4. The scheduler reports a contribution, at a moment that `pacing` chooses.
-//! 5. `sweep` overwrites the records and deletes the checkpoints, durably, and the purge is
-//!    reported.
+//! # One erasure, folder by folder
+//!
+//! 1. `engine/` has the only threads and clocks. [`Engine::erase`] has loads suppress the patient
+//!    from then on, and posts the erasure to the scheduler's inbox.
+//! 2. `scheduler/` takes the patient out of the store's index, so that no later training can read
+//!    them.
+//! 3. `erasure/` records the erasure as *pending*, and names the checkpoints that it retires: those
+//!    whose label, in `checkpoint/`, lists the patient.
+//! 4. `train/` lets go of those checkpoints and makes new ones, either by replaying the shard from
+//!    its last clean slice or by subtracting the patient where the learner can do so exactly.
+//! 5. `scheduler/` reports a contribution that is made of clean checkpoints only, at a time that
+//!    its pacing chooses.
+//! 6. `erasure/` overwrites the records and deletes the retired files, durably. The erasure is then
+//!    *purged*: [`Report::Purged`] is what the site attests, and what the certificate shows.
+//!
+//! Records come in by `load`. Two modules stand apart from a running engine: `audit` retrains from
+//! a site's files, and `forecast` predicts what erasures will cost a slow model.
 
 mod audit;
+mod backoff;
 mod checkpoint;
-mod disk;
 mod engine;
-mod erasures;
+mod erasure;
 mod error;
 mod forecast;
-mod inbox;
 mod job;
-mod keys;
-mod lineage;
-mod lineages;
 mod load;
-mod memory_disk;
-mod pacing;
 mod placement;
-mod replay;
-mod replay_queue;
-mod retirement;
-mod retirement_log;
-mod retry;
-mod runner;
-mod salvage;
+mod report;
+mod resources;
 mod scheduler;
+mod settings;
 mod status;
-mod store;
-mod subtract;
-mod sweep;
-mod trainer;
+mod train;
 mod training_plan;
 
 #[cfg(test)]
 mod tests;
 
 pub use audit::{Inspection, Retrained};
-pub use disk::Disk;
-pub use engine::{Engine, Report, Settings};
+pub use engine::Engine;
 pub use error::Error;
 pub use forecast::{Forecast, Scenario};
-pub use job::{Finished, Job};
+pub use job::StagedJob;
 pub use load::{Patient, StoredLoad};
-pub use memory_disk::MemoryDisk;
 pub use placement::Placement;
+pub use report::Report;
+pub use scheduler::jobs::{Finished, Job};
 pub use scheduler::{Scheduler, Step};
-pub use status::{Link, ShardState, ShardStatus, Status};
-pub use store::Scrub;
+pub use settings::Settings;
+pub use status::{ChainEntry, ShardState, ShardStatus, Status};
 pub use tamsin_protocol::Keep;
+pub use tamsin_store::Scrub;
 pub use training_plan::TrainingPlan;
 
 /// The time since some origin, on a clock that never goes back.
-pub type Moment = std::time::Duration;
+pub type Timestamp = std::time::Duration;

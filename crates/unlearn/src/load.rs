@@ -6,10 +6,11 @@ use parking_lot::Mutex;
 use tamsin_protocol::holding::{Corrections, Load};
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::Stay;
+use tamsin_store::{Chart, Entry, Frame};
 
-use crate::Error;
-use crate::store::{Chart, Entry, Frame};
-use crate::trainer::{Before, Change, Context};
+use crate::error::Error;
+use crate::resources::Resources;
+use crate::train::trainer::{Before, Change};
 
 /// Purges and other loads get their turn at the disk after this many rows, about 1 MiB.
 const PORTION_ROWS: usize = 20_000;
@@ -90,7 +91,7 @@ impl Loader {
 
     pub fn load(
         &self,
-        context: &Context,
+        resources: &Resources,
         scheduler: &mut dyn Intake,
         patients: Vec<Patient>,
         losses: Losses,
@@ -112,10 +113,10 @@ impl Loader {
                 let _turn = self.turn.lock();
                 let merged = portion
                     .iter()
-                    .map(|patient| self.merge(context, patient, losses));
+                    .map(|patient| self.merge(resources, patient, losses));
                 let written = merged
                     .collect::<Result<Vec<_>, _>>()
-                    .and_then(|merged| write(context, scheduler, &merged, &mut loaded));
+                    .and_then(|merged| write(resources, scheduler, &merged, &mut loaded));
                 // Even a portion that fails may have found damage, or left bytes to clear away.
                 written.inspect_err(|_| scheduler.wake())?;
                 (portion, rows) = (Vec::new(), 0);
@@ -124,15 +125,20 @@ impl Loader {
         Ok(loaded)
     }
 
-    fn merge(&self, context: &Context, patient: &Patient, losses: Losses) -> Result<Merged, Error> {
+    fn merge(
+        &self,
+        resources: &Resources,
+        patient: &Patient,
+        losses: Losses,
+    ) -> Result<Merged, Error> {
         let (
-            Context { store, secret, .. },
+            Resources { store, secret, .. },
             &Patient {
                 pseudonym,
                 confirmed,
                 ..
             },
-        ) = (context, patient);
+        ) = (resources, patient);
         let old = store.read(pseudonym)?;
         let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
         let before = chart.hashes(secret);
@@ -180,7 +186,7 @@ impl Loader {
 }
 
 fn write(
-    context: &Context,
+    resources: &Resources,
     scheduler: &mut dyn Intake,
     merged: &[Merged],
     loaded: &mut StoredLoad,
@@ -190,7 +196,7 @@ fn write(
         let befores: BTreeMap<Pseudonym, &Before> = changed()
             .map(|merged| (merged.frame.pseudonym, &merged.before))
             .collect();
-        context.store.append(
+        resources.store.append(
             changed().map(|merged| merged.frame.clone()).collect(),
             |entries| {
                 let with_change = |(pseudonym, entry)| {
@@ -206,7 +212,7 @@ fn write(
             },
         )?;
     }
-    let index = context.store.index.read();
+    let index = resources.store.index.read();
     for Merged {
         frame,
         rows_sent,

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Layout};
 
-use crate::checkpoint::Checkpoint;
-
 /// The engine at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -59,7 +57,7 @@ pub struct ShardStatus {
 
 /// One checkpoint in a shard's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link {
+pub struct ChainEntry {
     /// The slice after which it was taken, counted from zero.
     pub slice: u32,
     /// A hash of its parent's name and of all that the slice fed the learner.
@@ -68,19 +66,4 @@ pub struct Link {
     pub digest: Digest,
     /// The records that it has seen.
     pub rows: u64,
-}
-
-impl From<&Checkpoint> for Link {
-    fn from(
-        Checkpoint {
-            ancestry, label, ..
-        }: &Checkpoint,
-    ) -> Self {
-        Self {
-            slice: ancestry.slices - 1,
-            name: ancestry.name,
-            digest: label.head.checkpoint,
-            rows: ancestry.rows,
-        }
-    }
 }

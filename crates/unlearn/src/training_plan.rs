@@ -5,9 +5,10 @@ use std::sync::Arc;
 use tamsin_learn::{Learner, Seed, Stop};
 use tamsin_protocol::{Digest, Layout, ModelSpec, SiteId};
 use tamsin_records::Row;
+use tamsin_store::{Frame, Index, Summary};
 
-use crate::store::{Frame, Index, Summary};
-use crate::{Error, Placement};
+use crate::error::Error;
+use crate::placement::Placement;
 
 /// What one lineage trains.
 #[derive(Clone)]

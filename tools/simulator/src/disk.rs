@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tamsin_memory_disk::MemoryDisk;
 use tamsin_protocol::{Digest, Layout, Millis};
-use tamsin_unlearn::MemoryDisk;
 
 use crate::Patients;
 use crate::learner::{records_in, seen_in};

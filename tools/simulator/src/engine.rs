@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tamsin_protocol::{Holding, Millis, Pseudonym, TrainingPlans, site};
 use tamsin_unlearn::{
-    Finished, Job, Keep, Moment, Patient, Report, Scheduler, Scrub, Settings, TrainingPlan,
+    Finished, Job, Keep, Patient, Report, Scheduler, Scrub, Settings, Timestamp, TrainingPlan,
 };
 
 use crate::disk::Disk;
@@ -35,7 +35,7 @@ pub(crate) struct Engine {
     serving: Option<TrainingPlan>,
     jobs: BTreeMap<u64, Work>,
     /// When the scheduler is to step next.
-    alarm: Option<Moment>,
+    alarm: Option<Timestamp>,
     /// The disk has rot that the engine may not have noticed yet.
     pub scrubs_due: u32,
 }
@@ -177,7 +177,7 @@ impl Engine {
             disk.files.0.set_free_bytes(None);
         }
         disk.scan();
-        let now = Moment::from_millis(env.clock(self.process.node));
+        let now = Timestamp::from_millis(env.clock(self.process.node));
         if self.alarm.is_none_or(|alarm| now < alarm) {
             return Vec::new();
         }
@@ -198,12 +198,12 @@ impl Engine {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.scrubs_due == 0 && self.alarm != Some(Moment::ZERO) && self.scheduler.is_idle()
+        self.scrubs_due == 0 && self.alarm != Some(Timestamp::ZERO) && self.scheduler.is_idle()
     }
 
     /// The scheduler, for something that must be followed by a step.
     fn wake(&mut self) -> &mut Scheduler {
-        self.alarm = Some(Moment::ZERO);
+        self.alarm = Some(Timestamp::ZERO);
         &mut self.scheduler
     }
 

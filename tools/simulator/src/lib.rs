@@ -106,7 +106,10 @@ pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<
 /// order of seed.
 pub fn sweep(seeds: Range<u64>, progress: impl Fn() + Sync) -> (Tally, Vec<Failure>) {
     let one = |seed| {
-        let ending = run(Scenario::of(seed), None);
+        // The engine warns of every injected fault, which is of use only when one seed is replayed.
+        let ending = tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
+            run(Scenario::of(seed), None)
+        });
         progress();
         ending.map_or_else(
             |failure| (Tally::default(), vec![failure]),

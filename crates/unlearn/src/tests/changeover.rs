@@ -1,8 +1,9 @@
 //! A new layout or a candidate model spec, trained beside the lineage that serves.
 
+use tamsin_store::Disk;
+
 use super::rig::{Rig, Setup, both_ways};
 use super::toy::{Toy, marked};
-use crate::Disk;
 
 #[test]
 fn the_old_layout_serves_and_erases_until_the_new_one_is_whole() {

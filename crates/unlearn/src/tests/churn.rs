@@ -35,7 +35,7 @@ fn racing_work_ends_exact_and_never_keeps_too_many_checkpoints() {
             rig.settle(),
             setup.twin(revisions.into_iter().filter(|(person, _)| person % 3 != 0))
         );
-        assert!(5 * rig.disk.0.lock().most_checkpoints <= 6 * whole_lineage);
+        assert!(5 * rig.disk.state().most_checkpoints <= 6 * whole_lineage);
     });
 }
 

@@ -39,7 +39,7 @@ fn digests(rig: &Rig) -> BTreeSet<Digest> {
         .chains
         .iter()
         .flatten()
-        .map(|link| link.digest)
+        .map(|entry| entry.digest)
         .collect()
 }
 
@@ -62,12 +62,12 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
             assert_eq!(after, setup.twin_of(people.clone()));
             assert_eq!(before.chains[0], after.chains[0]);
 
-            let from_slice = |chain: &[crate::Link]| -> Vec<ShardHead> {
-                let links = chain.iter().filter(|link| link.slice >= slice);
+            let from_slice = |chain: &[crate::ChainEntry]| -> Vec<ShardHead> {
+                let links = chain.iter().filter(|entry| entry.slice >= slice);
                 links
-                    .map(|link| ShardHead {
-                        slices: link.slice + 1,
-                        checkpoint: link.digest,
+                    .map(|entry| ShardHead {
+                        slices: entry.slice + 1,
+                        checkpoint: entry.digest,
                     })
                     .collect()
             };

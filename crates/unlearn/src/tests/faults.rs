@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tamsin_memory_disk::{BLOCK_BYTES, MemoryDisk};
+use tamsin_store::Disk;
+
 use super::rig::{Rig, Setup, both_ways, each};
 use super::stepped::Stepped;
 use super::toy::{Person, marked, patient, pseudonym, rows};
-use crate::disk::Disk;
-use crate::memory_disk::{BLOCK_BYTES, MemoryDisk};
 use crate::{Error, Scrub};
 
 /// Held before the story begins, and never erased.
@@ -26,7 +27,7 @@ struct Told {
 /// is dead.
 fn story(setup: &Setup, disk: &Arc<MemoryDisk>, told: &mut Told) -> Option<Rig> {
     let is_dead = || {
-        let state = disk.0.lock();
+        let state = disk.state();
         state.failing.end == u64::MAX && state.calls > state.failing.start
     };
     let alive = || std::iter::repeat(()).take_while(|()| !is_dead());
@@ -61,7 +62,7 @@ fn for_each_file_call(test: impl Fn(&Setup, Arc<MemoryDisk>, u64) -> Rig + Sync)
             "the story includes a compaction"
         );
         let twin = setup.twin([(0, 1), (1, 0), (2, 0), (4, 0)]);
-        let calls = Vec::from_iter(start.0.lock().calls..rehearsal.0.lock().calls);
+        let calls = Vec::from_iter(start.state().calls..rehearsal.state().calls);
         for calls in calls.chunks(64) {
             each(
                 calls.iter().map(|&call| (format!("call {call}"), call)),
@@ -76,7 +77,7 @@ fn for_each_file_call(test: impl Fn(&Setup, Arc<MemoryDisk>, u64) -> Rig + Sync)
 #[test]
 fn each_file_call_may_fail() {
     for_each_file_call(|setup, disk, call| {
-        disk.0.lock().failing = call..call + 1;
+        disk.state().failing = call..call + 1;
         let mut told = Told::default();
         story(setup, &disk, &mut told).unwrap().settle();
         // What was confirmed after a failure is as durable as anything else.
@@ -88,7 +89,7 @@ fn each_file_call_may_fail() {
 fn the_process_or_the_power_may_go_at_each_file_call() {
     for power_loss in [false, true] {
         for_each_file_call(|setup, disk, call| {
-            disk.0.lock().failing = call..u64::MAX;
+            disk.state().failing = call..u64::MAX;
             let mut told = Told::default();
             story(setup, &disk, &mut told);
             let disk = if power_loss {
@@ -239,7 +240,7 @@ fn spoil_a_block(disk: &MemoryDisk) -> Person {
     let person = marked(&disk.read_all(&segment).unwrap()[BLOCK_BYTES..])
         .next()
         .unwrap();
-    disk.0.lock().bad_blocks.insert((segment, 1));
+    disk.state().bad_blocks.insert((segment, 1));
     person
 }
 
@@ -277,11 +278,11 @@ fn an_unreadable_block_costs_only_its_patients_and_holds_up_no_erasure() {
 fn a_disk_that_is_away_for_a_while_costs_no_records() {
     both_ways(1, 1, |setup| {
         let rig = Rig::holding(&setup, 0..20);
-        rig.disk.0.lock().offline = true;
+        rig.disk.state().offline = true;
         assert!(rig.load(0..20, 0).is_err());
         rig.erase(&[0]);
         rig.until("there is trouble", || rig.engine.status().trouble.is_some());
-        rig.disk.0.lock().offline = false;
+        rig.disk.state().offline = false;
         assert_eq!(rig.settle(), setup.twin_of(1..20));
     });
 }
@@ -360,7 +361,10 @@ fn a_full_disk_refuses_loads_and_still_erases() {
     both_ways(2, 3, |setup| {
         let rig = Rig::holding(&setup, 0..600);
         rig.disk.set_free_bytes(Some(0));
-        assert!(matches!(rig.load([600], 0), Err(Error::Full(_))));
+        assert!(matches!(
+            rig.load([600], 0),
+            Err(Error::Store(tamsin_store::Error::Full(_)))
+        ));
         assert_eq!(rig.engine.holding(pseudonym(600)), None);
         for erased in [0..300, 300..301] {
             rig.erase(&Vec::from_iter(erased.clone()));
@@ -381,7 +385,7 @@ fn a_full_disk_refuses_loads_and_still_erases() {
 fn nothing_is_confirmed_or_attested_while_syncs_fail() {
     both_ways(2, 3, |setup| {
         let rig = Rig::holding(&setup, 0..20);
-        rig.disk.0.lock().sync_fails = true;
+        rig.disk.state().sync_fails = true;
         for _ in 0..2 {
             assert!(rig.engine.load(vec![patient(20, 0)]).is_err());
         }
@@ -390,7 +394,7 @@ fn nothing_is_confirmed_or_attested_while_syncs_fail() {
         rig.until("there is trouble", || rig.engine.status().trouble.is_some());
         assert!(!rig.is_purged(0) && !rig.is_purged(20));
 
-        rig.disk.0.lock().sync_fails = false;
+        rig.disk.state().sync_fails = false;
         assert_eq!(rig.settle(), setup.twin_of(1..20));
     });
 }

@@ -126,7 +126,7 @@ fn real_files_hold_no_id_and_admit_only_their_own_site() {
     engine.load(vec![patient(5, 0)]).unwrap();
     assert!(matches!(
         Engine::open(settings.clone(), |_| ()),
-        Err(Error::Locked(_))
+        Err(Error::Store(tamsin_store::Error::Locked(_)))
     ));
     let holdings = engine.holdings();
     drop(engine);
@@ -146,7 +146,7 @@ fn real_files_hold_no_id_and_admit_only_their_own_site() {
     };
     assert!(matches!(
         Engine::open(stranger, |_| ()),
-        Err(Error::Foreign(_))
+        Err(Error::Store(tamsin_store::Error::Foreign(_)))
     ));
     assert_eq!(Engine::open(settings, |_| ()).unwrap().holdings(), holdings);
 }

@@ -2,10 +2,11 @@
 
 use std::sync::atomic::Ordering;
 
+use tamsin_store::Secret;
+
 use super::rig::{Rig, Setup, both_ways};
 use super::toy::{Person, marked, rows};
 use crate::ShardState;
-use crate::keys::Secret;
 
 /// One shard of four slices, and two people from each slice.
 fn four_slices() -> (Setup, Rig, [[Person; 2]; 4]) {
@@ -143,8 +144,9 @@ fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
     let tainted = made
         .iter()
         .filter(|state| marked(state).any(|person| person == erased));
-    let mut tainted =
-        Vec::from_iter(tainted.map(|state| Secret(setup.settings.secret).checkpoint_digest(state)));
+    let mut tainted = Vec::from_iter(
+        tainted.map(|state| crate::checkpoint::digest_of(&Secret(setup.settings.secret), state)),
+    );
     tainted.dedup();
     assert_eq!((retired.len(), retired), (1, tainted));
 }

@@ -124,7 +124,7 @@ fn a_shard_that_was_partly_retrained_since_the_patient_came_retires_only_that_pa
     assert!(
         retired
             .iter()
-            .all(|head| before.iter().all(|link| link.digest != head.checkpoint))
+            .all(|head| before.iter().all(|entry| entry.digest != head.checkpoint))
     );
     assert_eq!(retired[0].slices, 2);
 }

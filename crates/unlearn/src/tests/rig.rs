@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tamsin_memory_disk::MemoryDisk;
 use tamsin_protocol::{Contribution, Pseudonym, Purge, SiteId};
 
 use super::toy::{Person, Toy, marked, patient, pseudonym};
-use crate::{Engine, Error, Keep, Link, MemoryDisk, Placement, Report, Settings, TrainingPlan};
+use crate::{ChainEntry, Engine, Error, Keep, Placement, Report, Settings, TrainingPlan};
 
 /// Everything that decides how an engine trains.
 #[derive(Clone)]
@@ -110,7 +111,7 @@ pub fn each<T: Send>(cases: impl IntoIterator<Item = (String, T)>, test: impl Fn
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
     pub contribution: Arc<Contribution>,
-    pub chains: Vec<Vec<Link>>,
+    pub chains: Vec<Vec<ChainEntry>>,
 }
 
 #[derive(Default)]

@@ -9,13 +9,16 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use tamsin_memory_disk::MemoryDisk;
 use tamsin_protocol::{Contribution, Digest, Purge};
+use tamsin_store::Disk;
+use tamsin_store::Secret;
 
 use super::rig::Setup;
 use super::toy::{Person, Toy, marked, patient, pseudonym};
-use crate::checkpoint::state_in;
-use crate::keys::Secret;
-use crate::{Disk, Job, MemoryDisk, Moment, Report, Scheduler, TrainingPlan};
+use crate::checkpoint::digest_of;
+use crate::checkpoint::file::state_in;
+use crate::{Job, Report, Scheduler, Timestamp, TrainingPlan};
 
 pub struct Stepped {
     pub setup: Setup,
@@ -34,8 +37,8 @@ pub struct Stepped {
     due_after_kill: BTreeMap<Person, BTreeSet<Digest>>,
     plans: (TrainingPlan, Option<TrainingPlan>),
     batch: u64,
-    now: Moment,
-    alarm: Option<Moment>,
+    now: Timestamp,
+    alarm: Option<Timestamp>,
 }
 
 impl Stepped {
@@ -55,7 +58,7 @@ impl Stepped {
             due_after_kill: BTreeMap::new(),
             plans: (setup.plan.clone(), None),
             batch: 0,
-            now: Moment::ZERO,
+            now: Timestamp::ZERO,
             alarm: None,
         };
         stepped.follow(setup.plan.clone(), None);
@@ -114,8 +117,8 @@ impl Stepped {
         );
         // A sweep that is under way may be about to delete a contributed checkpoint that had served
         // its turn.
-        let is_sweeping = self.jobs.iter().any(|job| job.name == "tamsin-sweep");
-        let kept = if is_sweeping {
+        let is_purging = self.jobs.iter().any(|job| job.name == "tamsin-purge");
+        let kept = if is_purging {
             BTreeSet::new()
         } else {
             &contributed & &files
@@ -167,7 +170,7 @@ impl Stepped {
         let made = std::mem::take(&mut *toy.made.lock());
         self.saw.extend(
             made.iter()
-                .map(|state| (secret.checkpoint_digest(state), marked(state).collect())),
+                .map(|state| (digest_of(&secret, state), marked(state).collect())),
         );
     }
 
@@ -208,7 +211,7 @@ impl Stepped {
             let state = state_in(&file);
             let is_torn =
                 state.len() == file.len() || file.windows(16).any(|window| window == [0; 16]);
-            (!is_torn).then(|| secret.checkpoint_digest(state))
+            (!is_torn).then(|| digest_of(&secret, state))
         };
         self.disk
             .paths("/data/checkpoints")

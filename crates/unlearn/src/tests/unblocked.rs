@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use tamsin_memory_disk::MemoryDisk;
+
 use super::rig::{Rig, Setup, both_ways};
 use super::stepped::Stepped;
 use super::toy::{Person, Toy};
-use crate::{Engine, Keep, MemoryDisk, TrainingPlan};
+use crate::{Engine, Keep, TrainingPlan};
 
 /// A model spec whose slices end only when they are stopped.
 fn endless(seed: u64) -> (Arc<Toy>, TrainingPlan) {

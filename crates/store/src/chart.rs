@@ -1,0 +1,140 @@
+//! All of one patient's records, and their compact encoding.
+
+use std::collections::BTreeMap;
+
+use tamsin_protocol::holding::RowHash;
+use tamsin_records::{MEASUREMENT_COUNT, Row};
+
+use crate::keys::Secret;
+
+/// A row's mask has a bit for each measurement that is present, and then this one for its label.
+const LABEL_BIT: u64 = 1 << MEASUREMENT_COUNT;
+const MASK_BYTES: usize = 5;
+
+/// A patient's stays, by the keyed hash of their encounter id, which is also the order of training.
+#[derive(Default)]
+pub struct Chart {
+    /// Each stay's rows, in order of hour.
+    pub stays: BTreeMap<u128, Vec<Row>>,
+}
+
+impl Chart {
+    /// How many rows all the stays have.
+    pub fn rows(&self) -> u64 {
+        self.stays.values().map(|rows| rows.len() as u64).sum()
+    }
+
+    /// Adds or corrects rows of one stay, and says how many were not there already.
+    pub fn merge(&mut self, encounter: u128, rows: &[Row]) -> u64 {
+        let mut changed = 0;
+        for row in rows {
+            let stay = self.stays.entry(encounter).or_default();
+            let row = canonical(row);
+            match stay.binary_search_by_key(&row.hour, |held| held.hour) {
+                Ok(index) if stay[index] == row => continue,
+                Ok(index) => stay[index] = row,
+                Err(index) => stay.insert(index, row),
+            }
+            changed += 1;
+        }
+        changed
+    }
+
+    /// A hash of each row, in order.
+    pub fn hashes(&self, secret: &Secret) -> Vec<RowHash> {
+        self.stays
+            .iter()
+            .flat_map(|(&stay, rows)| rows.iter().map(move |row| secret.row(stay, row)))
+            .collect()
+    }
+
+    /// The stays that `other` lacks, or has with other rows.
+    pub fn stays_not_in<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [Row]> {
+        let differs =
+            |(encounter, rows): &(&u128, &Vec<Row>)| other.stays.get(encounter) != Some(rows);
+        self.stays
+            .iter()
+            .filter(differs)
+            .map(|(_, rows)| rows.as_slice())
+    }
+
+    /// Most measurements are missing in most hours, so only those present are written.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for (encounter, rows) in &self.stays {
+            bytes.extend(encounter.to_le_bytes());
+            bytes.extend((rows.len() as u32).to_le_bytes());
+            for row in rows {
+                let present = || {
+                    row.values
+                        .iter()
+                        .enumerate()
+                        .filter(|(_, value)| !value.is_nan())
+                };
+                let label = if row.label == Some(true) {
+                    LABEL_BIT
+                } else {
+                    0
+                };
+                let mask = present().fold(label, |mask, (column, _)| mask | 1 << column);
+                bytes.extend(row.hour.to_le_bytes());
+                bytes.extend(&mask.to_le_bytes()[..MASK_BYTES]);
+                present().for_each(|(_, value)| bytes.extend(value.to_le_bytes()));
+            }
+        }
+        bytes
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let mut stays = BTreeMap::new();
+        while !bytes.is_empty() {
+            let encounter = u128::from_le_bytes(take(&mut bytes)?);
+            let count = u32::from_le_bytes(take(&mut bytes)?) as usize;
+            let mut rows = Vec::with_capacity(count.min(bytes.len()));
+            for _ in 0..count {
+                rows.push(decode_row(&mut bytes)?);
+            }
+            stays.insert(encounter, rows);
+        }
+        Some(Self { stays })
+    }
+}
+
+/// The row as it would read back from a disk.
+fn canonical(row: &Row) -> Row {
+    let values = row
+        .values
+        .map(|value| if value.is_nan() { f32::NAN } else { value });
+    Row {
+        hour: row.hour,
+        values,
+        label: Some(row.label == Some(true)),
+    }
+}
+
+fn decode_row(bytes: &mut &[u8]) -> Option<Row> {
+    let hour = u32::from_le_bytes(take(bytes)?);
+    let mask = take::<MASK_BYTES>(bytes)?
+        .iter()
+        .rev()
+        .fold(0, |mask, &byte| mask << 8 | u64::from(byte));
+    let mut values = [f32::NAN; MEASUREMENT_COUNT];
+    let mut present = mask & !LABEL_BIT;
+    while present != 0 {
+        values[present.trailing_zeros() as usize] = f32::from_le_bytes(take(bytes)?);
+        present &= present - 1;
+    }
+    Some(Row {
+        hour,
+        values,
+        label: Some(mask & LABEL_BIT != 0),
+    })
+}
+
+/// Splits `N` bytes off the front.
+pub(crate) fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (front, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*front)
+}

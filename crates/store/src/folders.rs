@@ -1,0 +1,164 @@
+//! The folders that hold segment files: the site's own, and perhaps a mirror of it.
+//!
+//! A segment has a random name, and only the process that made it appends to it. So a place means
+//! the same frame in every folder and in every old copy of one.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::disk::Disk;
+use crate::frame::{ALIGNMENT_BYTES, Frame};
+use crate::keys::Secret;
+use crate::{Error, salvage};
+
+const FORMAT: &str = "v2";
+/// Loads leave this much of a disk free: for an erasure's new checkpoints, for compaction, and for
+/// file systems that need room even to overwrite.
+const SLACK_BYTES: u64 = 16 << 20;
+
+/// Names a segment file.
+pub type SegmentId = u64;
+
+/// Some bytes of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub(crate) segment: SegmentId,
+    pub(crate) offset: u32,
+    /// How many bytes.
+    pub length: u32,
+}
+
+impl Place {
+    pub(crate) fn end(&self) -> u64 {
+        u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+/// The folders that each hold a copy of every segment.
+pub struct Folders {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) secret: Secret,
+    /// The site's own, and then its mirror's.
+    pub paths: Vec<PathBuf>,
+    /// Names the format and the key. Without it, another site's records would be wiped as damage.
+    prefix: String,
+}
+
+impl Folders {
+    /// Touches no file.
+    pub fn new(disk: Arc<dyn Disk>, secret: Secret, paths: Vec<PathBuf>) -> Self {
+        let prefix = format!("{FORMAT}-{:08x}-", secret.short_hash("folder", &[]) as u32);
+        Self {
+            disk,
+            secret,
+            paths,
+            prefix,
+        }
+    }
+
+    pub(crate) fn file(&self, folder: &Path, segment: SegmentId) -> PathBuf {
+        folder.join(format!("{}{segment:016x}", self.prefix))
+    }
+
+    /// A segment's file in each folder.
+    pub fn files(&self, segment: SegmentId) -> impl Iterator<Item = PathBuf> {
+        self.paths
+            .iter()
+            .map(move |folder| self.file(folder, segment))
+    }
+
+    /// The segments that one folder has. Fails if it has a file of any other kind.
+    pub fn segments(&self, folder: &Path) -> Result<Vec<SegmentId>, Error> {
+        let parse = |name: &String| {
+            let id = name
+                .strip_prefix(&self.prefix)
+                .and_then(|id| SegmentId::from_str_radix(id, 16).ok());
+            id.ok_or_else(|| Error::Foreign(folder.join(name)))
+        };
+        self.disk
+            .list(folder)?
+            .iter()
+            .filter(|name| *name != salvage::PROBE_NAME)
+            .map(parse)
+            .collect()
+    }
+
+    /// Refuses a load of this size if it would eat into the slack of any folder's disk.
+    pub fn ensure_room(&self, bytes: u64) -> Result<(), Error> {
+        self.paths.iter().try_for_each(|folder| {
+            let has_room = self.disk.free_bytes(folder)? >= bytes + SLACK_BYTES;
+            has_room
+                .then_some(())
+                .ok_or_else(|| Error::Full(folder.clone()))
+        })
+    }
+
+    /// Fails while a folder is not there. A disk that is not mounted must not pass for one that
+    /// lost its files: it still has the patients who are to be wiped, and the records that would be
+    /// given up as damaged.
+    pub fn ensure_present(&self) -> Result<(), Error> {
+        self.paths
+            .iter()
+            .try_for_each(|folder| self.disk.list(folder).map(drop))
+    }
+
+    /// The length of one copy of a segment, or zero if its folder lacks it.
+    pub fn length(&self, file: &Path) -> Result<u64, Error> {
+        match self.disk.length(file)? {
+            0 => self.ensure_present().map(|()| 0),
+            length => Ok(length),
+        }
+    }
+
+    /// Makes the making and removing of segments durable.
+    pub fn sync_names(&self) -> Result<(), Error> {
+        self.paths
+            .iter()
+            .try_for_each(|folder| self.disk.sync(folder))
+    }
+
+    /// The frame at `place` in one copy of its segment, if it is intact.
+    pub fn read(&self, file: &Path, place: Place) -> Result<Option<Frame>, Error> {
+        let bytes = salvage::read(&*self.disk, file, place.offset.into()..place.end())?;
+        Ok(bytes.and_then(|bytes| Frame::parse(&self.secret, &bytes)))
+    }
+
+    /// Visits all of a segment that is not zeros: intact frames, and as `None` the remains of
+    /// others.
+    pub fn scan(
+        &self,
+        folder: &Path,
+        segment: SegmentId,
+        mut visit: impl FnMut(Place, Option<Frame>),
+    ) -> Result<(), Error> {
+        let bytes = salvage::read_all(&*self.disk, &self.file(folder, segment))?;
+        let place = |start: usize, end: usize| Place {
+            segment,
+            offset: start as u32,
+            length: (end - start) as u32,
+        };
+        let mut remains: Option<Place> = None;
+        let mut start = 0;
+        while start < bytes.len() {
+            let frame = Frame::parse(&self.secret, &bytes[start..]);
+            let end = bytes
+                .len()
+                .min(start + frame.as_ref().map_or(ALIGNMENT_BYTES, Frame::length_bytes));
+            if frame.is_some() {
+                remains
+                    .take()
+                    .into_iter()
+                    .for_each(|remains| visit(remains, None));
+                visit(place(start, end), frame);
+            } else if bytes[start..end].iter().any(|&byte| byte != 0) {
+                remains = Some(place(
+                    remains.map_or(start, |remains| remains.offset as usize),
+                    end,
+                ));
+            }
+            start = end;
+        }
+        remains.into_iter().for_each(|remains| visit(remains, None));
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! One patient's records as they lie in a segment file.
+//!
+//! ```text
+//! magic 4 | body length 4 | pseudonym 16 | sequence 8 | rows 4 | fingerprint 16 | notes length 4 | notes
+//!   | check 16 | body
+//! ```
+//!
+//! The check covers all before it, and the fingerprint covers the body. Both are keyed, so a client
+//! cannot send measurements that a scan would take for a frame.
+
+use std::sync::Arc;
+
+use tamsin_protocol::holding::Corrections;
+use tamsin_protocol::{Holding, Pseudonym};
+
+use crate::chart::{Chart, take};
+use crate::keys::Secret;
+
+/// Frames start at multiples of this, which is how a scan finds the next one after damage.
+pub(crate) const ALIGNMENT_BYTES: usize = 16;
+const MAGIC: [u8; 4] = *b"TRF1";
+const HEADER_BYTES: usize = 56;
+
+/// What the index keeps of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// A keyed hash of the pseudonym and all the records.
+    pub fingerprint: u128,
+    /// How many records there are.
+    pub rows: u32,
+    /// It depends on the order of past loads, so training must never read it.
+    pub holding: Holding,
+}
+
+/// A patient's encoded records, known to be intact.
+#[derive(Clone)]
+pub struct Frame {
+    /// Whose they are.
+    pub pseudonym: Pseudonym,
+    /// Of two frames of one patient, the later has the greater sequence number.
+    pub sequence: u64,
+    /// What the index keeps of them.
+    pub summary: Summary,
+    /// The holding and its corrections, encoded.
+    notes: Arc<[u8]>,
+    body: Arc<[u8]>,
+}
+
+impl Frame {
+    /// Encodes a chart, with the holding and corrections that describe it.
+    pub fn new(
+        secret: &Secret,
+        pseudonym: Pseudonym,
+        sequence: u64,
+        chart: &Chart,
+        notes: &(Holding, Corrections),
+    ) -> Self {
+        let body = chart.encode();
+        let summary = Summary {
+            fingerprint: fingerprint(secret, pseudonym, &body),
+            rows: chart.rows() as u32,
+            holding: notes.0,
+        };
+        let notes = postcard::to_stdvec(notes)
+            .expect("notes are plain data")
+            .into();
+        Self {
+            pseudonym,
+            sequence,
+            summary,
+            notes,
+            body: body.into(),
+        }
+    }
+
+    /// The holding and its corrections.
+    pub fn notes(&self) -> (Holding, Corrections) {
+        postcard::from_bytes(&self.notes).expect("the check shows that `Frame::new` wrote this")
+    }
+
+    /// Decodes the records.
+    pub fn chart(&self) -> Chart {
+        Chart::decode(&self.body).expect("the fingerprint shows that `Chart::encode` wrote this")
+    }
+
+    /// How much of a segment the frame takes.
+    pub fn length_bytes(&self) -> usize {
+        (HEADER_BYTES + self.notes.len() + size_of::<u128>() + self.body.len())
+            .next_multiple_of(ALIGNMENT_BYTES)
+    }
+
+    pub(crate) fn write(&self, secret: &Secret, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend(MAGIC);
+        out.extend((self.body.len() as u32).to_le_bytes());
+        out.extend(self.pseudonym.0);
+        out.extend(self.sequence.to_le_bytes());
+        out.extend(self.summary.rows.to_le_bytes());
+        out.extend(self.summary.fingerprint.to_le_bytes());
+        out.extend((self.notes.len() as u32).to_le_bytes());
+        out.extend_from_slice(&self.notes);
+        out.extend(secret.short_hash("frame", &[&out[start..]]).to_le_bytes());
+        out.extend_from_slice(&self.body);
+        out.resize(start + self.length_bytes(), 0);
+    }
+
+    /// The frame at the start of `bytes`, if an intact one is there.
+    pub(crate) fn parse(secret: &Secret, bytes: &[u8]) -> Option<Self> {
+        let mut rest = bytes.strip_prefix(&MAGIC)?;
+        let length = u32::from_le_bytes(take(&mut rest)?) as usize;
+        let pseudonym = Pseudonym(take(&mut rest)?);
+        let sequence = u64::from_le_bytes(take(&mut rest)?);
+        let rows = u32::from_le_bytes(take(&mut rest)?);
+        let claimed = u128::from_le_bytes(take(&mut rest)?);
+        let notes_length = u32::from_le_bytes(take(&mut rest)?) as usize;
+        let notes = rest.split_off(..notes_length)?;
+        let check = u128::from_le_bytes(take(&mut rest)?);
+        let body = rest.get(..length)?;
+        let intact = check == secret.short_hash("frame", &[&bytes[..HEADER_BYTES + notes_length]])
+            && claimed == fingerprint(secret, pseudonym, body);
+        let (holding, _) = intact.then(|| postcard::take_from_bytes(notes).ok())??;
+        let summary = Summary {
+            fingerprint: claimed,
+            rows,
+            holding,
+        };
+        let frame = Self {
+            pseudonym,
+            sequence,
+            summary,
+            notes: notes.into(),
+            body: body.into(),
+        };
+        (frame.length_bytes() <= bytes.len()).then_some(frame)
+    }
+}
+
+fn fingerprint(secret: &Secret, pseudonym: Pseudonym, body: &[u8]) -> u128 {
+    secret.short_hash("records", &[&pseudonym.0, body])
+}

@@ -1,0 +1,52 @@
+//! Hashes keyed with the site's secret, which let nobody else test a guess at its records.
+
+use tamsin_protocol::holding::RowHash;
+use tamsin_protocol::{Digest, Pseudonym};
+use tamsin_records::Row;
+
+/// The site's secret.
+#[derive(Clone)]
+pub struct Secret(pub [u8; 32]);
+
+impl Secret {
+    /// Hashes `fields` unambiguously, apart from every other `purpose`.
+    pub fn hash(&self, purpose: &str, fields: &[&[u8]]) -> Digest {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for field in [purpose.as_bytes()].iter().chain(fields) {
+            hasher
+                .update(&(field.len() as u64).to_le_bytes())
+                .update(field);
+        }
+        Digest(hasher.finalize().into())
+    }
+
+    /// The first half of [`Self::hash`].
+    pub fn short_hash(&self, purpose: &str, fields: &[&[u8]]) -> u128 {
+        let hash = self.hash(purpose, fields);
+        u128::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
+    }
+
+    /// Stands for an encounter's id, which is never stored.
+    pub fn encounter(&self, pseudonym: Pseudonym, id: &str) -> u128 {
+        self.short_hash("encounter", &[&pseudonym.0, id.as_bytes()])
+    }
+
+    /// Stands for one row of the stay that has this [`Self::encounter`].
+    pub fn row(&self, stay: u128, row: &Row) -> RowHash {
+        let (values, label) = (
+            row.values.map(f32::to_le_bytes),
+            [u8::from(row.label == Some(true))],
+        );
+        let fields = [
+            &stay.to_le_bytes()[..],
+            &row.hour.to_le_bytes(),
+            values.as_flattened(),
+            &label,
+        ];
+        RowHash {
+            stay,
+            hour: row.hour,
+            hash: self.short_hash("row", &fields),
+        }
+    }
+}

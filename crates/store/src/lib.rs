@@ -1,0 +1,39 @@
+//! A site's records on disk: segment files of checksummed frames, one frame for each patient. This
+//! crate knows nothing of learners or checkpoints.
+//!
+//! A load appends frames. An erased or superseded frame is overwritten with zeros where it lies, so
+//! the cost of a purge follows the patient's size and not the file's. Compaction wins the space
+//! back later.
+//!
+//! From the top down:
+//!
+//! - [`Store`] reads, appends and purges, and [`Scrub`] takes it through every record to find rot.
+//! - [`Index`] says in memory where each patient's frame is, and `writer` changes the segments.
+//! - [`Folders`] names and scans the segment files, on the site's disk and on its mirror.
+//! - [`Frame`] is a patient's [`Chart`] as bytes, checked by hashes keyed with the [`Secret`].
+//! - [`Disk`] is every file call, and [`salvage`] works around blocks that cannot be read.
+//!
+//! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under
+//! an unchanged entry has found damage.
+
+mod chart;
+mod disk;
+mod error;
+mod folders;
+mod frame;
+mod index;
+mod keys;
+pub mod salvage;
+mod scrub;
+mod store;
+mod writer;
+
+pub use chart::Chart;
+pub use disk::{Disk, SystemDisk};
+pub use error::Error;
+pub use folders::{Folders, Place, SegmentId};
+pub use frame::{Frame, Summary};
+pub use index::{Entry, Index};
+pub use keys::Secret;
+pub use scrub::Scrub;
+pub use store::Store;

@@ -1,0 +1,53 @@
+//! Reading every record in turn, so that rot is found while a mirror or the source still has a good
+//! copy.
+
+use crate::Error;
+use crate::Store;
+use crate::folders::SegmentId;
+
+/// How far a scrub has come. It goes round and round the segments.
+#[derive(Default)]
+pub struct Scrub {
+    last: Option<SegmentId>,
+}
+
+impl Store {
+    /// Reads the next segment's records from the device, and says how many bytes they take. It does
+    /// not take the writer's lock, so no purge waits for it.
+    pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
+        let index = self.index.read();
+        let segments = || index.entries.values().map(|entry| entry.place.segment);
+        let next = segments()
+            .filter(|&segment| Some(segment) > scrub.last)
+            .min();
+        scrub.last = next.or_else(|| segments().min());
+        let Some(segment) = scrub.last else {
+            return Ok(0);
+        };
+        let inside = index
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.place.segment == segment);
+        let mut frames: Vec<_> = inside
+            .map(|(&pseudonym, entry)| (entry.place, pseudonym))
+            .collect();
+        drop(index);
+
+        let folders = &self.folders;
+        // A copy that cannot be opened is for the reads to judge.
+        folders
+            .files(segment)
+            .for_each(|file| _ = folders.disk.drop_cache(&file));
+        frames.sort_unstable();
+        frames
+            .iter()
+            .map(|&(place, pseudonym)| self.read(pseudonym).map(|_| u64::from(place.length)))
+            .sum()
+    }
+
+    /// Whether reads have found damage that has yet to be dealt with.
+    pub fn has_damage(&self) -> bool {
+        let index = self.index.read();
+        !index.damaged.is_empty() || !index.degraded.is_empty()
+    }
+}

@@ -1,0 +1,172 @@
+//! Appending to segments, and wiping what must not stay in them.
+//!
+//! A failed sync may leave the cache clean and the device stale, so syncing again proves nothing.
+//! Each pending erasure below therefore stays listed until its write *and* the sync after it have
+//! both succeeded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use crate::folders::{Folders, Place, SegmentId};
+use crate::frame::Frame;
+use crate::{Error, salvage};
+
+/// A segment takes no more frames once it is this long. Compacting one holds up purges.
+const SEGMENT_BYTES: u64 = 4 << 20;
+/// Less waste than this in a segment is not worth a rewrite.
+const TOLERATED_WASTE_BYTES: u64 = 32 << 10;
+/// Every restart begins a segment; beyond this many short ones, they are joined.
+const TOLERATED_SHORT_SEGMENTS: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Segment {
+    pub length_bytes: u64,
+    /// How much of it is frames that have not been wiped.
+    pub live_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Writer {
+    pub segments: BTreeMap<SegmentId, Segment>,
+    /// The segment that is being appended to.
+    active: Option<SegmentId>,
+    /// Pending erasure: bytes to overwrite with zeros, by file.
+    pub to_wipe: BTreeMap<PathBuf, Vec<Place>>,
+    /// Pending erasure: files in which a failed append may have left bytes beyond this length.
+    to_truncate: BTreeMap<PathBuf, u64>,
+    /// Pending erasure: segments to remove.
+    to_remove: BTreeSet<SegmentId>,
+}
+
+impl Writer {
+    /// Makes `frames` durable in every folder, and says where each lies.
+    pub fn append(&mut self, folders: &Folders, frames: &[Frame]) -> Result<Vec<Place>, Error> {
+        if frames.is_empty() {
+            return Ok(Vec::new());
+        }
+        let id = self
+            .active
+            .take()
+            .unwrap_or_else(|| folders.disk.unique_number());
+        let segment = self.segments.entry(id).or_default();
+        let start = segment.length_bytes;
+        let mut bytes = Vec::new();
+        let mut places = Vec::new();
+        for frame in frames {
+            let offset = (start + bytes.len() as u64) as u32;
+            places.push(Place {
+                segment: id,
+                offset,
+                length: frame.length_bytes() as u32,
+            });
+            frame.write(&folders.secret, &mut bytes);
+        }
+        let written = folders
+            .files(id)
+            .try_for_each(|file| {
+                folders
+                    .disk
+                    .write(&file, start, &bytes)
+                    .and_then(|()| folders.disk.sync(&file))
+            })
+            .and_then(|()| {
+                if start == 0 {
+                    folders.sync_names()
+                } else {
+                    Ok(())
+                }
+            });
+        if let Err(error) = written {
+            if start == 0 {
+                self.remove(id);
+            } else {
+                self.to_truncate
+                    .extend(folders.files(id).map(|file| (file, start)));
+            }
+            return Err(error);
+        }
+        segment.length_bytes += bytes.len() as u64;
+        segment.live_bytes += bytes.len() as u64;
+        self.active = (segment.length_bytes < SEGMENT_BYTES).then_some(id);
+        Ok(places)
+    }
+
+    /// Lists a frame for wiping, in every folder.
+    pub fn wipe(&mut self, folders: &Folders, place: Place) {
+        // A segment that is not listed has been removed, or is about to be.
+        if let Some(segment) = self.segments.get_mut(&place.segment) {
+            segment.live_bytes -= u64::from(place.length);
+            folders
+                .files(place.segment)
+                .for_each(|file| self.to_wipe.entry(file).or_default().push(place));
+        }
+    }
+
+    /// Lists a segment for removal.
+    pub fn remove(&mut self, segment: SegmentId) {
+        self.segments.remove(&segment);
+        self.to_remove.insert(segment);
+    }
+
+    /// Carries out every pending erasure. None of them needs free space.
+    pub fn settle(&mut self, folders: &Folders) -> Result<(), Error> {
+        let disk = &folders.disk;
+        if !self.to_remove.is_empty() {
+            self.to_remove
+                .iter()
+                .flat_map(|&id| folders.files(id))
+                .try_for_each(|file| disk.remove(&file))?;
+            folders.sync_names()?;
+            folders.ensure_present()?;
+            self.to_remove.clear();
+        }
+        while let Some(next) = self.to_truncate.first_entry() {
+            if folders.length(next.key())? > *next.get() {
+                disk.truncate(next.key(), *next.get())?;
+            }
+            disk.sync(next.key())?;
+            next.remove();
+        }
+        while let Some(next) = self.to_wipe.first_entry() {
+            // An old copy of a segment may be shorter than its twin, or missing.
+            let length = folders.length(next.key())?;
+            for place in next
+                .get()
+                .iter()
+                .filter(|place| u64::from(place.offset) < length)
+            {
+                salvage::zero(
+                    &**disk,
+                    next.key(),
+                    place.offset.into()..place.end().min(length),
+                    length,
+                )?;
+            }
+            disk.sync(next.key())?;
+            next.remove();
+        }
+        Ok(())
+    }
+
+    /// A segment that is worth rewriting.
+    pub fn wasteful(&self) -> Option<SegmentId> {
+        let is_short = |segment: &Segment| segment.length_bytes < SEGMENT_BYTES / 4;
+        let crowded = self
+            .segments
+            .values()
+            .filter(|segment| is_short(segment))
+            .count()
+            > TOLERATED_SHORT_SEGMENTS;
+        let wasteful = |(id, segment): &(&SegmentId, &Segment)| {
+            let waste = segment.length_bytes - segment.live_bytes;
+            waste > TOLERATED_WASTE_BYTES.max(segment.length_bytes / 4)
+                || (crowded && is_short(segment) && self.active != Some(**id))
+        };
+        self.segments.iter().find(wasteful).map(|(&id, _)| id)
+    }
+
+    /// Appends nothing more to `segment`.
+    pub fn seal(&mut self, segment: SegmentId) {
+        self.active.take_if(|active| *active == segment);
+    }
+}

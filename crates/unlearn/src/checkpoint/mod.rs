@@ -1,0 +1,95 @@
+//! Checkpoints: what they are, whom they have seen (`label`), how they lie in a file (`file`), and
+//! the folder that holds them (`store`).
+//!
+//! A file belongs to a [`FileHandle`]. Slots, aggregates and running retrains share that handle,
+//! and the file becomes trash when the last of them lets go; so nothing that is needed can be
+//! collected. Files are never synced, since a lost one is recomputed. Their deletion is, before any
+//! purge is reported.
+
+pub(crate) mod file;
+pub(crate) mod label;
+pub(crate) mod store;
+
+use std::sync::Arc;
+
+use tamsin_learn::Seed;
+use tamsin_protocol::{Digest, ShardHead};
+use tamsin_store::Secret;
+
+use self::label::Label;
+use self::store::FileHandle;
+use crate::error::Error;
+use crate::status::ChainEntry;
+use crate::training_plan::Ancestry;
+
+/// A learner's whole state after some slices.
+#[derive(Clone)]
+pub(crate) struct Checkpoint {
+    pub ancestry: Ancestry,
+    pub label: Arc<Label>,
+    pub body: Body,
+}
+
+#[derive(Clone)]
+pub(crate) enum Body {
+    Memory(Arc<Vec<u8>>),
+    Disk(Arc<FileHandle>),
+    /// The disk had no room for it, and a later checkpoint has taken its place in memory.
+    Dropped,
+}
+
+impl Checkpoint {
+    pub fn head(&self) -> ShardHead {
+        self.label.head
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.label.head.checkpoint
+    }
+
+    pub fn length_bytes(&self) -> u64 {
+        match &self.body {
+            Body::Memory(state) => state.len() as u64,
+            Body::Disk(stored) => stored.length_bytes(),
+            Body::Dropped => 0,
+        }
+    }
+
+    /// The learner's state, checked against the digest if it comes from a file.
+    pub fn state(&self) -> Result<Arc<Vec<u8>>, Error> {
+        match &self.body {
+            Body::Memory(state) => Ok(state.clone()),
+            Body::Disk(handle) => handle
+                .read_state(self.digest())
+                .map(Arc::new)
+                .ok_or(Error::CheckpointLost),
+            Body::Dropped => Err(Error::CheckpointLost),
+        }
+    }
+}
+
+impl From<&Checkpoint> for ChainEntry {
+    fn from(
+        Checkpoint {
+            ancestry, label, ..
+        }: &Checkpoint,
+    ) -> Self {
+        Self {
+            slice: ancestry.slices - 1,
+            name: ancestry.name,
+            digest: label.head.checkpoint,
+            rows: ancestry.rows,
+        }
+    }
+}
+
+/// The digest that the ledger commits to and an audit recomputes.
+pub(crate) fn digest_of(secret: &Secret, state: &[u8]) -> Digest {
+    secret.hash("checkpoint", &[state])
+}
+
+/// Seeds the noise of the contribution that is made of these checkpoints.
+pub(crate) fn noise_seed(secret: &Secret, heads: &[ShardHead]) -> Seed {
+    let digests: Vec<&[u8]> = heads.iter().map(|head| &head.checkpoint.0[..]).collect();
+    secret.hash("noise", &digests).0
+}

@@ -1,0 +1,301 @@
+//! The folder of checkpoints, and which of its files are still needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead};
+use tamsin_store::{Disk, Error, Secret};
+
+use super::file;
+use super::label::{Label, Patients};
+use super::{Body, Checkpoint, digest_of};
+use crate::training_plan::{Ancestry, TrainingPlan};
+
+/// A file in the checkpoint store.
+#[derive(Clone)]
+pub(crate) struct CheckpointFile {
+    path: PathBuf,
+    length_bytes: u64,
+    /// An erasure names a checkpoint for as long as its label lives, so also while its file waits
+    /// to be deleted.
+    label: Option<Arc<Label>>,
+}
+
+/// Keeps a file from being collected.
+pub(crate) struct FileHandle {
+    checkpoint_store: Arc<CheckpointStore>,
+    file: CheckpointFile,
+}
+
+impl FileHandle {
+    pub fn length_bytes(&self) -> u64 {
+        self.file.length_bytes
+    }
+
+    /// The learner's state, if it can be read and still has this digest.
+    pub fn read_state(&self, digest: Digest) -> Option<Vec<u8>> {
+        let CheckpointStore { disk, secret, .. } = &*self.checkpoint_store;
+        let mut state = disk
+            .read(&self.file.path, 0, self.file.length_bytes as usize)
+            .ok()??;
+        state.truncate(file::state_in(&state).len());
+        (digest_of(secret, &state) == digest).then_some(state)
+    }
+}
+
+impl Drop for FileHandle {
+    fn drop(&mut self) {
+        let mut inventory = self.checkpoint_store.inventory.lock();
+        inventory.in_use.remove(&self.file.path);
+        inventory.trash.push(self.file.clone());
+    }
+}
+
+/// The checkpoints that an earlier process left. Those that no lineage claims become trash.
+#[derive(Default)]
+pub(crate) struct Recovered {
+    by_name: BTreeMap<Digest, Arc<FileHandle>>,
+    /// The layouts that they were trained under.
+    pub layouts: Vec<Layout>,
+}
+
+impl Recovered {
+    /// The files that saw any of these patients.
+    pub fn tainted_by(&self, erased: &[Pseudonym]) -> Vec<PathBuf> {
+        let erased: BTreeSet<&Pseudonym> = erased.iter().collect();
+        let is_tainted = |label: &Arc<Label>| {
+            label
+                .seen
+                .iter()
+                .any(|pseudonym| erased.contains(pseudonym))
+        };
+        self.by_name
+            .values()
+            .filter(|stored| stored.file.label.iter().any(is_tainted))
+            .map(|stored| stored.file.path.clone())
+            .collect()
+    }
+
+    pub fn claim(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
+        let stored = self.by_name.remove(&ancestry.name)?;
+        Some(Checkpoint {
+            ancestry,
+            label: stored.file.label.clone()?,
+            body: Body::Disk(stored),
+        })
+    }
+}
+
+#[derive(Default)]
+struct Inventory {
+    files: u64,
+    bytes: u64,
+    /// The files that have a [`FileHandle`]. When it is dropped, its file moves to the trash.
+    in_use: BTreeSet<PathBuf>,
+    trash: Vec<CheckpointFile>,
+    /// Deleted, but not durably.
+    unsynced: bool,
+    next_serial: u64,
+    /// Of the checkpoints that were made or found since the scheduler last asked.
+    new_labels: Vec<Arc<Label>>,
+}
+
+/// The folder of checkpoints. A file is named by its checkpoint's name and digest.
+pub(crate) struct CheckpointStore {
+    disk: Arc<dyn Disk>,
+    secret: Secret,
+    folder: PathBuf,
+    inventory: Mutex<Inventory>,
+}
+
+impl CheckpointStore {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        secret: Secret,
+        folder: PathBuf,
+    ) -> Result<(Arc<Self>, Recovered), Error> {
+        disk.create_folder(&folder)?;
+        // The last process may have died between a deletion and its sync.
+        let inventory = Mutex::new(Inventory {
+            unsynced: true,
+            ..Inventory::default()
+        });
+        let checkpoint_store = Arc::new(Self {
+            disk,
+            secret,
+            folder,
+            inventory,
+        });
+        let mut recovered = Recovered::default();
+        for file_name in checkpoint_store.disk.list(&checkpoint_store.folder)? {
+            let path = checkpoint_store.folder.join(&file_name);
+            let length_bytes = checkpoint_store.disk.length(&path)?;
+            let label = file::read_label(
+                &*checkpoint_store.disk,
+                &checkpoint_store.secret,
+                &path,
+                length_bytes,
+            )?
+            .map(Arc::new);
+            let stored = checkpoint_store.track(CheckpointFile {
+                path,
+                length_bytes,
+                label: label.clone(),
+            });
+            let mut inventory = checkpoint_store.inventory.lock();
+            inventory.new_labels.extend(label.clone());
+            let parsed = file::parse_file_name(&file_name);
+            let after = parsed.map_or(0, |(.., serial)| serial.saturating_add(1));
+            inventory.next_serial = inventory.next_serial.max(after);
+            drop(inventory);
+            // A file that is torn or of another format is as good as lost, and may have seen
+            // anyone.
+            let Some(((name, digest, _), label)) = parsed.zip(label) else {
+                continue;
+            };
+            // So is one that a power cut has left with the blocks of another.
+            if digest != label.head.checkpoint {
+                continue;
+            }
+            recovered.by_name.insert(name, stored);
+            if !recovered.layouts.contains(&label.layout) {
+                recovered.layouts.push(label.layout);
+            }
+        }
+        Ok((checkpoint_store, recovered))
+    }
+
+    /// A new checkpoint, in memory. None is made in any other way, so none escapes the scheduler's
+    /// notice.
+    pub fn make(
+        &self,
+        plan: &TrainingPlan,
+        shard: u32,
+        ancestry: Ancestry,
+        seen: Patients,
+        state: Vec<u8>,
+    ) -> Checkpoint {
+        let head = ShardHead {
+            slices: ancestry.slices,
+            checkpoint: digest_of(&self.secret, &state),
+        };
+        let label = Arc::new(Label {
+            spec: plan.spec.name(),
+            layout: plan.layout,
+            shard,
+            head,
+            seen,
+        });
+        self.inventory.lock().new_labels.push(label.clone());
+        Checkpoint {
+            ancestry,
+            label,
+            body: Body::Memory(Arc::new(state)),
+        }
+    }
+
+    /// The labels of the checkpoints that were made or found since the last call.
+    pub fn take_new_labels(&self) -> Vec<Arc<Label>> {
+        std::mem::take(&mut self.inventory.lock().new_labels)
+    }
+
+    /// The same checkpoint, in a file.
+    pub fn store(self: &Arc<Self>, checkpoint: &Checkpoint) -> Result<Checkpoint, crate::Error> {
+        let state = checkpoint.state()?;
+        // Names recur, and the file of an earlier checkpoint of this name may be waiting in the
+        // trash.
+        let serial = {
+            let mut inventory = self.inventory.lock();
+            inventory.next_serial += 1;
+            inventory.next_serial - 1
+        };
+        let Checkpoint {
+            ancestry, label, ..
+        } = checkpoint.clone();
+        let path = self
+            .folder
+            .join(file::file_name(ancestry.name, checkpoint.digest(), serial));
+        let bytes = file::encode(&self.secret, &state, &label);
+        let stored = self.track(CheckpointFile {
+            path,
+            length_bytes: bytes.len() as u64,
+            label: Some(label.clone()),
+        });
+        // Someone short of room may have deleted the whole folder, and the next try would fail as
+        // well.
+        self.disk
+            .write(&stored.file.path, 0, &bytes)
+            .inspect_err(|_| _ = self.disk.create_folder(&self.folder))?;
+        Ok(Checkpoint {
+            ancestry,
+            label,
+            body: Body::Disk(stored),
+        })
+    }
+
+    fn track(self: &Arc<Self>, file: CheckpointFile) -> Arc<FileHandle> {
+        let mut inventory = self.inventory.lock();
+        inventory.in_use.insert(file.path.clone());
+        inventory.files += 1;
+        inventory.bytes += file.length_bytes;
+        Arc::new(FileHandle {
+            checkpoint_store: self.clone(),
+            file,
+        })
+    }
+
+    /// How many files and bytes there are, trash included.
+    pub fn usage(&self) -> (u64, u64) {
+        let inventory = self.inventory.lock();
+        (inventory.files, inventory.bytes)
+    }
+
+    /// If not, all of these files are in the trash or deleted.
+    pub fn is_any_in_use(&self, paths: &[PathBuf]) -> bool {
+        let inventory = self.inventory.lock();
+        paths.iter().any(|path| inventory.in_use.contains(path))
+    }
+
+    pub fn has_trash(&self) -> bool {
+        !self.inventory.lock().trash.is_empty()
+    }
+
+    /// The files that nothing needs any more, for [`Self::delete`].
+    pub fn take_trash(&self) -> Vec<CheckpointFile> {
+        std::mem::take(&mut self.inventory.lock().trash)
+    }
+
+    /// Makes files trash again.
+    pub fn put_back(&self, files: Vec<CheckpointFile>) {
+        self.inventory.lock().trash.extend(files);
+    }
+
+    /// Deletes files. Those that cannot be deleted are trash again.
+    pub fn delete(&self, mut files: Vec<CheckpointFile>) -> Result<(), Error> {
+        while let Some(file) = files.last() {
+            assert!(
+                !self.inventory.lock().in_use.contains(&file.path),
+                "invariant 9: a checkpoint is deleted only when nothing needs it"
+            );
+            let removed = self.disk.remove(&file.path);
+            let mut inventory = self.inventory.lock();
+            inventory.unsynced = true;
+            removed.inspect_err(|_| inventory.trash.extend_from_slice(&files))?;
+            inventory.files -= 1;
+            inventory.bytes -= file.length_bytes;
+            files.pop();
+        }
+        Ok(())
+    }
+
+    /// Makes all deletions durable. Only the thread that deletes may call this.
+    pub fn sync(&self) -> Result<(), Error> {
+        if self.inventory.lock().unsynced {
+            self.disk.sync(&self.folder)?;
+            self.inventory.lock().unsynced = false;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,225 @@
+//! The handle through which a site stores, trains and erases.
+
+mod inbox;
+mod runner;
+
+use std::fs::File;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use tamsin_protocol::{Holding, Pseudonym};
+use tamsin_store::{Disk, Scrub, SystemDisk};
+
+use self::inbox::Inbox;
+use crate::error::Error;
+use crate::load::{Loader, Losses, Patient, StoredLoad};
+use crate::placement::Placement;
+use crate::report::Report;
+use crate::resources::Resources;
+use crate::scheduler::Scheduler;
+use crate::scheduler::batch::ErasureBatch;
+use crate::settings::Settings;
+use crate::status::{ChainEntry, Status};
+use crate::train::lineages::TrainingPlans;
+use crate::training_plan::TrainingPlan;
+
+/// A site's records, checkpoints and training threads. Dropping it stops the slices under way, and
+/// waits for that.
+pub struct Engine {
+    resources: Arc<Resources>,
+    inbox: Arc<Inbox>,
+    loader: Arc<Loader>,
+    scheduler: Option<JoinHandle<()>>,
+    /// Other processes are kept out while these are open.
+    locks: Vec<File>,
+}
+
+impl Engine {
+    /// Reads what is on disk. Nothing is trained or reported before both [`Self::follow`] and a
+    /// first [`Self::erase`], so that a restored backup is purged before it is used.
+    ///
+    /// `report` is called on the engine's own thread, and must not wait for the engine.
+    pub fn open(
+        settings: Settings,
+        report: impl Fn(Report) + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
+        let locks = settings
+            .record_folders()
+            .iter()
+            .map(|folder| SystemDisk.lock(folder))
+            .collect::<Result<_, _>>()?;
+        let mut engine = Self::open_on(Arc::new(SystemDisk), settings, Box::new(report))?;
+        engine.locks = locks;
+        Ok(engine)
+    }
+
+    pub(crate) fn open_on(
+        disk: Arc<dyn Disk>,
+        settings: Settings,
+        report: Box<dyn Fn(Report) + Send + Sync>,
+    ) -> Result<Self, Error> {
+        let (scheduler, inbox) = (
+            Scheduler::open(disk, &settings)?,
+            Arc::new(Inbox::default()),
+        );
+        let (resources, loader, its_inbox) = (
+            scheduler.resources.clone(),
+            scheduler.loader.clone(),
+            inbox.clone(),
+        );
+        let thread = thread::Builder::new().name("tamsin-scheduler".to_owned());
+        let scheduler = thread.spawn(move || runner::run(scheduler, &its_inbox, &report));
+        let scheduler = Some(scheduler.expect("the system has room for a thread"));
+        Ok(Self {
+            resources,
+            inbox,
+            loader,
+            scheduler,
+            locks: Vec::new(),
+        })
+    }
+
+    /// Contributes for `serving`, trains `candidate` beside it, and collects all other lineages.
+    ///
+    /// A new layout of the same model spec is trained beside the old one, which contributes until
+    /// the new one is whole; so too if the old one is only found on disk.
+    pub fn follow(&self, serving: TrainingPlan, candidate: Option<TrainingPlan>) {
+        self.inbox.follow(TrainingPlans { serving, candidate });
+    }
+
+    /// Orders an erasure and returns at once. From now on, loads suppress these patients.
+    ///
+    /// Orders increase; pseudonyms may be none, repeated or not held. Every order is followed by a
+    /// [`Report::Contribution`] of that order or a later one, and after it every pseudonym by a
+    /// [`Report::Purged`].
+    pub fn erase(&self, batch: u64, pseudonyms: Vec<Pseudonym>) {
+        self.resources.suppress(&pseudonyms);
+        self.inbox.post(|requests| {
+            ErasureBatch {
+                last: batch,
+                pseudonyms,
+            }
+            .add(&mut requests.queued)
+        });
+    }
+
+    /// The ledger has these patients' purges. Until then, erasing them again reports the same
+    /// retired checkpoints, even after a crash.
+    pub fn attested(&self, pseudonyms: &[Pseudonym]) {
+        self.inbox
+            .mention(|requests| requests.attested.extend(pseudonyms));
+    }
+
+    /// Stores records, and returns once they are durable. After an error some may be stored;
+    /// sending them all again is safe.
+    pub fn load(&self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
+        self.loader
+            .load(&self.resources, &mut &*self.inbox, patients, Losses::Carry)
+    }
+
+    /// Refuses now if a load of any new records would be refused for lack of room.
+    pub fn ensure_room(&self) -> Result<(), Error> {
+        Ok(self.resources.store.ensure_room()?)
+    }
+
+    /// As [`Self::load`], and whatever is then still missing of these patients is given up for
+    /// good.
+    pub fn write_off(&self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
+        self.loader.load(
+            &self.resources,
+            &mut &*self.inbox,
+            patients,
+            Losses::WriteOff,
+        )
+    }
+
+    /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged
+    /// is restored from the mirror, or else dropped from training and reported.
+    pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
+        let read = self.resources.store.scrub(scrub);
+        if self.resources.store.has_damage() {
+            self.inbox.post(|_| ());
+        }
+        Ok(read?)
+    }
+
+    /// What is durable and not known to be damaged, in order of pseudonym.
+    pub fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
+        self.resources.holdings()
+    }
+
+    /// One patient's entry in [`Self::holdings`].
+    pub fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
+        self.resources.holding(pseudonym)
+    }
+
+    /// Where the lineage that contributes has each patient; nowhere if they are not held.
+    pub fn placements(&self, pseudonyms: &[Pseudonym]) -> Vec<Vec<Placement>> {
+        let layout = self.inbox.plan().map(|plan| plan.layout);
+        let place = |&pseudonym| {
+            self.holding(pseudonym)
+                .and(layout)
+                .map(|layout| Placement::of(pseudonym, layout))
+        };
+        pseudonyms
+            .iter()
+            .map(|pseudonym| Vec::from_iter(place(pseudonym)))
+            .collect()
+    }
+
+    /// The engine at this moment. It is not idle from the moment that a load or an erasure returns.
+    pub fn status(&self) -> Status {
+        let status = self.inbox.status();
+        let (checkpoints, checkpoint_bytes) = self.resources.checkpoint_store.usage();
+        let rows_trained = self.resources.rows_trained.load(Ordering::Relaxed);
+        let index = self.resources.store.index.read();
+        let (patients, records) = (index.entries.len() as u64, index.rows);
+        Status {
+            patients,
+            records,
+            rows_trained,
+            checkpoints,
+            checkpoint_bytes,
+            ..status
+        }
+    }
+
+    /// The checkpoints that a shard of the contributing lineage has, in order. Waits a moment for
+    /// the answer.
+    pub fn chain(&self, shard: u32) -> Vec<ChainEntry> {
+        let (answer, answered) = mpsc::sync_channel(1);
+        self.inbox
+            .mention(|requests| requests.chains.push((shard, answer)));
+        answered.recv().unwrap_or_default()
+    }
+
+    /// Reads every record, so that any damage is noticed.
+    #[cfg(test)]
+    pub(crate) fn read_all(&self) -> u64 {
+        let patients = self
+            .resources
+            .store
+            .read_range(Pseudonym([0; 16])..=Pseudonym([255; 16]))
+            .unwrap();
+        self.inbox.post(|_| ());
+        patients
+            .iter()
+            .map(|patient| u64::from(patient.summary.rows))
+            .sum()
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.inbox.mention(|requests| requests.stop = true);
+        // The last handle may be dropped by `report`, on the scheduler's own thread.
+        if let Some(scheduler) = self
+            .scheduler
+            .take()
+            .filter(|scheduler| scheduler.thread().id() != thread::current().id())
+        {
+            drop(scheduler.join());
+        }
+    }
+}

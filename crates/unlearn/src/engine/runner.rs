@@ -1,0 +1,86 @@
+//! The threads and the clock around the [`Scheduler`].
+
+use std::thread::{self, Scope};
+use std::time::Instant;
+
+use super::inbox::{Commit, Inbox, Requests};
+use crate::load::Intake;
+use crate::report::Report;
+use crate::scheduler::Scheduler;
+use crate::scheduler::jobs::Job;
+
+/// How far bulk training gives way to predictions, as the system's niceness.
+const BULK_NICENESS: i32 = 10;
+
+/// Steps the scheduler whenever something is asked or its alarm rings. Returns once it is told to
+/// stop and nothing writes to the folder any more.
+pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) {
+    thread::scope(|scope| {
+        // Dropped before the scope waits for the jobs, which stops their training.
+        let mut scheduler = scheduler;
+        let (origin, mut alarm) = (Instant::now(), None);
+        loop {
+            let Requests {
+                plans,
+                queued,
+                attested,
+                commit,
+                finished,
+                chains,
+                stop,
+            } = inbox.take(alarm);
+            if stop {
+                return;
+            }
+            finished
+                .into_iter()
+                .for_each(|finished| scheduler.finish(finished));
+            plans
+                .into_iter()
+                .for_each(|plans| scheduler.follow(plans.serving, plans.candidate));
+            scheduler.attested(&attested);
+            let committed = commit.map(|Commit { entries, done }| {
+                scheduler.commit(entries);
+                done
+            });
+            queued
+                .into_iter()
+                .for_each(|queued| scheduler.erase(queued.last, queued.pseudonyms));
+            let step = scheduler.step(origin.elapsed());
+            step.reports.into_iter().for_each(report);
+            // Only now may the load return, so that what it found is reported first.
+            drop(committed);
+            step.jobs
+                .into_iter()
+                .for_each(|job| start(scope, job, inbox));
+            // The caller waits for this, and can only be gone if its thread is.
+            chains
+                .into_iter()
+                .for_each(|(shard, answer)| _ = answer.send(scheduler.chain(shard)));
+            scheduler
+                .snapshot()
+                .into_iter()
+                .for_each(|snapshot| inbox.publish(snapshot));
+            alarm = step.alarm.map(|alarm| origin + alarm);
+        }
+    });
+}
+
+/// Each job has a thread of its own, because a thread's priority can be lowered but never raised
+/// again.
+fn start<'scope>(scope: &'scope Scope<'scope, '_>, job: Job, inbox: &'scope Inbox) {
+    let thread = thread::Builder::new()
+        .name(job.name.to_owned())
+        .spawn_scoped(scope, move || {
+            if job.bulk {
+                // It fails only if the thread is nicer already.
+                _ = rustix::process::setpriority_process(
+                    Some(rustix::thread::gettid()),
+                    BULK_NICENESS,
+                );
+            }
+            let finished = job.run();
+            inbox.mention(|requests| requests.finished.push(finished));
+        });
+    thread.expect("the system has room for a thread");
+}

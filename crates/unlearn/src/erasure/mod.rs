@@ -1,0 +1,8 @@
+//! An erasure's life at a site that holds the patient: it is `pending` until the shard is retrained
+//! and contributed, and then a `purge` takes the patient off the disk. `retirement` names the
+//! checkpoints that saw them, and `retirement_log` remembers those names across a crash.
+
+pub(crate) mod pending;
+pub(crate) mod purge;
+pub(crate) mod retirement;
+pub(crate) mod retirement_log;

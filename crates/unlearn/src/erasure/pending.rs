@@ -1,0 +1,192 @@
+//! The erasures that the site has yet to see attested, and how far each has come.
+//!
+//! A pending erasure is retrained in the lineage that contributes and forgotten in all others, then
+//! covered by a contribution, then swept, and only then reported.
+
+use std::collections::{BTreeMap, HashMap};
+use std::mem::take;
+use std::sync::Arc;
+
+use tamsin_protocol::{Pseudonym, Purge, Retirement, ShardHead};
+
+use super::retirement::RetirementTracker;
+use crate::train::lineage::LineageId;
+use crate::train::lineages::Lineages;
+use crate::train::replay_queue::PendingId;
+use crate::train::trainer::{Before, Change};
+
+/// Patients who share a shard of the lineage that contributes, and so are retrained together.
+#[derive(Clone)]
+pub(crate) struct PendingErasure {
+    pseudonyms: Vec<Pseudonym>,
+    /// That lineage, its shard, and the checkpoints that it has trained without them. Nothing if
+    /// the site knew nothing of them.
+    retraining: Option<(LineageId, Retirement)>,
+    awaiting: Vec<LineageId>,
+}
+
+enum Progress {
+    Pending,
+    Reported(Arc<PendingErasure>),
+}
+
+#[derive(Default)]
+pub(crate) struct PendingErasures {
+    pub tracker: RetirementTracker,
+    progress: HashMap<Pseudonym, Progress>,
+    retraining: BTreeMap<PendingId, PendingErasure>,
+    retrained: Vec<PendingErasure>,
+    /// Waiting for a sweep to take them.
+    pub contributed: Vec<PendingErasure>,
+    last_id: PendingId,
+}
+
+impl PendingErasures {
+    /// `notes` are the retirement log's, from earlier processes that may not have finished.
+    pub fn recover(notes: Vec<Arc<Purge>>) -> Self {
+        Self {
+            tracker: RetirementTracker::recover(notes),
+            ..Self::default()
+        }
+    }
+
+    /// Of the distinct `pseudonyms` of an order, those that need a new pending erasure. A purge
+    /// that was reported and is asked for again is reported again.
+    pub fn sift(&mut self, mut pseudonyms: Vec<Pseudonym>) -> Vec<Pseudonym> {
+        pseudonyms.retain(|pseudonym| match self.progress.get(pseudonym) {
+            None => true,
+            Some(Progress::Pending) => false,
+            Some(Progress::Reported(erasure)) => {
+                let erasure = PendingErasure::clone(erasure);
+                self.set_progress(&erasure, || Progress::Pending);
+                self.retrained.push(erasure);
+                false
+            }
+        });
+        pseudonyms
+    }
+
+    /// Opens pending erasures for patients who have just left the store, and takes them out of
+    /// every lineage.
+    pub fn open(&mut self, changes: Vec<Change>, lineages: &mut Lineages) {
+        let mut groups = BTreeMap::<_, Vec<Change>>::new();
+        for change in changes {
+            self.progress.insert(change.pseudonym, Progress::Pending);
+            let is_known = !matches!(change.before, Before::Nothing)
+                || self.tracker.has_retired(change.pseudonym);
+            groups
+                .entry((lineages.contributing().shard_of(change.pseudonym), is_known))
+                .or_default()
+                .push(change);
+        }
+        for ((_, is_known), changes) in groups {
+            self.last_id += 1;
+            let (pending_id, mut awaiting) = (self.last_id, Vec::from_iter(lineages.leaving()));
+            let (contributing, others) = lineages
+                .active
+                .split_first_mut()
+                .expect("one lineage contributes");
+            let (work, waits) = contributing.erase(&changes, pending_id);
+            awaiting.extend(waits.then_some(contributing.id));
+            for lineage in others {
+                lineage.forget(&changes, pending_id);
+                awaiting.push(lineage.id);
+            }
+            let pseudonyms = changes.iter().map(|change| change.pseudonym).collect();
+            self.file(
+                pending_id,
+                PendingErasure {
+                    pseudonyms,
+                    retraining: is_known.then_some((contributing.id, work)),
+                    awaiting,
+                },
+            );
+        }
+        self.clear_forgotten(lineages);
+    }
+
+    /// Stops waiting for the lineages that had only to forget, and have.
+    pub fn clear_forgotten(&mut self, lineages: &mut Lineages) {
+        for lineage in &mut lineages.active {
+            lineage
+                .take_forgotten()
+                .into_iter()
+                .for_each(|pending_id| self.clear(lineage.id, pending_id, &[]));
+        }
+    }
+
+    /// A lineage has done its part for a ticket.
+    pub fn clear(&mut self, lineage: LineageId, pending_id: PendingId, replacements: &[ShardHead]) {
+        let Some(mut erasure) = self.retraining.remove(&pending_id) else {
+            return;
+        };
+        let was_awaited = erasure
+            .awaiting
+            .extract_if(.., |awaited| *awaited == lineage)
+            .count()
+            > 0;
+        if let Some((_, work)) = erasure
+            .retraining
+            .as_mut()
+            .filter(|(id, _)| was_awaited && *id == lineage)
+        {
+            work.replacements = replacements.to_vec();
+        }
+        self.file(pending_id, erasure);
+    }
+
+    /// A lineage has been dropped, checkpoints and all.
+    pub fn stop_awaiting(&mut self, lineage: LineageId) {
+        let pending_ids: Vec<PendingId> = self.retraining.keys().copied().collect();
+        pending_ids
+            .into_iter()
+            .for_each(|pending_id| self.clear(lineage, pending_id, &[]));
+    }
+
+    pub fn awaits_contribution(&self) -> bool {
+        !self.retrained.is_empty()
+    }
+
+    pub fn contribute(&mut self) {
+        self.contributed.extend(take(&mut self.retrained));
+    }
+
+    /// The purges to report for a pending erasure that has been swept.
+    pub fn settle(&mut self, erasure: PendingErasure) -> Vec<Purge> {
+        let erasure = Arc::new(erasure);
+        self.set_progress(&erasure, || Progress::Reported(erasure.clone()));
+        self.tracker.purges(
+            &erasure.pseudonyms,
+            erasure.retraining.as_ref().map(|(_, work)| work),
+        )
+    }
+
+    pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
+        pseudonyms
+            .iter()
+            .for_each(|pseudonym| drop(self.progress.remove(pseudonym)));
+        self.tracker.close(pseudonyms);
+    }
+
+    /// Whether none is open, apart from those that a sweep has taken.
+    pub fn is_empty(&self) -> bool {
+        self.retraining.is_empty() && self.retrained.is_empty() && self.contributed.is_empty()
+    }
+
+    fn file(&mut self, pending_id: PendingId, erasure: PendingErasure) {
+        if erasure.awaiting.is_empty() {
+            self.retrained.push(erasure);
+        } else {
+            self.retraining.insert(pending_id, erasure);
+        }
+    }
+
+    /// Leaves out the patients who have been attested.
+    fn set_progress(&mut self, erasure: &PendingErasure, progress: impl Fn() -> Progress) {
+        for &pseudonym in &erasure.pseudonyms {
+            self.progress
+                .entry(pseudonym)
+                .and_modify(|old| *old = progress());
+        }
+    }
+}

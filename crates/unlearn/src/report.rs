@@ -1,0 +1,25 @@
+//! What an engine tells its site, as it happens.
+
+use std::sync::Arc;
+
+use tamsin_protocol::{Contribution, Pseudonym, Purge};
+
+/// What an engine has to tell the hubs.
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// What the site's shards can serve now.
+    Contribution {
+        /// It owes nothing to any patient of this order or an earlier one.
+        batch: u64,
+        /// The contribution, which may be the same as the last.
+        contribution: Arc<Contribution>,
+    },
+    /// Comes once. The patients of the first order are durably gone from all files, so a backup
+    /// that the process began with has been purged. Replaying without them may take much longer.
+    CaughtUp,
+    /// These patients are durably gone from all files, and the lineage that contributes has been
+    /// retrained without them.
+    Purged(Vec<Purge>),
+    /// No copy of these patients' records is intact, so they are held no longer.
+    Damaged(Vec<Pseudonym>),
+}

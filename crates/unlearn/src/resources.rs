@@ -1,0 +1,47 @@
+//! The stores and keys that the scheduler shares with its jobs and with loads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tamsin_protocol::{Holding, Pseudonym, SiteId};
+use tamsin_store::{Secret, Store};
+
+use crate::checkpoint::store::CheckpointStore;
+
+/// What all of an engine's threads work with.
+pub(crate) struct Resources {
+    pub site: SiteId,
+    pub secret: Secret,
+    pub store: Store,
+    pub checkpoint_store: Arc<CheckpointStore>,
+    pub threads: usize,
+    pub rows_trained: AtomicU64,
+}
+
+impl Resources {
+    /// Has loads leave these patients out from now on.
+    pub fn suppress(&self, pseudonyms: &[Pseudonym]) {
+        self.store.index.write().suppressed.extend(pseudonyms);
+    }
+
+    pub fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
+        let index = self.store.index.read();
+        index
+            .entries
+            .keys()
+            .filter_map(|&pseudonym| Some((pseudonym, index.intact(pseudonym)?.summary.holding)))
+            .collect()
+    }
+
+    pub fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
+        self.store
+            .index
+            .read()
+            .intact(pseudonym)
+            .map(|entry| entry.summary.holding)
+    }
+
+    pub fn count_trained(&self, rows: u64) {
+        self.rows_trained.fetch_add(rows, Ordering::Relaxed);
+    }
+}

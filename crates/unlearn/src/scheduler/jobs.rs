@@ -1,0 +1,84 @@
+//! Which jobs to hand out, and how the lineages share the threads.
+
+use super::Scheduler;
+use crate::Timestamp;
+use crate::erasure::purge::PurgeOutcome;
+use crate::job::StagedJob;
+use crate::resources::Resources;
+use crate::train::lineage::{Lineage, TaskOutcome};
+use crate::train::lineages::Lineages;
+use crate::train::trainer::Urgency;
+
+/// Training or disk work, for whoever runs the scheduler to carry out.
+pub type Job = StagedJob<Finished>;
+
+/// A job's result, for [`Scheduler::finish`].
+pub struct Finished(pub(super) Box<Outcome>);
+
+pub(super) enum Outcome {
+    Trained(TaskOutcome),
+    Purged(PurgeOutcome),
+}
+
+impl Scheduler {
+    /// The purge comes first, and then training from the most urgent to the least.
+    pub(super) fn hand_out_jobs(&mut self, lineages: &mut Lineages, now: Timestamp) {
+        if let Some(job) = self.purger.next_job(&mut self.erasures, now) {
+            self.next
+                .jobs
+                .push(job.map(|outcome| Finished(Box::new(Outcome::Purged(outcome)))));
+        }
+        for urgency in [Urgency::Subtraction, Urgency::Erasure, Urgency::Load] {
+            while let Some(job) = self.next_training(lineages, urgency, now) {
+                self.next
+                    .jobs
+                    .push(job.map(|outcome| Finished(Box::new(Outcome::Trained(outcome)))));
+            }
+        }
+    }
+
+    /// Asks each lineage in turn, beginning after the one that had the last job.
+    fn next_training(
+        &mut self,
+        lineages: &mut Lineages,
+        urgency: Urgency,
+        now: Timestamp,
+    ) -> Option<StagedJob<TaskOutcome>> {
+        let count = lineages.active.len();
+        for step in 1..=count {
+            let turn = (self.turn + step) % count;
+            if self.has_room(lineages, &lineages.active[turn], urgency)
+                && let Some(job) = lineages.active[turn].next_job(urgency, now)
+            {
+                self.turn = turn;
+                return Some(job);
+            }
+        }
+        None
+    }
+
+    /// Lineages share the threads, but none waits for another's slice, which may never end: an
+    /// erasure may use them all, and each lineage may use one.
+    fn has_room(&self, lineages: &Lineages, lineage: &Lineage, urgency: Urgency) -> bool {
+        let Resources {
+            threads,
+            checkpoint_store,
+            ..
+        } = &*self.resources;
+        let jobs = lineages.jobs();
+        // Training waits for the purger rather than keep more than 1.2 lineages on disk.
+        let capacity: u64 = lineages
+            .active
+            .iter()
+            .map(|lineage| lineage.trainer.capacity())
+            .sum();
+        let crowded = 5 * (checkpoint_store.usage().0 + jobs as u64 + 1) > 6 * capacity;
+        match urgency {
+            // Brief, so they do not wait for other shards' jobs to end.
+            Urgency::Subtraction => lineage.jobs() < 2 * threads,
+            _ if crowded && (self.purger.is_deleting() || checkpoint_store.has_trash()) => false,
+            Urgency::Erasure => lineage.jobs() < *threads,
+            Urgency::Load => jobs < *threads || lineage.jobs() == 0,
+        }
+    }
+}

@@ -1,0 +1,432 @@
+//! Every decision of an engine, with no thread and no clock: it is told what has happened and what
+//! time it is, and answers with reports and jobs. [`Engine`](crate::Engine) steps it on a thread,
+//! and the simulator by a seed.
+//!
+//! It alone adds patients to the index and takes them out, so every lineage hears of each change
+//! before it is given another job. It never waits for a sync or for a learner's training.
+
+pub(crate) mod batch;
+pub(crate) mod jobs;
+mod pacing;
+
+use std::collections::HashSet;
+use std::mem::take;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use tamsin_protocol::{Holding, Keep, Pseudonym};
+use tamsin_store::{Disk, Entry, Scrub, Secret, Store};
+
+use self::batch::ErasureBatch;
+use self::jobs::{Finished, Job, Outcome};
+use self::pacing::{Pacing, Situation};
+use crate::Timestamp;
+use crate::checkpoint::store::{CheckpointStore, Recovered};
+use crate::erasure::pending::PendingErasures;
+use crate::erasure::purge::Purger;
+use crate::erasure::retirement_log::RetirementLog;
+use crate::error::Error;
+use crate::load::{Intake, Loader, Losses, Patient, StoredLoad};
+use crate::report::Report;
+use crate::resources::Resources;
+use crate::settings::Settings;
+use crate::status::{ChainEntry, Status};
+use crate::train::lineage::{Lineage, TaskOutcome};
+use crate::train::lineages::{Lineages, TrainingPlans};
+use crate::train::trainer::{Before, Change, Outlook};
+use crate::training_plan::TrainingPlan;
+
+/// What a step leaves to whoever runs the scheduler.
+#[derive(Default)]
+pub struct Step {
+    /// To be passed on, in order.
+    pub reports: Vec<Report>,
+    /// To be run, in any order or all at once, and each brought back to [`Scheduler::finish`].
+    pub jobs: Vec<Job>,
+    /// When to step again, if nothing happens before.
+    pub alarm: Option<Timestamp>,
+}
+
+/// What the scheduler last said.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    pub status: Status,
+    /// The training plan of the lineage that contributes.
+    pub plan: Option<TrainingPlan>,
+    /// The memory taken by superseded records that have yet to be subtracted.
+    pub backlog_bytes: usize,
+}
+
+/// An engine's state. Each method that changes it must be followed by a [`Self::step`]. Dropping it
+/// stops the training of all its jobs.
+pub struct Scheduler {
+    pub(crate) resources: Arc<Resources>,
+    pub(crate) loader: Arc<Loader>,
+    keep: Keep,
+    /// Nothing until it knows what to train and whom to erase first.
+    lineages: Option<Lineages>,
+    recovered: Recovered,
+    erasures: PendingErasures,
+    purger: Purger,
+    pacing: Pacing,
+    /// What has come since the last step.
+    plans: Option<TrainingPlans>,
+    finished: Vec<Finished>,
+    /// The last order that every lineage has taken in, and those that came since.
+    batch: u64,
+    queued: Option<ErasureBatch>,
+    /// Patients dropped for damage. Checkpoints may have seen them although the store has nothing.
+    lost: HashSet<Pseudonym>,
+    /// Lineages take turns at free threads.
+    turn: usize,
+    next: Step,
+}
+
+impl Scheduler {
+    /// Reads what is on the disk.
+    pub fn open(disk: Arc<dyn Disk>, settings: &Settings) -> Result<Self, Error> {
+        let secret = Secret(settings.secret);
+        let store = Store::open(disk.clone(), secret.clone(), settings.record_folders())?;
+        let (checkpoint_store, recovered) =
+            CheckpointStore::open(disk.clone(), secret.clone(), settings.checkpoint_folder())?;
+        let loader = Arc::new(Loader::new(disk.unique_number() as u32));
+        let (retirement_log, notes) = RetirementLog::open(disk, &settings.dir.join("retired"))?;
+        let (site, threads, rows_trained) =
+            (settings.site, settings.threads.max(1), AtomicU64::new(0));
+        let resources = Arc::new(Resources {
+            site,
+            secret,
+            store,
+            checkpoint_store,
+            threads,
+            rows_trained,
+        });
+        Ok(Self {
+            loader,
+            keep: settings.checkpoints.unwrap_or(Keep::Head),
+            lineages: None,
+            recovered,
+            erasures: PendingErasures::recover(notes),
+            purger: Purger::new(resources.clone(), retirement_log),
+            pacing: Pacing::default(),
+            plans: None,
+            finished: Vec::new(),
+            batch: 0,
+            queued: None,
+            lost: HashSet::new(),
+            turn: 0,
+            next: Step::default(),
+            resources,
+        })
+    }
+
+    /// See [`Engine::follow`](crate::Engine::follow).
+    pub fn follow(&mut self, serving: TrainingPlan, candidate: Option<TrainingPlan>) {
+        self.plans = Some(TrainingPlans { serving, candidate });
+    }
+
+    /// See [`Engine::erase`](crate::Engine::erase).
+    pub fn erase(&mut self, batch: u64, pseudonyms: Vec<Pseudonym>) {
+        self.resources.suppress(&pseudonyms);
+        self.erasures
+            .tracker
+            .made(self.resources.checkpoint_store.take_new_labels());
+        self.erasures.tracker.erase(&pseudonyms);
+        ErasureBatch {
+            last: batch,
+            pseudonyms,
+        }
+        .add(&mut self.queued);
+    }
+
+    /// See [`Engine::attested`](crate::Engine::attested).
+    pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {
+        self.erasures.attested(pseudonyms);
+    }
+
+    /// As [`Engine::load`](crate::Engine::load), for a caller that has no other thread to wait for
+    /// the disk.
+    pub fn load(&mut self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
+        self.loader
+            .clone()
+            .load(&self.resources.clone(), self, patients, Losses::Carry)
+    }
+
+    /// See [`Engine::scrub`](crate::Engine::scrub).
+    pub fn scrub(&mut self, scrub: &mut Scrub) -> Result<u64, Error> {
+        Ok(self.resources.store.scrub(scrub)?)
+    }
+
+    /// A job has ended.
+    pub fn finish(&mut self, finished: Finished) {
+        self.finished.push(finished);
+    }
+
+    /// Does all that has become possible. `now` never goes back.
+    pub fn step(&mut self, now: Timestamp) -> Step {
+        let Some(mut lineages) = self.lineages.take().or_else(|| self.resume()) else {
+            return take(&mut self.next);
+        };
+        self.take_in(&mut lineages, now);
+        // Orders wait for the subtraction under way, or a steady stream would never leave a clean
+        // moment.
+        if self.pacing.owes_batch() {
+            self.contribute_if_due(lineages.contributing_mut(), now);
+        }
+        if lineages.contributing().outlook() != Outlook::Subtracting
+            && let Some(queued) = self.queued.take()
+        {
+            self.take_batch(&mut lineages, queued, now);
+        }
+        let contribution_due = self.contribute_if_due(lineages.contributing_mut(), now);
+        self.hand_out_jobs(&mut lineages, now);
+        let alarms = lineages
+            .active
+            .iter()
+            .flat_map(Lineage::alarms)
+            .chain(self.purger.alarms());
+        self.next.alarm = alarms
+            .chain(contribution_due)
+            .filter(|&alarm| alarm > now)
+            .min();
+        self.lineages = Some(lineages);
+        take(&mut self.next)
+    }
+
+    /// See [`Engine::holdings`](crate::Engine::holdings).
+    pub fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
+        self.resources.holdings()
+    }
+
+    /// One patient's entry among them.
+    pub fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
+        self.resources.holding(pseudonym)
+    }
+
+    /// Whether nothing is left to train, purge, report or write.
+    pub fn is_idle(&self) -> bool {
+        let owes_nothing =
+            self.queued.is_none() && !self.pacing.owes_batch() && self.erasures.is_empty();
+        owes_nothing
+            && self.purger.is_idle()
+            && self.lineages.as_ref().is_some_and(Lineages::is_idle)
+    }
+
+    /// The checkpoints that a shard of the contributing lineage has, in order.
+    pub(crate) fn chain(&self, shard: u32) -> Vec<ChainEntry> {
+        let lineage = self.lineages.as_ref().map(Lineages::contributing);
+        let lineage = lineage.filter(|lineage| shard < lineage.plan.layout.shards);
+        lineage.map_or(Vec::new(), |lineage| lineage.trainer.chain(shard))
+    }
+
+    /// Nothing before it has begun to train.
+    pub(crate) fn snapshot(&self) -> Option<Snapshot> {
+        let lineages = self.lineages.as_ref()?;
+        let contributing = lineages.contributing();
+        let status = Status {
+            idle: self.is_idle(),
+            layout: Some(contributing.plan.layout),
+            candidate: lineages.candidate(),
+            candidate_ready: lineages.is_candidate_ready(),
+            trouble: self
+                .purger
+                .trouble()
+                .or_else(|| lineages.active.iter().find_map(Lineage::trouble)),
+            shards: contributing.shard_statuses(),
+            ..Status::default()
+        };
+        let backlog_bytes = lineages
+            .active
+            .iter()
+            .map(|lineage| lineage.trainer.backlog_bytes())
+            .sum();
+        Some(Snapshot {
+            status,
+            plan: Some(contributing.plan.clone()),
+            backlog_bytes,
+        })
+    }
+
+    /// Takes up the checkpoints on disk, once there are training plans and a first order.
+    fn resume(&mut self) -> Option<Lineages> {
+        let (queued, plans) = (self.queued.as_ref()?, self.plans.take()?);
+        self.purger.catching_up = Some(self.recovered.tainted_by(&queued.pseudonyms));
+        Some(Lineages::new(
+            self.resources.clone(),
+            self.keep,
+            plans,
+            take(&mut self.recovered),
+        ))
+    }
+
+    /// Takes in the results of jobs that have ended, and new training plans.
+    fn take_in(&mut self, lineages: &mut Lineages, now: Timestamp) {
+        self.erasures
+            .tracker
+            .made(self.resources.checkpoint_store.take_new_labels());
+        for Finished(outcome) in take(&mut self.finished) {
+            match *outcome {
+                Outcome::Trained(TaskOutcome {
+                    lineage,
+                    shard,
+                    made,
+                }) => {
+                    for (pending_id, replacements) in
+                        lineages.get_mut(lineage).finish(shard, made, now)
+                    {
+                        self.erasures.clear(lineage, pending_id, &replacements);
+                    }
+                }
+                Outcome::Purged(outcome) => {
+                    self.next
+                        .reports
+                        .extend(self.purger.finish(outcome, &mut self.erasures, now));
+                }
+            }
+        }
+        match self.plans.take() {
+            Some(plans) => lineages.follow(plans),
+            None => lineages.arrange(),
+        }
+        lineages
+            .drop_dismissed()
+            .into_iter()
+            .for_each(|lineage| self.erasures.stop_awaiting(lineage));
+        self.drop_damaged(lineages);
+        self.erasures.clear_forgotten(lineages);
+    }
+
+    fn take_batch(
+        &mut self,
+        lineages: &mut Lineages,
+        ErasureBatch {
+            last,
+            mut pseudonyms,
+        }: ErasureBatch,
+        now: Timestamp,
+    ) {
+        let store = &self.resources.store;
+        let wants_records = lineages
+            .active
+            .iter()
+            .any(|lineage| lineage.trainer.wants_old_records());
+        pseudonyms.sort_unstable();
+        pseudonyms.dedup();
+        let forget = |pseudonym| {
+            let records = wants_records
+                .then(|| store.read(pseudonym).ok().flatten())
+                .flatten();
+            let entry = store.index.write().remove(pseudonym);
+            self.purger.erased.extend(entry.map(|entry| entry.place));
+            let seen = self.lost.remove(&pseudonym) || entry.is_some();
+            Change {
+                pseudonym,
+                before: records.map_or(
+                    if seen {
+                        Before::Unknown
+                    } else {
+                        Before::Nothing
+                    },
+                    Before::Records,
+                ),
+            }
+        };
+        let changes = self
+            .erasures
+            .sift(pseudonyms)
+            .into_iter()
+            .map(forget)
+            .collect();
+        self.erasures.open(changes, lineages);
+        self.batch = self.batch.max(last);
+        self.pacing.take_batch(now);
+    }
+
+    /// Treats damaged records as gone, so that the model is again a function of those that are
+    /// present.
+    fn drop_damaged(&mut self, lineages: &mut Lineages) {
+        let index = &self.resources.store.index;
+        let damaged = index.read().damaged.clone();
+        for &pseudonym in &damaged {
+            let entry = index.write().remove(pseudonym);
+            entry
+                .into_iter()
+                .for_each(|entry| index.write().discard(entry.place));
+            self.lost.insert(pseudonym);
+            for lineage in &mut lineages.active {
+                let shard = lineage.shard_of(pseudonym);
+                lineage.trainer.erase(
+                    shard,
+                    &[Change {
+                        pseudonym,
+                        before: Before::Unknown,
+                    }],
+                    None,
+                );
+            }
+        }
+        if !damaged.is_empty() {
+            self.next
+                .reports
+                .push(Report::Damaged(damaged.into_iter().collect()));
+        }
+    }
+
+    /// Reports a contribution if one is due, or else says when one will be.
+    fn contribute_if_due(&mut self, lineage: &mut Lineage, now: Timestamp) -> Option<Timestamp> {
+        let situation = Situation {
+            outlook: lineage.outlook(),
+            purges_wait: self.erasures.awaits_contribution(),
+            has_news: lineage.has_news(),
+            is_current: lineage.trainer.is_current(),
+        };
+        let due = self.pacing.due(now, &situation)?;
+        if due > now {
+            return Some(due);
+        }
+        let contribution = Arc::new(lineage.contribute(now));
+        self.next.reports.push(Report::Contribution {
+            batch: self.batch,
+            contribution,
+        });
+        self.erasures.tracker.contributed(lineage.labels());
+        self.erasures.contribute();
+        self.pacing.contributed(now, &situation);
+        None
+    }
+}
+
+impl Intake for Scheduler {
+    fn commit(&mut self, entries: Vec<(Entry, Change)>) {
+        for (entry, mut change) in entries {
+            let mut index = self.resources.store.index.write();
+            if index.suppressed.contains(&change.pseudonym) {
+                index.discard(entry.place);
+                continue;
+            }
+            let was_damaged = index.damaged.contains(&change.pseudonym);
+            let old = index
+                .insert(change.pseudonym, entry)
+                .map(|old| old.summary.fingerprint);
+            drop(index);
+            if was_damaged {
+                self.next
+                    .reports
+                    .push(Report::Damaged(vec![change.pseudonym]));
+            }
+            change.before = match (old, change.before) {
+                (None, _) => Before::Nothing,
+                // Training may have gone on without them, even if the very same records are back.
+                _ if was_damaged => Before::Unknown,
+                (Some(old), _) if old == entry.summary.fingerprint => continue,
+                (Some(_), records @ Before::Records(_)) => records,
+                (Some(_), _) => Before::Unknown,
+            };
+            let lineages = self
+                .lineages
+                .iter_mut()
+                .flat_map(|lineages| &mut lineages.active);
+            lineages.for_each(|lineage| lineage.trainer.load(&change));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! What a site tells its engine once, when it opens it.
+
+use std::path::PathBuf;
+
+use tamsin_protocol::{Digest, Keep, SiteId};
+use tamsin_store::Secret;
+
+use crate::checkpoint::digest_of;
+
+/// Where and how an engine works.
+#[derive(Clone)]
+pub struct Settings {
+    /// The site's data folder, in which the engine uses `records`, `checkpoints` and `retired`.
+    pub dir: PathBuf,
+    /// A folder on another disk, for a second copy of the records.
+    pub mirror: Option<PathBuf>,
+    /// Shards of different sites train with different seeds.
+    pub site: SiteId,
+    /// The site's own key, for digests and noise.
+    pub secret: [u8; 32],
+    /// How many shards may train at once.
+    pub threads: usize,
+    /// Which checkpoints to keep; by default the fewest that the learner allows.
+    pub checkpoints: Option<Keep>,
+}
+
+impl Settings {
+    /// The digest by which this site names a checkpoint with these bytes.
+    pub fn checkpoint_digest(&self, state: &[u8]) -> Digest {
+        digest_of(&Secret(self.secret), state)
+    }
+
+    pub(crate) fn checkpoint_folder(&self) -> PathBuf {
+        self.dir.join("checkpoints")
+    }
+
+    pub(crate) fn record_folders(&self) -> Vec<PathBuf> {
+        [&self.dir]
+            .into_iter()
+            .chain(&self.mirror)
+            .map(|dir| dir.join("records"))
+            .collect()
+    }
+}

@@ -1,0 +1,425 @@
+//! One training plan's checkpoints: their trainer, its failures, and the contribution made of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tamsin_learn::{Stop, Tally};
+use tamsin_protocol::{Contribution, Digest, Keep, Manifest, Pseudonym, Retirement, ShardHead};
+
+use super::replay::Replay;
+use super::replay_queue::PendingId;
+use super::subtract::Subtract;
+use super::trainer::{Before, Change, Made, Outlook, Task, Trainer, Urgency};
+use crate::Timestamp;
+use crate::backoff::Backoff;
+use crate::checkpoint::label::Label;
+use crate::checkpoint::store::Recovered;
+use crate::checkpoint::{Body, Checkpoint, noise_seed};
+use crate::error::Error;
+use crate::job::{Next, StagedJob};
+use crate::placement::Placement;
+use crate::resources::Resources;
+use crate::status::{ShardState, ShardStatus};
+use crate::training_plan::TrainingPlan;
+
+/// Tells lineages apart for as long as the engine is open.
+pub(crate) type LineageId = u64;
+
+const OUT_OF_SERVICE: ShardHead = ShardHead {
+    slices: 0,
+    checkpoint: Digest([0; 32]),
+};
+
+/// The learner's running combination of shards, and the checkpoint that each has in it.
+struct Aggregate {
+    tally: Box<dyn Tally>,
+    members: Vec<Option<Checkpoint>>,
+}
+
+/// What a training job brings back.
+pub(crate) struct TaskOutcome {
+    pub lineage: LineageId,
+    pub shard: u32,
+    pub made: Result<Made, Error>,
+}
+
+pub(crate) struct Lineage {
+    pub id: LineageId,
+    pub plan: TrainingPlan,
+    pub trainer: Box<dyn Trainer>,
+    /// By shard, the jobs that have not come back.
+    running: BTreeMap<u32, Stop>,
+    resources: Arc<Resources>,
+    backoffs: BTreeMap<u32, Backoff>,
+    /// Shards that have never been trained to the end.
+    unfinished: Vec<u32>,
+    /// Only while the lineage contributes.
+    aggregate: Option<Aggregate>,
+    /// The heads of the last contribution.
+    contributed: Vec<ShardHead>,
+    /// How many records it said that the site holds.
+    rows_held: u64,
+    /// The patients of [`Self::forget`] of whom something may be left.
+    forgetting: BTreeMap<PendingId, Vec<Pseudonym>>,
+}
+
+impl Lineage {
+    pub fn new(
+        id: LineageId,
+        resources: Arc<Resources>,
+        plan: TrainingPlan,
+        keep: Keep,
+        recovered: &mut Recovered,
+    ) -> Self {
+        let trainer: Box<dyn Trainer> = match (keep, plan.learner.reversible()) {
+            (Keep::Head, Some(_)) => {
+                Box::new(Subtract::new(resources.clone(), plan.clone(), recovered))
+            }
+            _ => Box::new(Replay::new(resources.clone(), plan.clone(), recovered)),
+        };
+        let (running, backoffs, unfinished, aggregate, contributed, rows_held, forgetting) =
+            Default::default();
+        let mut lineage = Self {
+            id,
+            plan,
+            trainer,
+            running,
+            resources,
+            backoffs,
+            unfinished,
+            aggregate,
+            contributed,
+            rows_held,
+            forgetting,
+        };
+        lineage.unfinished = lineage
+            .shards()
+            .filter(|&shard| !lineage.serves_all_of(shard))
+            .collect();
+        lineage
+    }
+
+    pub fn shard_of(&self, pseudonym: Pseudonym) -> u32 {
+        Placement::of(pseudonym, self.plan.layout).shard
+    }
+
+    /// Takes patients of one shard out of the lineage that contributes, and has it retrained
+    /// without them. Also says whether `ticket` must wait for that; if not, the replacements are
+    /// filled in.
+    pub fn erase(&mut self, changes: &[Change], pending_id: PendingId) -> (Retirement, bool) {
+        let (layout, shard) = (self.plan.layout, self.shard_of(changes[0].pseudonym));
+        let (retired, replacements) = Default::default();
+        let mut work = Retirement {
+            spec: self.plan.spec.name(),
+            layout,
+            shard,
+            retired,
+            replacements,
+        };
+        if changes
+            .iter()
+            .all(|change| matches!(change.before, Before::Nothing))
+            && self.serves_all_of(shard)
+        {
+            let chain = self.trainer.chain(shard).into_iter();
+            work.replacements.extend(chain.map(|entry| ShardHead {
+                slices: entry.slice + 1,
+                checkpoint: entry.digest,
+            }));
+            return (work, false);
+        }
+        self.trainer.erase(shard, changes, Some(pending_id));
+        self.retry_at_once(shard);
+        (work, true)
+    }
+
+    /// Takes patients out of a lineage that does not contribute. Nothing is served from it, so
+    /// `ticket` waits only until nothing here has seen them, however slowly the lineage retrains.
+    pub fn forget(&mut self, changes: &[Change], pending_id: PendingId) {
+        for change in changes
+            .iter()
+            .filter(|change| !matches!(change.before, Before::Nothing))
+        {
+            let shard = self.shard_of(change.pseudonym);
+            self.trainer
+                .erase(shard, std::slice::from_ref(change), None);
+            self.retry_at_once(shard);
+            if self.trainer.is_task_tainted(shard) {
+                self.running.get(&shard).into_iter().for_each(Stop::request);
+            }
+        }
+        self.forgetting.insert(
+            pending_id,
+            changes.iter().map(|change| change.pseudonym).collect(),
+        );
+    }
+
+    /// The tickets of [`Self::forget`] that need wait no longer.
+    pub fn take_forgotten(&mut self) -> Vec<PendingId> {
+        let is_gone = |&pseudonym: &Pseudonym| {
+            let shard = Placement::of(pseudonym, self.plan.layout).shard;
+            !self.trainer.is_task_tainted(shard) && !self.trainer.must_subtract(shard, pseudonym)
+        };
+        let forgotten = self
+            .forgetting
+            .extract_if(.., |_, pseudonyms| pseudonyms.iter().all(is_gone));
+        forgotten.map(|(pending_id, _)| pending_id).collect()
+    }
+
+    pub fn next_job(&mut self, urgency: Urgency, now: Timestamp) -> Option<StagedJob<TaskOutcome>> {
+        let ready = |shard| {
+            self.backoffs
+                .get(&shard)
+                .is_none_or(|backoff| backoff.retry_at <= now)
+        };
+        let Task {
+            shard,
+            bulk,
+            train,
+            store_from_bytes,
+        } = self.trainer.next_task(urgency, now, &ready)?;
+        let (lineage, resources, plan) = (self.id, self.resources.clone(), self.plan.clone());
+        let stop = self.running.entry(shard).or_default().clone();
+        Some(StagedJob::new("tamsin-train", bulk, move || {
+            let checkpoint = train(&resources, &plan, &stop);
+            Next::stage(move || {
+                let store = |checkpoint: Checkpoint| {
+                    let is_wanted =
+                        checkpoint.length_bytes() >= store_from_bytes && stop.check().is_ok();
+                    // No purge would find a file that was written beneath a mount point.
+                    let write = || {
+                        resources.store.ensure_present()?;
+                        resources.checkpoint_store.store(&checkpoint)
+                    };
+                    Made {
+                        stored: is_wanted.then(write),
+                        checkpoint,
+                    }
+                };
+                Next::Done(TaskOutcome {
+                    lineage,
+                    shard,
+                    made: checkpoint.map(store),
+                })
+            })
+        }))
+    }
+
+    /// How many of its jobs have not come back.
+    pub fn jobs(&self) -> usize {
+        self.running.len()
+    }
+
+    /// Has the learner give up whatever it is training. The tally goes too, since it may keep the
+    /// checkpoints of erasures that wait only for the next contribution.
+    pub fn stop(&mut self) {
+        self.aggregate = None;
+        self.running.values().for_each(Stop::request);
+    }
+
+    /// Takes in a job that has ended. Returns the erasures that it retrained, with their
+    /// replacements.
+    pub fn finish(
+        &mut self,
+        shard: u32,
+        made: Result<Made, Error>,
+        now: Timestamp,
+    ) -> Vec<(PendingId, Vec<ShardHead>)> {
+        self.running.remove(&shard);
+        let ended = self.trainer.finish(shard, made, now);
+        match ended.result {
+            Ok(()) => drop(self.backoffs.remove(&shard)),
+            Err(Error::Learner(tamsin_learn::Error::Stopped)) => {}
+            Err(error) => {
+                self.back_off(shard, &error, now);
+                // No erasure waits for a learner that serves nobody to work again.
+                if self
+                    .forgetting
+                    .values()
+                    .flatten()
+                    .any(|&pseudonym| self.trainer.must_subtract(shard, pseudonym))
+                {
+                    self.trainer.lose(shard);
+                }
+            }
+        }
+        if self.serves_all_of(shard) {
+            self.unfinished.retain(|&other| other != shard);
+            // The tally would otherwise keep the old head's file until the next contribution.
+            let member = self
+                .aggregate
+                .as_ref()
+                .and_then(|aggregate| aggregate.members[shard as usize].as_ref());
+            if member.is_some_and(|member| matches!(member.body, Body::Disk(_))) {
+                self.update_aggregate(shard, now);
+            }
+        }
+        ended.cleared
+    }
+
+    /// Combines what each shard can serve now. Afterwards the tally holds no other checkpoint.
+    pub fn contribute(&mut self, now: Timestamp) -> Contribution {
+        while !self.shards().all(|shard| self.update_aggregate(shard, now)) {}
+        self.contributed = self.heads().collect();
+        self.rows_held = self.resources.store.index.read().rows;
+        let noise = noise_seed(&self.resources.secret, &self.contributed);
+        let manifest = Manifest {
+            spec: self.plan.spec.name(),
+            shards: self.contributed.clone(),
+            rows_serving: self.rows_serving(),
+            rows_held: self.rows_held,
+        };
+        Contribution {
+            manifest,
+            parts: self
+                .aggregate
+                .as_ref()
+                .expect("it was just updated")
+                .tally
+                .parts(noise),
+        }
+    }
+
+    /// Of the checkpoints that the shards can serve now.
+    pub fn labels(&self) -> impl Iterator<Item = Arc<Label>> {
+        self.shards()
+            .filter_map(|shard| self.trainer.serving(shard))
+            .map(|head| head.label.clone())
+    }
+
+    /// Whether a contribution would differ from the last.
+    pub fn has_news(&self) -> bool {
+        // Records that are found damaged before they are trained change the count and no head.
+        let is_miscounted = || {
+            self.trainer.is_current() && self.rows_held != self.resources.store.index.read().rows
+        };
+        !self.heads().eq(self.contributed.iter().copied()) || is_miscounted()
+    }
+
+    /// Whether each shard has been trained to the end, if only once.
+    pub fn is_whole(&self) -> bool {
+        self.unfinished.is_empty()
+    }
+
+    pub fn rows_serving(&self) -> u64 {
+        self.shards()
+            .filter_map(|shard| self.trainer.serving(shard))
+            .map(|head| head.ancestry.rows)
+            .sum()
+    }
+
+    /// A shard that is failing is not waited for: it drops out of service instead.
+    pub fn outlook(&self) -> Outlook {
+        self.trainer
+            .outlook(&|shard| !self.backoffs.contains_key(&shard))
+    }
+
+    /// Moments at which work may become possible without anything else happening.
+    pub fn alarms(&self) -> impl Iterator<Item = Timestamp> {
+        self.backoffs
+            .values()
+            .map(|backoff| backoff.retry_at)
+            .chain(self.trainer.saves())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.trainer.is_current() && self.trainer.saves().is_empty()
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        self.backoffs
+            .first_key_value()
+            .map(|(shard, backoff)| format!("shard {shard}: {}", backoff.reason))
+    }
+
+    pub fn shard_statuses(&self) -> Vec<ShardStatus> {
+        let status = |shard| {
+            let (slices, rows) = self
+                .trainer
+                .serving(shard)
+                .map_or((0, 0), |head| (head.ancestry.slices, head.ancestry.rows));
+            let state = match (self.serves_all_of(shard), self.trainer.is_training(shard)) {
+                (true, _) => ShardState::Serving,
+                (false, true) => ShardState::Retraining,
+                (false, false) => ShardState::RolledBack,
+            };
+            ShardStatus {
+                state,
+                slices,
+                rows,
+                replays: self.trainer.replays(shard),
+            }
+        };
+        self.shards().map(status).collect()
+    }
+
+    fn shards(&self) -> std::ops::Range<u32> {
+        0..self.plan.layout.shards
+    }
+
+    fn heads(&self) -> impl Iterator<Item = ShardHead> {
+        self.shards().map(|shard| {
+            self.trainer
+                .serving(shard)
+                .map_or(OUT_OF_SERVICE, Checkpoint::head)
+        })
+    }
+
+    fn serves_all_of(&self, shard: u32) -> bool {
+        self.trainer
+            .serving(shard)
+            .is_some_and(|head| head.ancestry.slices == self.plan.layout.slices)
+    }
+
+    fn back_off(&mut self, shard: u32, error: &Error, now: Timestamp) {
+        let backoff = Backoff::after(self.backoffs.remove(&shard), error, now);
+        self.backoffs.insert(shard, backoff);
+    }
+
+    fn retry_at_once(&mut self, shard: u32) {
+        self.backoffs
+            .entry(shard)
+            .and_modify(|backoff| backoff.retry_at = Timestamp::ZERO);
+    }
+
+    /// Brings one shard's place in the tally up to date. False if a checkpoint could not be used;
+    /// the shard has then fallen back on an earlier one, or the tally has been dropped to be made
+    /// again.
+    fn update_aggregate(&mut self, shard: u32, now: Timestamp) -> bool {
+        let Aggregate { tally, members } = self.aggregate.get_or_insert_with(|| Aggregate {
+            tally: self.plan.learner.tally(),
+            members: vec![None; self.plan.layout.shards as usize],
+        });
+        // A shard that has seen no record has nothing to say.
+        let wanted = self
+            .trainer
+            .serving(shard)
+            .filter(|head| head.ancestry.rows > 0);
+        let member = &mut members[shard as usize];
+        if member.as_ref().map(Checkpoint::digest) != wanted.map(Checkpoint::digest) {
+            if let Some(Err(error)) = member
+                .take()
+                .map(|old| Ok::<_, Error>(tally.remove(shard, &old.state()?)?))
+            {
+                tracing::warn!(%error, shard, "tallying the shards afresh");
+                self.aggregate = None;
+                return false;
+            }
+            if let Some(Err(error)) = wanted.map(|new| Ok(tally.insert(shard, &new.state()?)?)) {
+                self.aggregate
+                    .take_if(|_| matches!(error, Error::Learner(_)));
+                self.trainer.lose(shard);
+                self.back_off(shard, &error, now);
+                return false;
+            }
+        }
+        *member = wanted.cloned();
+        true
+    }
+}
+
+impl Drop for Lineage {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

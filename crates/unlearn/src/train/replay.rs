@@ -1,0 +1,314 @@
+//! Training with a checkpoint after every slice, which works for any learner.
+//!
+//! A checkpoint for which the disk has no room stays in memory until the next one is made, and is
+//! then dropped. So a full disk costs later replays a longer way, and holds up none.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tamsin_learn::Stop;
+use tamsin_protocol::ShardHead;
+
+use super::replay_queue::{PendingId, ReplayQueue};
+use super::trainer::{Before, Change, Ended, Made, Outlook, Task, Trainer, Urgency};
+use crate::Timestamp;
+use crate::checkpoint::label::Patients;
+use crate::checkpoint::store::Recovered;
+use crate::checkpoint::{Body, Checkpoint};
+use crate::error::Error;
+use crate::placement::Placement;
+use crate::resources::Resources;
+use crate::status::ChainEntry;
+use crate::training_plan::{Content, TrainingPlan};
+
+#[derive(Default)]
+struct Shard {
+    /// The full slots; see [`ReplayQueue`].
+    slots: Vec<Checkpoint>,
+    /// The last checkpoint of the run, in memory.
+    carried: Option<Checkpoint>,
+    /// The chain that the run has built on and made.
+    trail: Vec<ShardHead>,
+    /// The slice that is being trained, and since when.
+    training: Option<(u32, Timestamp)>,
+}
+
+pub(crate) struct Replay {
+    resources: Arc<Resources>,
+    plan: TrainingPlan,
+    replay_queue: ReplayQueue,
+    shards: Vec<Shard>,
+    /// The first slice that each open erasure touches.
+    first_slices: HashMap<PendingId, u32>,
+    /// A moving average of how long a slice takes.
+    slice_time: Option<Duration>,
+}
+
+impl Replay {
+    pub fn new(resources: Arc<Resources>, plan: TrainingPlan, recovered: &mut Recovered) -> Self {
+        let resume = |shard| {
+            let mut ancestry = plan.origin(resources.site, shard);
+            let claim = |content: &Content| {
+                ancestry = ancestry.then(content);
+                recovered.claim(ancestry)
+            };
+            let slots: Vec<_> = plan
+                .contents(&resources.store.index.read(), shard)
+                .iter()
+                .map_while(claim)
+                .collect();
+            Shard {
+                slots,
+                ..Shard::default()
+            }
+        };
+        let shards: Vec<Shard> = (0..plan.layout.shards).map(resume).collect();
+        let replay_queue = ReplayQueue::new(plan.layout, |shard| {
+            shards[shard as usize].slots.len() as u32
+        });
+        Self {
+            resources,
+            plan,
+            replay_queue,
+            shards,
+            first_slices: HashMap::new(),
+            slice_time: None,
+        }
+    }
+
+    /// The last slice, up to this one, that has a checkpoint to start from.
+    fn resume_point(&self, at: Placement) -> Placement {
+        let before = self.shards[at.shard as usize]
+            .slots
+            .iter()
+            .take(at.slice as usize);
+        let dropped = before
+            .rev()
+            .take_while(|slot| matches!(slot.body, Body::Dropped))
+            .count();
+        Placement {
+            slice: at.slice - dropped as u32,
+            ..at
+        }
+    }
+
+    fn roll_back(&mut self, to: Placement) {
+        let to = self.resume_point(to);
+        self.replay_queue.roll_back(to);
+        self.shards[to.shard as usize]
+            .slots
+            .truncate(to.slice as usize);
+        self.release_ended_run(to.shard);
+    }
+
+    fn release_ended_run(&mut self, shard: u32) {
+        if !self.replay_queue.is_running(shard) {
+            self.shards[shard as usize].carried = None;
+        }
+    }
+
+    fn advance(
+        &mut self,
+        at: Placement,
+        Made { checkpoint, stored }: Made,
+    ) -> Vec<(PendingId, Vec<ShardHead>)> {
+        let trained = self.replay_queue.finish(at.shard);
+        let shard = &mut self.shards[at.shard as usize];
+        shard.trail.push(checkpoint.head());
+        shard.carried = trained.continues.then(|| checkpoint.clone());
+        if trained.keep {
+            let warn = |error: &Error| tracing::warn!(%error, "keeping a checkpoint in memory");
+            let stored = stored.and_then(|stored| stored.inspect_err(warn).ok());
+            put(&mut shard.slots, at.slice, stored.unwrap_or(checkpoint));
+            let previous = shard.slots[..at.slice as usize].last_mut();
+            if let Some(unsaved) = previous.filter(|slot| matches!(slot.body, Body::Memory(_))) {
+                unsaved.body = Body::Dropped;
+            }
+        }
+        let with_replacements = |pending_id| {
+            let first = self.first_slices.remove(&pending_id).unwrap_or(0);
+            (pending_id, shard.trail[first as usize..].to_vec())
+        };
+        trained.cleared.into_iter().map(with_replacements).collect()
+    }
+}
+
+impl Trainer for Replay {
+    fn wants_old_records(&self) -> bool {
+        false
+    }
+
+    fn load(&mut self, change: &Change) {
+        self.replay_queue
+            .change(Placement::of(change.pseudonym, self.plan.layout));
+    }
+
+    fn erase(&mut self, shard: u32, changes: &[Change], pending_id: Option<PendingId>) {
+        let layout = self.plan.layout;
+        let place = |change: &Change| Placement::of(change.pseudonym, layout);
+        let held = changes
+            .iter()
+            .filter(|change| !matches!(change.before, Before::Nothing))
+            .map(place)
+            .min();
+        if let Some(first) = held {
+            self.roll_back(first);
+        }
+        if let Some((pending_id, first)) = pending_id.zip(changes.iter().map(place).min()) {
+            self.first_slices.insert(pending_id, first.slice);
+            self.replay_queue.await_replay(first, pending_id);
+            self.release_ended_run(shard);
+        }
+    }
+
+    fn is_task_tainted(&self, shard: u32) -> bool {
+        self.replay_queue.is_tainted(shard)
+    }
+
+    fn lose(&mut self, shard: u32) {
+        self.roll_back(Placement {
+            shard,
+            slice: self.replay_queue.kept(shard).saturating_sub(1),
+        });
+    }
+
+    fn next_task(
+        &mut self,
+        urgency: Urgency,
+        now: Timestamp,
+        ready: &dyn Fn(u32) -> bool,
+    ) -> Option<Task> {
+        if urgency == Urgency::Subtraction {
+            return None;
+        }
+        let mut at = self.replay_queue.begin(urgency == Urgency::Load, ready)?;
+        while self.shards[at.shard as usize].carried.is_none() && self.resume_point(at) != at {
+            self.replay_queue.fail(at.shard);
+            self.roll_back(at);
+            at = self.replay_queue.begin(urgency == Urgency::Load, ready)?;
+        }
+        let shard = &mut self.shards[at.shard as usize];
+        let base = shard.carried.take().or_else(|| {
+            let prefix = &shard.slots[..at.slice as usize];
+            shard.trail = prefix.iter().map(Checkpoint::head).collect();
+            prefix.last().cloned()
+        });
+        shard.training = Some((at.slice, now));
+        Some(Task {
+            shard: at.shard,
+            bulk: true,
+            train: Box::new(move |resources, plan, stop| {
+                train_slice(resources, plan, at, base, stop)
+            }),
+            store_from_bytes: 0,
+        })
+    }
+
+    fn finish(&mut self, shard: u32, made: Result<Made, Error>, now: Timestamp) -> Ended {
+        let (slice, began) = self.shards[shard as usize]
+            .training
+            .take()
+            .expect("only what was begun finishes");
+        match made {
+            Ok(made) => {
+                let took = now - began;
+                self.slice_time = Some(self.slice_time.map_or(took, |mean| (7 * mean + took) / 8));
+                Ended {
+                    result: Ok(()),
+                    cleared: self.advance(Placement { shard, slice }, made),
+                }
+            }
+            Err(error) => {
+                self.replay_queue.fail(shard);
+                if matches!(error, Error::CheckpointLost) {
+                    self.roll_back(Placement {
+                        shard,
+                        slice: slice - 1,
+                    });
+                }
+                Ended {
+                    result: Err(error),
+                    cleared: Vec::new(),
+                }
+            }
+        }
+    }
+
+    fn serving(&self, shard: u32) -> Option<&Checkpoint> {
+        self.shards[shard as usize].slots.last()
+    }
+
+    fn chain(&self, shard: u32) -> Vec<ChainEntry> {
+        self.shards[shard as usize]
+            .slots
+            .iter()
+            .map(ChainEntry::from)
+            .collect()
+    }
+
+    fn is_training(&self, shard: u32) -> bool {
+        self.replay_queue.is_running(shard)
+    }
+
+    fn replays(&self, shard: u32) -> u32 {
+        self.replay_queue.replays(shard)
+    }
+
+    fn is_current(&self) -> bool {
+        self.replay_queue.is_idle()
+    }
+
+    fn outlook(&self, _ready: &dyn Fn(u32) -> bool) -> Outlook {
+        let backlog: Vec<u32> = self.replay_queue.erasure_backlog().collect();
+        let Some(&longest) = backlog.iter().max() else {
+            return Outlook::Clear;
+        };
+        let slices = longest.max(backlog.iter().sum::<u32>() / self.resources.threads as u32);
+        Outlook::Replaying(self.slice_time.map_or(Duration::MAX, |time| time * slices))
+    }
+
+    fn capacity(&self) -> u64 {
+        u64::from(self.plan.layout.shards) * u64::from(self.plan.layout.slices)
+    }
+}
+
+/// Overwrites or appends.
+fn put<T>(slots: &mut Vec<T>, slice: u32, value: T) {
+    match slots.get_mut(slice as usize) {
+        Some(slot) => *slot = value,
+        None => slots.push(value),
+    }
+}
+
+/// Trains on whatever the slice holds at this moment, and names the result by what was really read.
+fn train_slice(
+    resources: &Resources,
+    plan: &TrainingPlan,
+    at: Placement,
+    base: Option<Checkpoint>,
+    stop: &Stop,
+) -> Result<Checkpoint, Error> {
+    let (ancestry, mut seen, state) = match base {
+        Some(base) => (base.ancestry, base.label.seen.clone(), base.state()?),
+        None => (
+            plan.origin(resources.site, at.shard),
+            Patients::new(),
+            Arc::new(plan.start(resources.site, at.shard)?),
+        ),
+    };
+    let patients = resources.store.read_range(at.pseudonyms(plan.layout))?;
+    let content = Content::of(patients.iter().map(|patient| &patient.summary));
+    resources.count_trained(content.rows);
+    seen.extend(patients.iter().map(|patient| patient.pseudonym));
+    let state = plan.train(
+        resources.site,
+        at,
+        Arc::unwrap_or_clone(state),
+        &patients,
+        stop,
+    )?;
+    Ok(resources
+        .checkpoint_store
+        .make(plan, at.shard, ancestry.then(&content), seen, state))
+}

@@ -1,0 +1,298 @@
+//! Which slice to replay next. A pure state machine: the engine drives it with real training, and
+//! the planner with simulated time.
+//!
+//! A shard has one slot for each slice. Whatever its history, the checkpoint in slot `n` has seen
+//! slices `0..=n` only. So an erasure empties the slots from the patient's slice on, and the last
+//! full slot is always safe to serve. A load empties nothing: a run overwrites the outdated slots
+//! one by one.
+//!
+//! Erasures that the run has yet to reach join it. One that it has passed waits for the next run,
+//! and this one goes on for the sake of those it carries, though its output is not kept. An erasure
+//! thus waits for two runs of its shard at most, however many others keep arriving.
+
+use std::collections::BTreeSet;
+
+use tamsin_protocol::Layout;
+
+use crate::placement::Placement;
+
+/// Names some erasures that complete together. Earlier erasures have smaller tickets.
+pub(crate) type PendingId = u64;
+
+/// What became of a trained slice.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Trained {
+    /// Whether its checkpoint goes in its slot. If not, it has seen a patient who was erased
+    /// meanwhile.
+    pub keep: bool,
+    /// Whether the run goes on from this checkpoint.
+    pub continues: bool,
+    /// The erasures that are retrained as of this slice.
+    pub cleared: Vec<PendingId>,
+}
+
+/// A pass from some slice to a shard's last.
+struct Run {
+    /// The slice that is being trained, or is next.
+    slice: u32,
+    busy: bool,
+    /// The erasures that it is for; none if it is only for loads.
+    pending_ids: Vec<PendingId>,
+    /// It has read a patient who is now erased.
+    tainted: bool,
+    /// It has read records that have since changed.
+    outdated: bool,
+}
+
+impl Run {
+    fn has_read(&self, slice: u32) -> bool {
+        slice < self.slice + u32::from(self.busy)
+    }
+}
+
+#[derive(Default)]
+struct Shard {
+    /// How many leading slots are full.
+    kept: u32,
+    /// How many of those match the present records.
+    current: u32,
+    run: Option<Run>,
+    /// Erasures for the next run.
+    waiting: Vec<PendingId>,
+    /// The shard's place in the queue for loads.
+    turn: u64,
+    /// How many runs it has begun for erasures.
+    replays: u32,
+}
+
+impl Shard {
+    fn oldest_erasure(&self) -> Option<PendingId> {
+        self.run
+            .as_ref()
+            .and_then(|run| run.pending_ids.first())
+            .or(self.waiting.first())
+            .copied()
+    }
+
+    /// The shard's place in the queue, if it has a slice to train and is not training one.
+    fn rank(&self, slices: u32) -> Option<Rank> {
+        match (&self.run, self.oldest_erasure()) {
+            (Some(run), _) if run.busy => None,
+            (_, Some(pending_id)) => Some(Rank::Erasure(pending_id)),
+            (Some(_), None) => Some(Rank::LoadUnderWay(self.turn)),
+            (None, None) => (self.current < slices).then_some(Rank::Load(self.turn)),
+        }
+    }
+}
+
+/// The most pressing comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Erasure(PendingId),
+    LoadUnderWay(u64),
+    Load(u64),
+}
+
+/// The replay that one lineage has left to do.
+pub(crate) struct ReplayQueue {
+    slices: u32,
+    shards: Vec<Shard>,
+    queue: BTreeSet<(Rank, u32)>,
+    turns: u64,
+}
+
+impl ReplayQueue {
+    /// `trained` says how many slices of a shard have checkpoints of the present records.
+    pub fn new(Layout { shards, slices }: Layout, trained: impl Fn(u32) -> u32) -> Self {
+        let shard = |kept| Shard {
+            kept,
+            current: kept,
+            ..Shard::default()
+        };
+        let shards: Vec<Shard> = (0..shards).map(trained).map(shard).collect();
+        let queue = shards
+            .iter()
+            .zip(0..)
+            .filter_map(|(shard, number)| Some((shard.rank(slices)?, number)))
+            .collect();
+        Self {
+            slices,
+            shards,
+            queue,
+            turns: 0,
+        }
+    }
+
+    /// A slice's records were added to or corrected.
+    pub fn change(&mut self, at: Placement) {
+        self.update(at.shard, |shard| {
+            shard.current = shard.current.min(at.slice);
+            shard
+                .run
+                .iter_mut()
+                .for_each(|run| run.outdated |= run.has_read(at.slice));
+        });
+    }
+
+    /// The checkpoints from this slice on are gone, or must go.
+    pub fn roll_back(&mut self, to: Placement) {
+        self.change(to);
+        self.update(to.shard, |shard| {
+            shard.kept = shard.kept.min(to.slice);
+            shard
+                .run
+                .iter_mut()
+                .for_each(|run| run.tainted |= run.has_read(to.slice));
+        });
+    }
+
+    /// Has `ticket` cleared by the first run to read this slice from now on and reach the end.
+    pub fn await_replay(&mut self, at: Placement, pending_id: PendingId) {
+        self.update(at.shard, |shard| match &mut shard.run {
+            Some(run) if !run.pending_ids.is_empty() && !run.has_read(at.slice) => {
+                run.pending_ids.push(pending_id)
+            }
+            _ => shard.waiting.push(pending_id),
+        });
+    }
+
+    /// Begins the most pressing slice among the shards that are `ready`: for the oldest erasure, or
+    /// else, if `loads` may be trained, for the shard that has been out of date the longest.
+    pub fn begin(&mut self, loads: bool, ready: impl Fn(u32) -> bool) -> Option<Placement> {
+        let mut allowed = self
+            .queue
+            .iter()
+            .take_while(|(rank, _)| loads || matches!(rank, Rank::Erasure(_)));
+        let &(_, number) = allowed.find(|&&(_, number)| ready(number))?;
+        let last = self.slices - 1;
+        Some(self.update(number, |shard| {
+            let run = shard.run.get_or_insert_with(|| {
+                // Erasures start from the last clean checkpoint, even if loads have outdated it.
+                let first = if shard.waiting.is_empty() {
+                    shard.current
+                } else {
+                    shard.kept.min(last)
+                };
+                let pending_ids = std::mem::take(&mut shard.waiting);
+                shard.replays += u32::from(!pending_ids.is_empty());
+                Run {
+                    slice: first,
+                    busy: false,
+                    pending_ids,
+                    tainted: false,
+                    outdated: first > shard.current,
+                }
+            });
+            run.busy = true;
+            Placement {
+                shard: number,
+                slice: run.slice,
+            }
+        }))
+    }
+
+    /// The slice that was begun has been trained.
+    pub fn finish(&mut self, number: u32) -> Trained {
+        let slices = self.slices;
+        let (keep, ended) = self.update(number, |shard| {
+            let run = shard
+                .run
+                .as_mut()
+                .expect("a slice is finished only after it was begun");
+            (run.busy, run.slice) = (false, run.slice + 1);
+            if !run.tainted {
+                shard.kept = shard.kept.max(run.slice);
+            }
+            if !run.outdated {
+                shard.current = run.slice;
+            }
+            (!run.tainted, shard.run.take_if(|run| run.slice == slices))
+        });
+        Trained {
+            keep,
+            continues: self.is_running(number),
+            cleared: ended.map_or(Vec::new(), |run| run.pending_ids),
+        }
+    }
+
+    /// The slice that was begun has failed. Its run ends, and its erasures wait for the next.
+    pub fn fail(&mut self, shard: u32) {
+        self.update(shard, |shard| {
+            shard
+                .waiting
+                .extend(shard.run.take().into_iter().flat_map(|run| run.pending_ids));
+            shard.waiting.sort_unstable();
+        });
+    }
+
+    /// Changes a shard, and then its place in the queue.
+    fn update<T>(&mut self, number: u32, change: impl FnOnce(&mut Shard) -> T) -> T {
+        let shard = &mut self.shards[number as usize];
+        let was_queued = shard.run.is_none() && shard.current < self.slices;
+        if let Some(rank) = shard.rank(self.slices) {
+            self.queue.remove(&(rank, number));
+        }
+        let result = change(shard);
+        // A run that is only for loads gives way to erasures between two slices.
+        shard.run.take_if(|run| {
+            !run.busy && run.pending_ids.is_empty() && (run.tainted || !shard.waiting.is_empty())
+        });
+        if shard.run.is_none() && !was_queued {
+            self.turns += 1;
+            shard.turn = self.turns;
+        }
+        self.queue
+            .extend(shard.rank(self.slices).map(|rank| (rank, number)));
+        result
+    }
+
+    /// How many leading slices of a shard have checkpoints that may be served.
+    pub fn kept(&self, shard: u32) -> u32 {
+        self.shards[shard as usize].kept
+    }
+
+    /// How many runs a shard has begun for erasures.
+    pub fn replays(&self, shard: u32) -> u32 {
+        self.shards[shard as usize].replays
+    }
+
+    /// Whether a shard is in the middle of a run.
+    pub fn is_running(&self, shard: u32) -> bool {
+        self.shards[shard as usize].run.is_some()
+    }
+
+    /// Whether a shard is in the middle of a run that has read a patient who is now erased.
+    pub fn is_tainted(&self, shard: u32) -> bool {
+        self.shards[shard as usize]
+            .run
+            .as_ref()
+            .is_some_and(|run| run.tainted)
+    }
+
+    /// Whether every checkpoint is there and matches the present records.
+    pub fn is_idle(&self) -> bool {
+        self.shards
+            .iter()
+            .all(|shard| shard.current == self.slices && shard.oldest_erasure().is_none())
+    }
+
+    /// For each shard with open erasures, how many slices it must train to clear them.
+    pub fn erasure_backlog(&self) -> impl Iterator<Item = u32> {
+        self.shards
+            .iter()
+            .filter(|shard| shard.oldest_erasure().is_some())
+            .map(|shard| {
+                let running = shard
+                    .run
+                    .as_ref()
+                    .filter(|run| !run.pending_ids.is_empty())
+                    .map(|run| run.slice);
+                let next = (!shard.waiting.is_empty()).then_some(shard.kept);
+                running
+                    .into_iter()
+                    .chain(next)
+                    .map(|from| self.slices - from)
+                    .sum()
+            })
+    }
+}
