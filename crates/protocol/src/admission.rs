@@ -7,8 +7,8 @@
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::encode;
-use crate::{Digest, SiteId, State};
+use crate::encoding::encode;
+use crate::{Digest, SiteId};
 
 /// The private half of a ticket. Whoever holds it may join, once.
 pub struct Ticket(pub SigningKey);
@@ -74,54 +74,24 @@ impl Invitation {
 /// A newcomer's only message, about the key with which it made the link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
-    ticket: [u8; 32],
+    pub(crate) ticket: [u8; 32],
     signature: Signature,
 }
 
 impl Application {
-    /// What admitting `key` would write, if the rules allow it. An applicant that is a member
-    /// already, because the reply to its first attempt was lost, is told its number again. If the
-    /// ledger has lost its invitation too, a new one will do.
-    pub(crate) fn judge(
+    /// The chain of signatures that it completes. Nothing is checked yet.
+    pub(crate) fn admission(
         &self,
-        state: &State,
+        inviter: SiteId,
+        invitation: &Invitation,
         key: VerifyingKey,
-        wall_ms: u64,
-    ) -> Result<Admission, Denial> {
-        let &(inviter, invitation) = state.invitation(&self.ticket).ok_or(Denial::Unknown)?;
-        let admission = Admission {
+    ) -> Admission {
+        Admission {
             inviter,
             ticket: self.ticket,
             invited: invitation.signature,
             key: key.to_bytes(),
             applied: self.signature,
-        };
-        let sponsor = state.member(inviter).ok_or(Denial::Unknown)?;
-        admission
-            .vouched_key(&sponsor.key, state.origin())
-            .ok_or(Denial::Unknown)?;
-        let mut admissions = state.members().filter_map(|(_, member)| member.admission);
-        let user = admissions
-            .find(|used| used.ticket == self.ticket)
-            .map(|used| used.key);
-        match state.site_of(key.as_bytes()) {
-            _ if user.is_some_and(|user| user != admission.key) => Err(Denial::Used),
-            Some(site)
-                if !state.belongs(site)
-                    || state
-                        .member(site)
-                        .is_some_and(|member| member.admission.is_none()) =>
-            {
-                Err(Denial::Used)
-            }
-            Some(_) => Ok(admission),
-            None if wall_ms >= invitation.expires_ms => Err(Denial::Expired),
-            None if sponsor.removed => Err(Denial::InviterRemoved),
-            None if state.is_full() => Err(Denial::Full),
-            // A site that a recovery left out may know of a newcomer who has the next number
-            // already.
-            None if state.lacks_a_member() => Err(Denial::Recovering),
-            None => Ok(admission),
         }
     }
 }

@@ -8,7 +8,7 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head};
 
-use crate::entry::encode;
+use crate::encoding::encode;
 use crate::{Admission, Signer, TrainingPlans};
 
 /// All that operators have changed since the founding.

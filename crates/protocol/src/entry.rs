@@ -4,6 +4,7 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Tree, leaf_hash};
 
+use crate::encoding::encode;
 use crate::{
     Admission, Attestation, Commitment, Configuration, Digest, Invitation, LogIndex, Manifest,
     Millis, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
@@ -11,16 +12,6 @@ use crate::{
 
 /// The first byte of every entry.
 const FORMAT: u8 = 2;
-
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("protocol types have no sequence of unknown length")
-}
-
-/// How many bytes `value` takes, in an entry or on a link.
-pub fn encoded_bytes(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value)
-        .expect("protocol types have no sequence of unknown length")
-}
 
 /// One write to the ledger: all that the leading hub decided since its last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,7 +27,8 @@ pub struct Entry {
 pub enum UnreadableEntry {
     /// A newer release wrote it.
     #[error(
-        "the ledger has an entry of format {0}, and this release reads format {FORMAT}; upgrade this hub"
+        "the ledger has an entry of format {0}, and this release reads format {FORMAT}; \
+         upgrade this hub"
     )]
     Format(u8),
     /// It is not what its format says.
@@ -189,7 +181,7 @@ pub enum Event {
         site: SiteId,
         attestation: Attestation,
     },
-    /// An operator's order, given at `site`.
+    /// A change that an operator made at `site`.
     Reconfigure { site: SiteId, change: ConfigChange },
     /// Somebody has shown a signed head that is not in this log. A new epoch begins, in which no
     /// member's roster is known, and all stops.
@@ -300,7 +292,7 @@ pub struct Departure {
     pub cosigned: SignedHead,
 }
 
-/// What an operator can order for the whole federation.
+/// What an operator can change for the whole federation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ConfigChange {
     /// Withdraws a hospital for good. It may still attest, and its erasures stay open until it

@@ -7,6 +7,7 @@
 
 mod admission;
 mod configuration;
+mod encoding;
 mod entry;
 pub mod holding;
 pub mod hub;
@@ -17,23 +18,28 @@ pub mod overview;
 mod query;
 mod receipt;
 pub mod site;
+mod slot;
 mod state;
 mod statement;
+mod status;
 
 pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
 pub use configuration::{Configuration, Removal, Revision, SignedConfiguration};
+pub use encoding::encoded_bytes;
 pub use entry::{
     ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
-    Publication, SlotChange, UnreadableEntry, encoded_bytes,
+    Publication, SlotChange, UnreadableEntry,
 };
 pub use holding::{Holding, Seal};
-pub use message::{Call, CallId, Hello, Reply, RosterStatus, ToHub, ToSite, Version, Welcome};
+pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Version, Welcome};
 pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Purge, Retirement, ShardHead,
     TrainingPlan, TrainingPlans,
 };
 pub use names::{Digest, LogIndex, MalformedName, MalformedSite, Millis, Pseudonym, SiteId};
-pub use query::{Answer, Changeover, ErasureStatus, Progress, Query, Stage, Wanted};
+pub use query::{Answer, Changeover, Progress, Query, Wanted};
 pub use receipt::{Receipt, ReceiptKey};
-pub use state::{Erasure, Erasures, Member, Slot, State};
+pub use slot::{Coverage, Slot};
+pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{Attestation, Attested, Commitment, RosterSignature, SignedHead, Signer, Work};
+pub use status::{ErasureStatus, RosterStatus, Stage};

@@ -9,7 +9,7 @@ use tamsin_transparency::Hash;
 use crate::{
     Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Contribution, Denial,
     Digest, ErasureStatus, Incarnation, LogIndex, Millis, Part, Pseudonym, Query, Receipt,
-    RosterSignature, Seal, SignedConfiguration, SignedHead, SiteId,
+    RosterSignature, RosterStatus, Seal, SignedConfiguration, SignedHead, SiteId,
 };
 
 /// Matches a reply to its call.
@@ -34,7 +34,7 @@ pub enum ToHub {
     Cosign(SignedHead),
     /// Answers [`ToSite::SignRoster`].
     RosterSignature(RosterSignature),
-    /// Pending erasures done.
+    /// The site has purged these patients.
     Attest(Attestation),
     /// Something that wants a [`Reply`].
     Call(CallId, Call),
@@ -109,7 +109,7 @@ pub enum Call {
     Confirm(Vec<(Pseudonym, Seal)>),
     /// Asks a question.
     Query(Query),
-    /// Gives an operator's order.
+    /// Changes the federation's configuration.
     Reconfigure(ConfigChange),
     /// Puts back requests that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
@@ -226,17 +226,6 @@ pub struct Welcome {
     pub last_erasure: LogIndex,
     /// Every pseudonym that the site has ever enrolled.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
-}
-
-/// Where one pseudonym of a roster stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RosterStatus {
-    /// The site may hold the patient, and last confirmed this.
-    Held(Option<Seal>),
-    /// The patient is erased, and the site has yet to attest.
-    Owed,
-    /// The site has attested. If it has the patient, its disk is an old copy.
-    Attested,
 }
 
 /// A merged model.

@@ -6,39 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
-use crate::{Digest, LogIndex, Manifest, Millis, Pseudonym, SiteId, TrainingPlans};
-
-/// How far an erasure has come. It only moves forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Stage {
-    /// The request is durable.
-    Accepted,
-    /// No prediction that starts from now on, at any site, owes anything to the patient.
-    Fenced,
-    /// Every holder has also purged and retrained.
-    Complete,
-}
-
-/// What a client is told of an erasure. Times are since 1970.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ErasureStatus {
-    /// The patient, and the erasure's id.
-    pub pseudonym: Pseudonym,
-    /// How far it has come.
-    pub stage: Stage,
-    /// The sites that may hold the patient, and have not attested.
-    pub waiting_for: Vec<SiteId>,
-    /// Those of them that have been removed from the federation.
-    pub removed: Vec<SiteId>,
-    /// Those of them whose rosters are not known, and which may therefore hold anyone.
-    pub unknown: Vec<SiteId>,
-    /// When it was accepted.
-    pub accepted_ms: u64,
-    /// When it was fenced.
-    pub fenced_ms: Option<u64>,
-    /// When it was complete.
-    pub completed_ms: Option<u64>,
-}
+use crate::{
+    Digest, ErasureStatus, LogIndex, Manifest, Millis, Pseudonym, SiteId, Stage, TrainingPlans,
+};
 
 /// How far a site has come with a candidate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
 
-use crate::entry::{encode, encoded_bytes};
+use crate::encoding::{encode, encoded_bytes};
 use crate::{Digest, Pseudonym, Purge, Retirement, SiteId};
 
 /// A node's identity key.
@@ -88,7 +88,7 @@ impl Commitment {
 /// A site's answer to a roster snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RosterSignature {
-    /// The head that was called.
+    /// The head of the snapshot.
     pub cosigned: SignedHead,
     /// The site's roster, renewed for that head.
     pub roster: Commitment,

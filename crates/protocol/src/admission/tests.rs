@@ -1,7 +1,7 @@
 //! Whom an invitation admits, and what a hub cannot do with one.
 
 use super::*;
-use crate::{ConfigChange, Entry, Event, Genesis, Layout, ModelSpec, TrainingPlan};
+use crate::{ConfigChange, Entry, Event, Genesis, Layout, ModelSpec, State, TrainingPlan};
 
 const ORIGIN: &str = "test";
 const PSEUDONYM_KEY: [u8; 32] = [9; 32];

@@ -1,6 +1,6 @@
 //! What a site may ask of the ledger, and what each call adds to it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use super::entry_builder::{DeferredReply, EntryBuilder};
 use super::quota::{Priority, Quotas};
@@ -13,44 +13,12 @@ use crate::{
 pub const CALL_PATIENTS_MAX: usize = 50_000;
 /// Every hello carries two training plans, so neither may be large.
 const PLAN_BYTES_MAX: usize = 256 << 10;
-/// A site's calls are turned away once this many wait, or this many bytes of them.
-const QUEUE_CALLS_MAX: usize = 1_024;
-const QUEUE_BYTES_MAX: usize = 16 << 20;
-
-/// One site's calls that wait for an entry, each with its size.
-#[derive(Default)]
-pub(super) struct Calls {
-    queue: VecDeque<(CallId, Call, usize)>,
-    bytes: usize,
-}
-
-impl Calls {
-    /// Returns whether there was room.
-    pub(super) fn push(&mut self, id: CallId, call: Call) -> bool {
-        let has_room = self.queue.len() < QUEUE_CALLS_MAX && self.bytes < QUEUE_BYTES_MAX;
-        if has_room {
-            let bytes = encoded_bytes(&call);
-            self.bytes += bytes;
-            self.queue.push_back((id, call, bytes));
-        }
-        has_room
-    }
-
-    pub(super) fn pop(&mut self) -> Option<(CallId, Call, usize)> {
-        self.queue
-            .pop_front()
-            .inspect(|(.., bytes)| self.bytes -= bytes)
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
-}
 
 type Outcome = Result<(), Reply>;
 
 fn over_quota() -> Reply {
-    let reason = "this site has used up its quota of the ledger; wait, or raise `site_quota_mib` in each hub.toml";
+    let reason = "this site has used up its quota of the ledger; wait, or raise \
+                  `site_quota_mib` in each hub.toml";
     Reply::Unavailable(reason.into())
 }
 

@@ -11,7 +11,7 @@ struct Account {
     cosigned: Option<SignedHead>,
 }
 
-/// The leading hub's account of leases. It is all on that hub's own clock.
+/// The leading hub's record of leases. It is all on that hub's own clock.
 pub(super) struct Leases {
     accounts: BTreeMap<Incarnation, Account>,
     /// Low watermarks not yet fenced, each with a time after which no lease below it was granted.
@@ -92,6 +92,10 @@ impl Leases {
                         || now >= account.granted_at.min(raised_at) + state.lease_ms()
                 })
             })?;
+        assert!(
+            state.fenced_watermark() < watermark && watermark <= state.watermark(),
+            "invariant 8: a fence only moves forward, and never past the low watermark"
+        );
         let departures = self.in_ledger(state).filter_map(|(incarnation, account)| {
             Some(Departure {
                 site: incarnation.site,

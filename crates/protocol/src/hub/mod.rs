@@ -12,9 +12,12 @@ mod calls;
 mod entry_builder;
 mod leader;
 mod leases;
+mod output;
 mod quota;
 mod recovery;
 mod roster_snapshot;
+mod session;
+mod settings;
 mod slots;
 
 use std::collections::BTreeMap;
@@ -23,69 +26,22 @@ use std::sync::Arc;
 pub use calls::CALL_PATIENTS_MAX;
 use ed25519_dalek::VerifyingKey;
 use leader::LeaderState;
+pub use output::{LinkId, Output, Write};
 pub use quota::QUOTA_BYTES_DEFAULT;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
+use settings::GRACE_MS;
+pub use settings::Settings;
 pub use slots::Merge;
 
 use crate::overview::Overview;
-use crate::{
-    CallId, Entry, Event, Genesis, LogIndex, Millis, Part, Query, ReceiptKey, Signer, SiteId,
-    State, ToHub, ToSite,
-};
+use crate::{Entry, Event, LogIndex, Millis, Part, SiteId, State, ToHub, ToSite};
 
-/// How long silence lasts before it is acted on: a holder's by the hub, the leader's by other hubs.
-const GRACE_MS: Millis = 1_000;
 /// Hubs take over one after another, this far apart, so that they seldom race.
 const STAGGER_MS: Millis = 150;
 /// A follower that sees the heartbeat change this often under one settled leader knows that the
 /// ledger was not just restored. One change proves nothing: it may be a lagging member catching up
 /// with the copy.
 const WITNESS_HEARTBEATS: u32 = 8;
-
-/// Names one connection from a site. Never reused.
-pub type LinkId = u64;
-
-/// What a hub is told when it starts.
-pub struct Settings {
-    /// Which hub this is, from 1.
-    pub index: u8,
-    /// How many hubs there are.
-    pub hubs: u8,
-    /// Drawn at random when the process starts.
-    pub run: u64,
-    /// What it writes if the ledger is empty.
-    pub genesis: Genesis,
-    /// The hub's identity key.
-    pub signer: Signer,
-    /// Whether the hub's disk is empty or a copy, so that its ledger may well lack entries.
-    pub restored: bool,
-    /// The key of all hubs.
-    pub receipt_key: ReceiptKey,
-    /// How much one site may add to the ledger in a day.
-    pub quota_bytes: u64,
-}
-
-/// A write to perform. Both kinds succeed only if the ledger has not grown meanwhile.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Write {
-    /// Appends an entry at this log index.
-    Append(LogIndex, Entry),
-    /// Adds nothing, but proves that the ledger still has this many entries.
-    Touch(LogIndex),
-}
-
-/// Something for the driver to do.
-#[derive(Debug)]
-pub enum Output {
-    /// Sends a message.
-    Send(LinkId, ToSite),
-    /// Closes a link, after what was sent on it.
-    Close(LinkId),
-    /// Merges contributions and reports to [`Hub::merged`].
-    Merge(Merge),
-    /// Answers a query from [`Hub::state`], now or later.
-    Answer(LinkId, SiteId, CallId, Query),
-}
 
 enum Role {
     Following {
@@ -166,7 +122,7 @@ impl Hub {
     }
 
     /// A recent snapshot that reaches `log_index` and that `site` answered. If there is none, one
-    /// is called: carry out the outputs, and ask again after more input.
+    /// is begun: carry out the outputs, and ask again after more input.
     pub fn roster_snapshot(
         &mut self,
         now: Millis,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 use tamsin_transparency::{Roster, Tree};
 
-use super::GRACE_MS;
+use super::settings::GRACE_MS;
 use crate::{
     Admission, Commitment, Header, LogIndex, Millis, RosterSignature, SignedHead, SiteId, State,
 };
@@ -23,7 +23,7 @@ const REST_MS: Millis = 50;
 
 /// The ledger and all rosters at one head, with the signatures of the sites that answered.
 pub struct RosterSnapshot {
-    /// The head that was called.
+    /// The head that the sites were asked to sign.
     pub head: SignedHead,
     /// The tree under it.
     pub tree: Tree,
@@ -61,7 +61,7 @@ struct Open {
     called_at: Millis,
 }
 
-/// The snapshot being called, and the last one finished.
+/// The snapshot being collected, and the last one finished.
 #[derive(Default)]
 pub(super) struct RosterSnapshots {
     open: Option<Open>,

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::GRACE_MS;
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use super::settings::GRACE_MS;
 use crate::{
     Attestation, Contribution, Digest, Event, LogIndex, Member, Millis, ModelSpec, Part,
     Publication, SiteId, SlotChange, State, Version, encoded_bytes,
@@ -58,7 +58,7 @@ enum Verdict<'a> {
     /// Empty the slot, and count it clean of every pending erasure so far.
     Withdraw,
     StayEmpty,
-    /// The ledger slots a contribution that this hub has not been sent yet.
+    /// The ledger names a contribution for this slot that this hub has not been sent yet.
     Wait,
 }
 
@@ -227,6 +227,10 @@ impl Slots {
                 Verdict::StayEmpty => (None, member.slot.clean_through),
                 Verdict::Wait => return None,
             };
+            assert!(
+                clean_through >= member.slot.clean_through,
+                "invariant 8: the log index that a slot is clean through never goes back"
+            );
             changed |= offer.map(|offer| offer.name) != member.slot.contribution;
             urgent |= clean_through != member.slot.clean_through;
             choices.push((site, member, offer, clean_through));
@@ -245,41 +249,7 @@ impl Slots {
             return None;
         }
 
-        let mut version = Version::empty(spec_name);
-        let (mut changes, mut contributions, mut names, mut excluded) =
-            (vec![], vec![], vec![], vec![]);
-        let mut descriptions = Vec::new();
-        for (site, member, offer, clean_through) in choices {
-            let contribution = offer.map(|offer| (offer.name, &offer.contribution.manifest));
-            let change @ SlotChange { slot, .. } =
-                SlotChange::new(site, member.slot, clean_through, contribution);
-            if !member.removed {
-                version.shards_total += slot.shards;
-                version.rows_held = version.rows_held.saturating_add(slot.rows_held);
-            }
-            if slot != member.slot {
-                changes.push(change);
-                let manifest = contribution.map(|(_, manifest)| manifest.clone());
-                descriptions.extend(manifest.map(|manifest| Event::Describe { site, manifest }));
-            }
-            let Some(Offer {
-                name, contribution, ..
-            }) = offer
-            else {
-                excluded.push(site);
-                continue;
-            };
-            let manifest = &contribution.manifest;
-            version.shards_serving += manifest
-                .shards
-                .iter()
-                .filter(|head| head.slices > 0)
-                .count() as u32;
-            version.rows_serving = version.rows_serving.saturating_add(manifest.rows_serving);
-            names.extend(name.0);
-            contributions.push(Arc::clone(contribution));
-        }
-        version.name = Digest::of("tamsin version 1", &[&spec_name.0, &names]);
+        let (next, contributions, mut excluded) = assemble(state.last_index(), spec_name, choices);
 
         // An offer that is not included may have seen an erased patient, so it may not stay in
         // memory.
@@ -295,13 +265,7 @@ impl Slots {
         self.sites
             .values_mut()
             .for_each(|progress| progress.publishing.append(&mut progress.attestations));
-        self.next = Some(Next {
-            id,
-            step: Step::Merging,
-            changes,
-            version,
-            descriptions,
-        });
+        self.next = Some(next);
         self.planned_at = now;
         Some((
             Merge {
@@ -416,6 +380,61 @@ impl Slots {
                 .retain(|&(log_index, _)| log_index > member.slot.clean_through);
         }
     }
+}
+
+/// One site's part in the next version: its offer, if that is included, and the log index that its
+/// slot is then clean through.
+type Choice<'a> = (SiteId, &'a Member, Option<&'a Offer>, LogIndex);
+
+/// The version that `choices` make, the contributions to merge for it, and the sites left out.
+fn assemble(
+    id: LogIndex,
+    spec_name: Digest,
+    choices: Vec<Choice>,
+) -> (Next, Vec<Arc<Contribution>>, Vec<SiteId>) {
+    let mut version = Version::empty(spec_name);
+    let (mut changes, mut contributions, mut names, mut excluded) =
+        (vec![], vec![], vec![], vec![]);
+    let mut descriptions = Vec::new();
+    for (site, member, offer, clean_through) in choices {
+        let contribution = offer.map(|offer| (offer.name, &offer.contribution.manifest));
+        let change @ SlotChange { slot, .. } =
+            SlotChange::new(site, member.slot, clean_through, contribution);
+        if !member.removed {
+            version.shards_total += slot.shards;
+            version.rows_held = version.rows_held.saturating_add(slot.rows_held);
+        }
+        if slot != member.slot {
+            changes.push(change);
+            let manifest = contribution.map(|(_, manifest)| manifest.clone());
+            descriptions.extend(manifest.map(|manifest| Event::Describe { site, manifest }));
+        }
+        let Some(Offer {
+            name, contribution, ..
+        }) = offer
+        else {
+            excluded.push(site);
+            continue;
+        };
+        let manifest = &contribution.manifest;
+        version.shards_serving += manifest
+            .shards
+            .iter()
+            .filter(|head| head.slices > 0)
+            .count() as u32;
+        version.rows_serving = version.rows_serving.saturating_add(manifest.rows_serving);
+        names.extend(name.0);
+        contributions.push(Arc::clone(contribution));
+    }
+    version.name = Digest::of("tamsin version 1", &[&spec_name.0, &names]);
+    let next = Next {
+        id,
+        step: Step::Merging,
+        changes,
+        version,
+        descriptions,
+    };
+    (next, contributions, excluded)
 }
 
 impl Version {

@@ -12,7 +12,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Erasure, ErasureStatus, Manifest, Millis, Pseudonym, SiteId, Slot, State};
+use crate::{Erasure, ErasureStatus, Millis, Pseudonym, SiteId, Slot, State};
 
 /// How long an erasure may take from its acceptance: 72 hours.
 pub const DEADLINE_MS: Millis = 72 * 3_600_000;
@@ -30,52 +30,6 @@ const PERIODS: u64 = 60;
 
 /// The lengths that a period may have. Round ones keep the bars of a chart still as time passes.
 const PERIOD_SECONDS: [u64; 10] = [2, 5, 15, 60, 300, 900, 3600, 3 * 3600, 12 * 3600, 24 * 3600];
-
-/// How much of a site its contribution covers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coverage {
-    /// The records behind it.
-    pub rows: u64,
-    /// Shards with all their slices.
-    pub whole_shards: u32,
-    /// Shards with some.
-    pub partial_shards: u32,
-    /// How many slices a whole shard has, which a manifest shows only while one is whole.
-    slices: u32,
-}
-
-impl Coverage {
-    pub(crate) fn after(self, manifest: &Manifest) -> Self {
-        let lengths = || {
-            manifest
-                .shards
-                .iter()
-                .map(|head| head.slices)
-                .filter(|&slices| slices > 0)
-        };
-        let remembered = if manifest.rows_serving < manifest.rows_held {
-            self.slices
-        } else {
-            0
-        };
-        let slices = lengths().fold(remembered, u32::max);
-        let whole_shards = lengths().filter(|&length| length == slices).count() as u32;
-        let partial_shards = lengths().count() as u32 - whole_shards;
-        Self {
-            rows: manifest.rows_serving,
-            whole_shards,
-            partial_shards,
-            slices,
-        }
-    }
-
-    pub(crate) fn withdrawn(self) -> Self {
-        Self {
-            slices: self.slices,
-            ..Self::default()
-        }
-    }
-}
 
 /// Erasures, counted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

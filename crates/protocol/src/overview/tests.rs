@@ -5,8 +5,8 @@ use tamsin_transparency::Hash;
 
 use super::*;
 use crate::{
-    Commitment, Digest, Entry, ErasureRequest, Event, Genesis, Layout, ModelSpec, ShardHead,
-    TrainingPlan,
+    Commitment, Coverage, Digest, Entry, ErasureRequest, Event, Genesis, Layout, Manifest,
+    ModelSpec, ShardHead, TrainingPlan,
 };
 
 const HOUR_MS: Millis = 3_600_000;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_transparency::{Hash, Roster};
 
-use super::Disk;
+use super::interface::Disk;
 use crate::{Holding, Pseudonym, RosterStatus, Seal, SiteId};
 
 /// Built afresh from each welcome, because the disk may have been swapped since the last.

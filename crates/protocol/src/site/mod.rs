@@ -5,8 +5,11 @@
 //! its whole roster, and it sets the disk against that; a restart, a wiped disk and an old backup
 //! are therefore one and the same case.
 
+mod core;
 mod history;
 mod holdings;
+mod interface;
+mod memory;
 mod recovery;
 mod requests;
 mod serving;
@@ -15,118 +18,21 @@ mod session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use history::History;
-pub use history::{Memory, Note};
-use recovery::Recovery;
-use requests::Pending;
-pub use requests::{ClientRequest, Outcome};
-use serving::Serving;
-use session::{Session, Verdict};
-
+use self::core::Core;
+use self::history::History;
+use self::interface::Verdict;
+pub use self::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble};
+pub use self::memory::{Memory, Note};
+use self::recovery::Recovery;
+use self::serving::Serving;
+use self::session::Session;
 use crate::{
-    CallId, Contribution, Hello, Holding, Incarnation, LogIndex, Millis, Pseudonym, Purge, Receipt,
-    Seal, SignedConfiguration, SignedHead, Signer, SiteId, ToHub, ToSite, TrainingPlans, Version,
-    Welcome,
+    CallId, Contribution, Hello, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt, SignedHead,
+    SiteId, ToHub, ToSite, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
 const ASK_MS: Millis = 200;
-
-/// What a site is told when it starts.
-pub struct Settings {
-    /// Which site this is, and which run of it.
-    pub incarnation: Incarnation,
-    /// The federation's name.
-    pub origin: String,
-    /// The site's identity key.
-    pub signer: Signer,
-    /// The site's own secret.
-    pub secret: [u8; 32],
-    /// The longest lease that the site accepts, whatever a hub says.
-    pub lease_ms: Millis,
-}
-
-/// What the rules need to read from the site's disk.
-pub trait Disk {
-    /// Every patient whose records are intact.
-    fn holdings(&self) -> Vec<(Pseudonym, Holding)>;
-    /// One patient's entry among them.
-    fn holding(&self, pseudonym: Pseudonym) -> Option<Holding>;
-}
-
-/// Something for the driver to do.
-#[derive(Debug)]
-#[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Output {
-    /// Sends a message on the link that last greeted.
-    Send(ToHub),
-    /// Closes that link.
-    Hangup,
-    /// Ends a client request.
-    Finish(CallId, Outcome),
-    /// Saves the head and adds to the saved notes. Once that is durable, ends the client request,
-    /// if any.
-    Save {
-        head: SignedHead,
-        notes: Vec<Note>,
-        then: Option<(CallId, Outcome)>,
-    },
-    /// Saves this in place of the last configuration, before any later output is carried out.
-    Remember(Arc<SignedConfiguration>),
-    /// Likewise for [`Memory::losses`].
-    RememberLosses(Vec<(Pseudonym, Seal)>),
-    /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link
-    /// changes first.
-    Recall,
-    /// Trains these training plans.
-    Follow(TrainingPlans),
-    /// Erases patients. Each order is answered by [`Site::contributed`], and each pseudonym by
-    /// [`Site::purged`]. The first is also answered by [`Site::caught_up`].
-    Erase {
-        batch: u64,
-        pseudonyms: Vec<Pseudonym>,
-    },
-    /// The purges of these patients need not be remembered any more.
-    Attested(Vec<Pseudonym>),
-    /// Serves new predictions from this version, leased until then. Once nothing can answer from it
-    /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
-    Install {
-        version: Version,
-        watermark: LogIndex,
-        until: Millis,
-    },
-    /// Extends the lease of every installed version from `watermark` on.
-    Extend { watermark: LogIndex, until: Millis },
-    /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.
-    Withdraw,
-}
-
-/// Something that an operator should know.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Trouble {
-    /// The ledger lacks a head that a hub signed.
-    #[error(
-        "the ledger has lost entries that this site saw; find out why, then run `tamsin recover`"
-    )]
-    Diverged,
-    /// A hub sent a head that does not extend the last.
-    #[error("a hub showed a history that contradicts the one this site has checked")]
-    Forked,
-    /// Another site found the ledger rolled back.
-    #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
-    Halted,
-    /// The hub turned away what the site remembers.
-    #[error("the ledger would not take back what this site remembers: {0}")]
-    Unrestored(String),
-    /// The hub's check refused the contribution.
-    #[error("the hub rejected this site's contribution: {0}")]
-    Rejected(String),
-    /// An operator has removed the site.
-    #[error(
-        "this hospital was removed from the federation; keep its site running so that it attests erasures"
-    )]
-    Removed,
-}
 
 enum Link {
     Down,
@@ -134,26 +40,6 @@ enum Link {
     Greeted(Vec<Receipt>),
     Recovering(Box<Recovery>),
     Open(Box<Session>),
-}
-
-/// What outlives a session.
-struct Core {
-    settings: Settings,
-    memory: Memory,
-    /// The head last handed to [`Output::Save`].
-    saved: Option<SignedHead>,
-    serving: Serving,
-    requests: BTreeMap<CallId, Pending>,
-    last_call: CallId,
-    last_batch: u64,
-    /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
-    recovery: Option<Vec<SiteId>>,
-    /// Whether the disk that the process started with has been purged of everyone erased since.
-    caught_up: bool,
-    records_missing: bool,
-    hubs_voting: u32,
-    trouble: Option<Trouble>,
-    outputs: Vec<Output>,
 }
 
 /// One site.
@@ -249,14 +135,14 @@ impl Site {
         self.core.submit(now, request)
     }
 
-    /// Training has a contribution that owes nothing to the patients of orders up to `batch`.
+    /// Training has a contribution that owes nothing to the patients of batches up to `batch`.
     pub fn contributed(&mut self, batch: u64, contribution: Arc<Contribution>) {
         if let Link::Open(session) = &mut self.link {
             session.contributed(&self.core, batch, contribution);
         }
     }
 
-    /// No file has records of the first order's patients any more, nor a checkpoint that saw them.
+    /// No file has records of the first batch's patients any more, nor a checkpoint that saw them.
     /// Until then the disk may be an old copy, so the site neither serves nor contributes.
     pub fn caught_up(&mut self) {
         self.core.caught_up = true;
@@ -422,14 +308,5 @@ impl Core {
                 self, history, welcome, holdings, strays, disk,
             )))
         })
-    }
-
-    fn send(&mut self, message: ToHub) {
-        self.outputs.push(Output::Send(message));
-    }
-
-    fn next_call(&mut self) -> CallId {
-        self.last_call += 1;
-        self.last_call
     }
 }

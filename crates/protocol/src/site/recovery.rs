@@ -6,9 +6,10 @@
 
 use tamsin_transparency::Roster;
 
-use super::history::{History, Note};
-use super::session::Verdict;
-use super::{Core, Output, Trouble};
+use super::core::Core;
+use super::history::History;
+use super::interface::{Output, Trouble, Verdict};
+use super::memory::Note;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{Call, CallId, Commitment, Pseudonym, Receipt, Reply, ToHub, ToSite, Welcome};
 

@@ -1,110 +1,15 @@
 //! What clients ask of the ledger through a site. A client request outlives sessions, so that a
 //! change of leader costs a client time and nothing else.
 
-use super::session::Session;
-use super::{Core, Output, Trouble};
+use super::core::{Core, Pending};
+use super::interface::{ClientRequest, Outcome, Output};
+use super::session::{Enrolment, Session};
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{
-    Call, CallId, Commitment, ConfigChange, Holding, Millis, Pseudonym, Query, Reply, ToHub,
-};
+use crate::{Call, CallId, Commitment, Millis, Pseudonym, Reply, ToHub};
 
-/// How long a client request waits for a quorum.
-const DEADLINE_MS: Millis = 8_000;
 /// How long a session goes on after a refusal that calls for a new one. A site that is over its
 /// quota is refused in every session, and must have time to attest in each.
 const LINGER_MS: Millis = 2_000;
-/// Client requests beyond this many are turned away.
-const REQUESTS_MAX: usize = 4_096;
-
-/// Something to do for a client. Each names at most [`CALL_PATIENTS_MAX`] patients.
-#[derive(Clone, Debug)]
-pub enum ClientRequest {
-    /// Before a load: puts patients on the roster, and finds out who is erased.
-    Enrol(Vec<Pseudonym>),
-    /// After a load: records what the disk now holds.
-    Confirm(Vec<(Pseudonym, Holding)>),
-    /// Erases patients.
-    Erase(Vec<Pseudonym>),
-    /// Asks a question.
-    Query(Query),
-    /// Gives an operator's order.
-    Reconfigure(ConfigChange),
-}
-
-/// How a client request ended.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Outcome {
-    /// The patients whose records may be written, each with what was last confirmed. The rest are
-    /// erased.
-    Enrolled(Vec<(Pseudonym, Option<Holding>)>),
-    /// What the hub replied, or why it did not.
-    Reply(Reply),
-}
-
-pub(super) struct Pending {
-    request: ClientRequest,
-    deadline: Millis,
-}
-
-/// The one enrolment in flight. There is only one, because each commits to the roster after the
-/// last.
-pub(super) struct Enrolment {
-    call: CallId,
-    pseudonyms: Vec<Pseudonym>,
-    requests: Vec<CallId>,
-}
-
-impl Core {
-    pub(super) fn submit(&mut self, now: Millis, request: ClientRequest) -> CallId {
-        let id = self.next_call();
-        let wait_ms = match request {
-            ClientRequest::Query(Query::Erasures {
-                wait: Some((_, wait_ms)),
-                ..
-            }) => wait_ms,
-            _ => 0,
-        };
-        self.requests.insert(
-            id,
-            Pending {
-                request,
-                deadline: now + DEADLINE_MS + wait_ms,
-            },
-        );
-        if self.requests.len() > REQUESTS_MAX {
-            self.give_up(id, "too many requests are waiting for the ledger".into());
-        }
-        id
-    }
-
-    pub(super) fn expire_requests(&mut self, now: Millis) {
-        let blocker = self
-            .trouble
-            .clone()
-            .filter(|trouble| !matches!(trouble, Trouble::Rejected(_) | Trouble::Removed));
-        let expired = self
-            .requests
-            .iter()
-            .filter(|(_, pending)| blocker.is_some() || now >= pending.deadline);
-        for id in expired.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let reason = blocker.as_ref().map_or(
-                "no quorum of hubs answered in time".into(),
-                Trouble::to_string,
-            );
-            self.give_up(id, reason);
-        }
-    }
-
-    fn give_up(&mut self, id: CallId, reason: String) {
-        self.finish(id, Outcome::Reply(Reply::Unavailable(reason)));
-    }
-
-    fn finish(&mut self, id: CallId, outcome: Outcome) {
-        if self.requests.remove(&id).is_some() {
-            self.outputs.push(Output::Finish(id, outcome));
-        }
-    }
-}
 
 impl Session {
     /// Sends every client request that this session has not sent yet.
@@ -221,6 +126,13 @@ impl Session {
                     }) = core.requests.get(&id)
                     {
                         let enrolled = self.holdings.enrolled(pseudonyms);
+                        let is_listed = |(pseudonym, _): &(Pseudonym, _)| {
+                            core.memory.roster.contains(pseudonym)
+                        };
+                        assert!(
+                            enrolled.iter().all(is_listed),
+                            "invariant 4: nothing is written of a patient who is not on the roster"
+                        );
                         core.finish(id, Outcome::Enrolled(enrolled));
                     }
                 }

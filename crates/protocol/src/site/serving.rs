@@ -1,6 +1,6 @@
 //! Which versions a site may answer from, and until when.
 
-use super::Output;
+use super::interface::Output;
 use crate::{LogIndex, Millis, Version};
 
 /// The site gives up this share of each lease, in case its clock runs slower than the hub's.

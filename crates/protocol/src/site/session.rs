@@ -5,19 +5,25 @@ use std::sync::Arc;
 
 use tamsin_transparency::{Hash, Head};
 
-use super::history::{History, Note};
+use super::core::Core;
+use super::history::History;
 use super::holdings::Holdings;
+use super::interface::{Disk, Output, Trouble, Verdict};
+use super::memory::Note;
 use super::recovery::take_some;
-use super::requests::Enrolment;
-use super::{Core, Disk, Output, Trouble};
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
     Attestation, Call, CallId, Contribution, Digest, Holding, LogIndex, Millis, Pseudonym, Purge,
     Receipt, Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
-/// An error ends the session; with trouble, it also ends the lease.
-pub(super) type Verdict<T = ()> = Result<T, Option<Trouble>>;
+/// The one enrolment in flight. There is only one, because each commits to the roster after the
+/// last.
+pub(super) struct Enrolment {
+    pub(super) call: CallId,
+    pub(super) pseudonyms: Vec<Pseudonym>,
+    pub(super) requests: Vec<CallId>,
+}
 
 pub(super) struct Session {
     history: History,
@@ -36,12 +42,12 @@ pub(super) struct Session {
     /// The newest client request that this session has sent.
     pub(super) requests_sent: CallId,
     lease_ms: Millis,
-    /// Each order to the trainer, with the last pending erasure that it covers. Older ones cannot
-    /// be offered.
+    /// Each batch of erasures handed to training, with the log index of the last erasure that it
+    /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     unsent_purges: Vec<Purge>,
-    /// The order and name of the latest contribution.
+    /// The batch and name of the latest contribution.
     latest: Option<(u64, Digest)>,
     /// The name of the site's contribution in the newest version.
     included: Option<Digest>,
@@ -147,18 +153,7 @@ impl Session {
             ToSite::Erase {
                 log_index,
                 requests,
-            } => {
-                let pseudonyms: Vec<Pseudonym> = requests
-                    .iter()
-                    .map(|receipt| receipt.request.pseudonym)
-                    .collect();
-                pseudonyms
-                    .iter()
-                    .for_each(|&pseudonym| self.holdings.owe(pseudonym));
-                self.batch(core, log_index, pseudonyms);
-                // A second copy, in case the site that took the requests loses its own.
-                core.save(requests.into_iter().map(Note::ErasureRequest).collect());
-            }
+            } => self.erase(core, log_index, requests),
             ToSite::Receipts(requests) => {
                 core.save(requests.into_iter().map(Note::ErasureRequest).collect())
             }
@@ -198,6 +193,19 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    fn erase(&mut self, core: &mut Core, log_index: LogIndex, requests: Vec<Receipt>) {
+        let pseudonyms: Vec<Pseudonym> = requests
+            .iter()
+            .map(|receipt| receipt.request.pseudonym)
+            .collect();
+        pseudonyms
+            .iter()
+            .for_each(|&pseudonym| self.holdings.owe(pseudonym));
+        self.batch(core, log_index, pseudonyms);
+        // A second copy, in case the site that took the requests loses its own.
+        core.save(requests.into_iter().map(Note::ErasureRequest).collect());
     }
 
     /// Returns whether the site may ask for a lease.
@@ -313,6 +321,10 @@ impl Session {
     }
 
     fn send_offer(&mut self, core: &mut Core) {
+        assert!(
+            core.caught_up,
+            "invariant 7: a site contributes only once it has caught up"
+        );
         let Some((batch, contribution)) = self.unsent_offer.take().filter(|_| !self.removed) else {
             return;
         };

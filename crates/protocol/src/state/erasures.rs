@@ -62,9 +62,9 @@ pub struct Erasures {
     open: BTreeSet<usize>,
     /// The indexes of the others, in order of completion.
     completed: Vector<u32>,
-    /// Who may hold whom, and what they last confirmed. Only an attestation ends a tenure.
+    /// Who may hold whom, and what they last confirmed. Only an attestation removes a holder.
     holders: Map<(Pseudonym, SiteId), Option<Seal>>,
-    /// Where each ended, by the erasure's index, which takes far less room than its pseudonym.
+    /// Where each holder attested. The erasure's index takes far less room than its pseudonym.
     attestations: Map<(u32, SiteId), LogIndex>,
     pending: BTreeMap<SiteId, PendingErasures>,
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
@@ -149,7 +149,7 @@ impl Erasures {
         }
     }
 
-    /// Makes each new erasure a pending erasure of every site whose roster has the patient.
+    /// Makes each new erasure pending at every site whose roster has the patient.
     pub(super) fn assign(&mut self, log_index: LogIndex) {
         for index in self.assigned..self.all.len() {
             let (pseudonym, _) = self.all[index];
@@ -182,7 +182,7 @@ impl Erasures {
             let slots = self
                 .tainted_slots
                 .get_mut(&index)
-                .expect("each uncleared pending erasure is counted");
+                .expect("each uncleared erasure is counted");
             *slots -= 1;
             if *slots == 0 {
                 self.all[index].1.cleared = log_index;

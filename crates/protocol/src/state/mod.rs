@@ -1,69 +1,27 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
 mod erasures;
+mod member;
+mod membership;
 mod paged;
 mod recovery;
+mod reports;
+mod timeline;
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ed25519_dalek::VerifyingKey;
 pub use erasures::{Erasure, Erasures};
 use imbl::Vector;
-use itertools::Itertools;
+pub use member::Member;
 use paged::Map;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Hash, Head, Roster, Tree};
+use tamsin_transparency::{Hash, Head, Tree};
+use timeline::as_of;
 
-use crate::overview::Coverage;
 use crate::{
-    Admission, Admitted, Commitment, ConfigChange, Digest, Entry, ErasureRequest, ErasureStatus,
-    Event, Genesis, Header, Incarnation, Invitation, LogIndex, Millis, Pseudonym, Publication,
-    Revision, RosterStatus, SiteId, SlotChange, Stage, TrainingPlans,
+    ConfigChange, Digest, Entry, Event, Genesis, Header, Incarnation, Invitation, LogIndex, Millis,
+    Publication, Revision, SiteId, SlotChange, TrainingPlans,
 };
-
-/// A site's place in the newest version.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Slot {
-    /// The name of its contribution, unless that is withdrawn.
-    pub contribution: Option<Digest>,
-    /// No version from now on owes anything to the site's pending erasures up to here. It never
-    /// goes back.
-    pub clean_through: LogIndex,
-    /// How many shards the site had, as last heard.
-    pub shards: u32,
-    /// How many records it had, as last heard.
-    pub rows_held: u64,
-    /// How much of the site its contribution covers.
-    pub coverage: Coverage,
-}
-
-/// What the ledger knows of one site.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Member {
-    /// Its identity.
-    pub key: VerifyingKey,
-    /// How it joined, unless it is a founder.
-    pub admission: Option<Admission>,
-    /// Whether an operator has removed it.
-    pub removed: bool,
-    /// Every pseudonym that it has ever enrolled. None can be loaded after its erasure, so this
-    /// proves for all time whether the site was a holder.
-    pub roster: Roster,
-    /// Its signature on that roster, unless it has never enrolled anyone.
-    pub commitment: Option<Commitment>,
-    /// Its place in the newest version.
-    pub slot: Slot,
-    /// Each log index at which its slot changed, and the contribution in it from then on.
-    pub contributions: Vector<(LogIndex, Option<Digest>)>,
-}
-
-impl Member {
-    /// The last change to its slot up to `log_index`.
-    pub fn slot_at(&self, log_index: LogIndex) -> Option<(LogIndex, Option<Digest>)> {
-        as_of(&self.contributions, log_index)
-    }
-}
 
 /// The fold of the ledger. A clone shares almost all of its memory.
 ///
@@ -132,6 +90,7 @@ impl State {
     /// Applies the next entry.
     pub fn apply(&mut self, entry: &Entry) {
         let log_index = self.last_index() + 1;
+        // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
         for event in &entry.events {
             if matches!(
@@ -222,37 +181,6 @@ impl State {
         }
     }
 
-    /// The newcomer's key, if a site of this ledger invited it and it is no site yet.
-    fn admissible(&self, admission: &Admission) -> Option<VerifyingKey> {
-        if self.is_full() || self.site_of(&admission.key).is_some() {
-            return None;
-        }
-        admission.vouched_key(&self.member(admission.inviter)?.key, &self.origin)
-    }
-
-    fn admit(&mut self, admission: &Admission) -> Option<SiteId> {
-        self.admissible(admission)
-            .map(|key| self.add_member(key, Some(*admission)))
-    }
-
-    fn add_member(&mut self, key: VerifyingKey, admission: Option<Admission>) -> SiteId {
-        let slot = Slot {
-            shards: self.plans.serving.layout.shards,
-            ..Slot::default()
-        };
-        let roster = Roster::new(self.members.len() as u16 + 1);
-        self.members.push(Member {
-            key,
-            admission,
-            removed: false,
-            roster,
-            commitment: None,
-            slot,
-            contributions: Vector::default(),
-        });
-        SiteId(self.members.len() as u16)
-    }
-
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {
         self.versions.insert(publication.name, log_index);
         for &SlotChange { site, slot, .. } in &publication.changes {
@@ -302,10 +230,6 @@ impl State {
         Header::rosters_root(self.members.iter().map(|member| member.roster.root()))
     }
 
-    fn member_mut(&mut self, site: SiteId) -> &mut Member {
-        &mut self.members[usize::from(site.0) - 1]
-    }
-
     /// The log index of the last entry.
     pub fn last_index(&self) -> LogIndex {
         self.tree.len()
@@ -324,47 +248,6 @@ impl State {
     /// What sites train.
     pub fn plans(&self) -> &TrainingPlans {
         &self.plans
-    }
-
-    /// One site, if it was ever admitted.
-    pub fn member(&self, site: SiteId) -> Option<&Member> {
-        self.members.get(usize::from(site.0).checked_sub(1)?)
-    }
-
-    /// The site whose key this is, if it was ever admitted.
-    pub fn site_of(&self, key: &[u8; 32]) -> Option<SiteId> {
-        self.members()
-            .find(|(_, member)| member.key.as_bytes() == key)
-            .map(|(site, _)| site)
-    }
-
-    /// Whether `site` was admitted, and has not been removed.
-    pub fn belongs(&self, site: SiteId) -> bool {
-        self.member(site).is_some_and(|member| !member.removed)
-    }
-
-    /// Every site ever admitted, in order.
-    pub fn members(&self) -> impl Iterator<Item = (SiteId, &Member)> {
-        (1..).map(SiteId).zip(&self.members)
-    }
-
-    /// Whether the sites' numbers have run out.
-    pub(crate) fn is_full(&self) -> bool {
-        self.members.len() + 1 >= u16::MAX.into()
-    }
-
-    /// The invitation with this ticket, and who issued it.
-    pub(crate) fn invitation(&self, ticket: &[u8; 32]) -> Option<&(SiteId, Invitation)> {
-        self.invitations.get(ticket)
-    }
-
-    /// What the holder of this admission is told, if it is in the ledger.
-    pub(crate) fn admitted(&self, admission: Admission) -> Option<Admitted> {
-        let site = self.site_of(&admission.key)?;
-        Some(Admitted {
-            site,
-            masked_pseudonym_key: self.invitation(&admission.ticket)?.1.masked_pseudonym_key,
-        })
     }
 
     /// The processes that may hold a lease.
@@ -424,45 +307,6 @@ impl State {
             .copied()
     }
 
-    /// What a client is told of the erasure of `pseudonym`.
-    pub fn status(&self, pseudonym: Pseudonym) -> Option<ErasureStatus> {
-        let erasure = self.erasures.get(pseudonym)?;
-        // Wall clocks jump, but an erasure's times should still read in order.
-        let fenced_ms = self
-            .time_ms(erasure.fenced)
-            .map(|time_ms| time_ms.max(erasure.accepted_ms));
-        let is_open = erasure.stage() < Stage::Complete;
-        let unknown: Vec<SiteId> = self
-            .erasures
-            .unknown_rosters()
-            .iter()
-            .copied()
-            .filter(|_| is_open)
-            .collect();
-        let waiting_for: Vec<SiteId> = self
-            .erasures
-            .waiting_for(pseudonym)
-            .merge(unknown.clone())
-            .dedup()
-            .collect();
-        Some(ErasureStatus {
-            pseudonym,
-            stage: erasure.stage(),
-            removed: waiting_for
-                .iter()
-                .copied()
-                .filter(|&site| !self.belongs(site))
-                .collect(),
-            unknown,
-            waiting_for,
-            accepted_ms: erasure.accepted_ms,
-            fenced_ms,
-            completed_ms: self
-                .time_ms(erasure.completed)
-                .and_then(|time_ms| fenced_ms.max(Some(time_ms))),
-        })
-    }
-
     /// The contributions in any version ever published.
     pub fn version(&self, name: Digest) -> Option<Vec<(SiteId, Digest)>> {
         let log_index = self.versions.get(name)?;
@@ -471,80 +315,4 @@ impl State {
             .filter_map(|(site, member)| Some((site, member.slot_at(log_index)?.1?)));
         Some(slots.collect())
     }
-
-    /// The requests that `site` should keep and may not have, if it has seen the head at
-    /// `log_index`: those that it took, those whose patient it has held, and those that removed
-    /// hospitals took.
-    ///
-    /// A head travels ahead of what its entry says, and a link can break between the two. So what
-    /// the site has yet to attest is always among them, however old.
-    pub fn requests_since(&self, log_index: LogIndex, site: SiteId) -> Vec<ErasureRequest> {
-        let holds = |pseudonym: &Pseudonym| {
-            self.member(site)
-                .is_some_and(|member| member.roster.contains(&pseudonym.0))
-        };
-        let news = self
-            .erasures_since(log_index)
-            .filter(|(pseudonym, erasure)| {
-                !self.belongs(erasure.taken_at)
-                    || (erasure.accepted > log_index
-                        && (erasure.taken_at == site || holds(pseudonym)))
-            });
-        let owed = self
-            .erasures
-            .owed_by(site)
-            .filter(|(_, erasure)| erasure.accepted <= log_index);
-        let wanted = news.chain(owed).unique_by(|&(pseudonym, _)| pseudonym);
-        wanted
-            .map(|(pseudonym, erasure)| ErasureRequest {
-                pseudonym,
-                accepted_ms: erasure.accepted_ms,
-            })
-            .collect()
-    }
-
-    /// The erasures that may be news to a site that has seen the head at `log_index`, newest first.
-    pub(crate) fn erasures_since(
-        &self,
-        log_index: LogIndex,
-    ) -> impl Iterator<Item = (Pseudonym, Erasure)> {
-        let may_inherit =
-            self.configured_at() >= log_index && self.members.iter().any(|member| member.removed);
-        let all = self.erasures.all().iter().rev().copied();
-        all.take_while(move |(_, erasure)| may_inherit || erasure.accepted > log_index)
-    }
-
-    /// The requests that `site` took.
-    pub(crate) fn requests_of(&self, site: SiteId) -> Vec<ErasureRequest> {
-        let taken = self
-            .erasures
-            .all()
-            .iter()
-            .filter(|(_, erasure)| erasure.taken_at == site);
-        taken
-            .map(|&(pseudonym, erasure)| ErasureRequest {
-                pseudonym,
-                accepted_ms: erasure.accepted_ms,
-            })
-            .collect()
-    }
-
-    /// Where each pseudonym of a site's roster stands.
-    pub fn listings(&self, site: SiteId) -> Vec<(Pseudonym, RosterStatus)> {
-        let pseudonyms = self
-            .member(site)
-            .into_iter()
-            .flat_map(|member| member.roster.iter());
-        pseudonyms
-            .map(|bytes| Pseudonym(*bytes))
-            .map(|pseudonym| (pseudonym, self.erasures.listing(site, pseudonym)))
-            .collect()
-    }
-}
-
-/// The last change at or before `log_index`, in a history that is in order.
-fn as_of<T: Copy>(history: &Vector<(LogIndex, T)>, log_index: LogIndex) -> Option<(LogIndex, T)> {
-    let (Ok(passed) | Err(passed)) =
-        history.binary_search_by(|(changed, _)| changed.cmp(&log_index).then(Ordering::Less));
-    history.get(passed.checked_sub(1)?).copied()
 }

@@ -7,7 +7,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{State, as_of};
+use super::State;
+use super::timeline::as_of;
 use crate::{ConfigChange, Configuration, Event, LogIndex, Removal, SiteId};
 
 impl State {

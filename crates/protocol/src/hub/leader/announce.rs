@@ -1,0 +1,260 @@
+//! What the leader tells the sites once a write has succeeded.
+
+use std::sync::Arc;
+
+use super::{LeaderState, Written};
+use crate::hub::calls::CALL_PATIENTS_MAX;
+use crate::hub::entry_builder::DeferredReply;
+use crate::hub::output::{LinkId, Output};
+use crate::hub::settings::GRACE_MS;
+use crate::hub::slots::Slots;
+use crate::{
+    ConfigChange, Denial, ErasureRequest, Event, Reply, SignedConfiguration, SignedHead, SiteId,
+    State, ToSite,
+};
+
+impl LeaderState {
+    /// Tells the sites what a write has changed, and then sends the replies that waited for it.
+    pub(in crate::hub) fn announce(&mut self, written: &Written, outputs: &mut Vec<Output>) {
+        let Written { state, now, .. } = *written;
+        if self
+            .head
+            .is_none_or(|signed| signed.head.size != state.last_index())
+        {
+            self.head = Some(SignedHead::sign(
+                state.head(),
+                state.origin(),
+                written.signer,
+            ));
+        }
+        self.leases.follow(state, now);
+        // A hub that was paused, or could not write and so could not greet, was not listening.
+        let listened_ms = (now - std::mem::replace(&mut self.written_at, now)).min(GRACE_MS / 4);
+        self.survey_ms = self
+            .survey_ms
+            .map(|left_ms| left_ms.saturating_sub(listened_ms));
+        if !written.events.is_empty() {
+            // Pending erasures go first: they start the longest work.
+            for (site, requests) in state.erasures().pending_at(state.last_index()) {
+                self.slots.assign(now, site, state.last_index());
+                let requests = self.receipt_key.issue_all(requests);
+                self.tell(
+                    state,
+                    outputs,
+                    site,
+                    ToSite::Erase {
+                        log_index: state.last_index(),
+                        requests,
+                    },
+                );
+            }
+        }
+        if self
+            .configuration
+            .as_ref()
+            .is_none_or(|signed| signed.configuration.head.size != state.configured_at())
+        {
+            let signed = Arc::new(SignedConfiguration::sign(
+                state.configuration(),
+                state.origin(),
+                written.signer,
+            ));
+            for (site, _) in state.members() {
+                self.tell(
+                    state,
+                    outputs,
+                    site,
+                    ToSite::Configured(Arc::clone(&signed)),
+                );
+            }
+            self.configuration = Some(signed);
+        }
+        for event in written.events {
+            self.announce_event(written, outputs, event);
+        }
+        for (link, reply) in std::mem::take(&mut self.deferred) {
+            self.send_deferred(written, outputs, link, reply);
+        }
+    }
+
+    fn announce_event(&mut self, written: &Written, outputs: &mut Vec<Output>, event: &Event) {
+        let Written { state, now, .. } = *written;
+        match event {
+            Event::Join(incarnation) => self.leases.grant(*incarnation, now),
+            Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
+            Event::Publish(_) => {
+                self.slots.published(state);
+                state
+                    .members()
+                    .for_each(|(site, _)| self.tell_version(state, outputs, site));
+            }
+            Event::Attest { site, attestation } => {
+                if let Some(session) = self.sessions.get_mut(site) {
+                    attestation
+                        .pseudonyms()
+                        .for_each(|pseudonym| _ = session.attesting.remove(&pseudonym));
+                }
+                self.tell(
+                    state,
+                    outputs,
+                    *site,
+                    ToSite::Attested(attestation.pseudonyms().collect()),
+                );
+            }
+            Event::Reconfigure {
+                change: ConfigChange::Remove(site),
+                ..
+            } => {
+                let receipts: Vec<ToSite> = self.receipts(&state.requests_of(*site)).collect();
+                for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
+                    receipts
+                        .iter()
+                        .for_each(|message| self.tell(state, outputs, heir, message.clone()));
+                }
+                self.tell_version(state, outputs, *site);
+            }
+            Event::Reconfigure {
+                change: ConfigChange::Switch,
+                ..
+            } => self.slots.call_for_offers(now),
+            // Sessions from either side of these know the wrong things.
+            Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
+                let stale = self
+                    .sessions
+                    .values()
+                    .filter(|session| session.is_welcomed());
+                let stale: Vec<LinkId> = stale.map(|session| session.link).collect();
+                stale.into_iter().for_each(|link| self.close(outputs, link));
+                self.slots.call_for_offers(now);
+                if matches!(event, Event::Halt { .. }) {
+                    self.evidence.halted(now);
+                    // The version and the offers may owe something to patients whom the lost
+                    // entries had fenced.
+                    self.slots = Slots::new(state, now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn send_deferred(
+        &mut self,
+        written: &Written,
+        outputs: &mut Vec<Output>,
+        link: LinkId,
+        reply: DeferredReply,
+    ) {
+        let Written {
+            state,
+            now,
+            hubs_voting,
+            ..
+        } = *written;
+        let Some(site) = self.site_at(link) else {
+            match reply {
+                DeferredReply::Greet => outputs.push(Output::Send(link, ToSite::Greeting)),
+                DeferredReply::Decision(verdict) => {
+                    let decision = verdict
+                        .and_then(|admission| state.admitted(*admission).ok_or(Denial::Unknown));
+                    outputs.extend([
+                        Output::Send(link, ToSite::Decision(decision)),
+                        Output::Close(link),
+                    ]);
+                }
+                _ => {}
+            }
+            return;
+        };
+        let message = match reply {
+            DeferredReply::Greet | DeferredReply::Decision(_) => return,
+            DeferredReply::Welcome(hello) => {
+                return self.welcome(state, outputs, now, link, &hello);
+            }
+            DeferredReply::Answer(id, query) => {
+                return outputs.push(Output::Answer(link, site, id, query));
+            }
+            DeferredReply::Grant(incarnation, asked_at) => {
+                self.leases.grant(incarnation, now);
+                ToSite::Grant {
+                    asked_at,
+                    watermark: state.watermark(),
+                    hubs_voting,
+                }
+            }
+            DeferredReply::Reply(id, reply) => ToSite::Reply(id, reply),
+            DeferredReply::Statuses(id, pseudonyms) => {
+                let statuses: Vec<_> = pseudonyms
+                    .into_iter()
+                    .map(|pseudonym| state.status(pseudonym))
+                    .collect::<Option<_>>()
+                    .expect("invariant 3: a request is in the ledger before it is acknowledged");
+                let requests = statuses.iter().map(|status| ErasureRequest {
+                    pseudonym: status.pseudonym,
+                    accepted_ms: status.accepted_ms,
+                });
+                self.tell(
+                    state,
+                    outputs,
+                    site,
+                    ToSite::Receipts(self.receipt_key.issue_all(requests)),
+                );
+                ToSite::Reply(id, Reply::Accepted(statuses))
+            }
+        };
+        self.tell(state, outputs, site, message);
+    }
+
+    /// In as many messages as it takes.
+    pub(super) fn receipts(&self, requests: &[ErasureRequest]) -> impl Iterator<Item = ToSite> {
+        let chunks = requests.chunks(CALL_PATIENTS_MAX);
+        chunks.map(|chunk| ToSite::Receipts(self.receipt_key.issue_all(chunk.iter().copied())))
+    }
+
+    pub(super) fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
+        let Some(member) = state.member(site).filter(|_| !state.is_halted()) else {
+            return;
+        };
+        if member.removed {
+            self.tell(state, outputs, site, ToSite::Removed);
+        } else if let Some(version) = self.slots.current().cloned() {
+            self.tell(
+                state,
+                outputs,
+                site,
+                ToSite::Version {
+                    version,
+                    yours: member.slot.contribution,
+                },
+            );
+        }
+    }
+
+    /// Sends a message, after the head that it rests on. A site not yet welcomed learns all from
+    /// its welcome.
+    pub(super) fn tell(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        site: SiteId,
+        message: ToSite,
+    ) {
+        let session = self
+            .sessions
+            .get_mut(&site)
+            .filter(|session| session.is_welcomed());
+        let (Some(head), Some(session)) = (self.head, session) else {
+            return;
+        };
+        assert_eq!(
+            head.head.size,
+            state.last_index(),
+            "invariant 5: what a site is told rests on the last write"
+        );
+        if session.told < head.head.size {
+            let proof = state.tree().consistency(session.told, head.head.size);
+            outputs.push(Output::Send(session.link, ToSite::Head { head, proof }));
+            session.told = head.head.size;
+        }
+        outputs.push(Output::Send(session.link, message));
+    }
+}

@@ -1,0 +1,209 @@
+//! What a hub keeps in memory while it leads. It works in a loop: `receive` what sites send, build
+//! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
+
+mod announce;
+mod next_entry;
+mod receive;
+mod welcome;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ed25519_dalek::VerifyingKey;
+
+use super::entry_builder::DeferredReply;
+use super::leases::Leases;
+use super::output::{LinkId, Output};
+use super::quota::{Quotas, Welcomes};
+use super::recovery::RollbackEvidence;
+use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
+use super::session::Session;
+use super::settings::{GRACE_MS, Settings};
+use super::slots::Slots;
+use crate::{
+    Application, Event, LogIndex, Millis, ReceiptKey, SignedConfiguration, SignedHead, Signer,
+    SiteId, State, ToSite,
+};
+
+/// A write that has just succeeded.
+pub(super) struct Written<'a> {
+    pub(super) state: &'a State,
+    pub(super) events: &'a [Event],
+    pub(super) signer: &'a Signer,
+    pub(super) hubs_voting: u32,
+    pub(super) now: Millis,
+}
+
+pub(super) struct LeaderState {
+    sessions: BTreeMap<SiteId, Session>,
+    sites: BTreeMap<LinkId, SiteId>,
+    pub(super) ungreeted: Vec<LinkId>,
+    applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
+    pub(super) evidence: RollbackEvidence,
+    quotas: Quotas,
+    receipt_key: ReceiptKey,
+    welcomes: Welcomes,
+    leases: Leases,
+    pub(super) slots: Slots,
+    roster_snapshots: RosterSnapshots,
+    /// What to say once the write in flight succeeds.
+    deferred: Vec<(LinkId, DeferredReply)>,
+    built_at: Millis,
+    /// A hub that starts cold cannot tell whether the ledger was restored from an old copy. Until
+    /// it has listened for this much longer, or all sites have shown their heads, it acts on
+    /// nothing.
+    survey_ms: Option<Millis>,
+    written_at: Millis,
+    head: Option<SignedHead>,
+    configuration: Option<Arc<SignedConfiguration>>,
+    heard_at: Millis,
+    ticked_at: Millis,
+}
+
+impl LeaderState {
+    pub(super) fn new(
+        state: &State,
+        now: Millis,
+        cold: bool,
+        links: Vec<LinkId>,
+        settings: &Settings,
+    ) -> Self {
+        Self {
+            sessions: BTreeMap::new(),
+            sites: BTreeMap::new(),
+            ungreeted: links,
+            applicants: BTreeMap::new(),
+            evidence: RollbackEvidence::new(now),
+            quotas: Quotas::new(settings.quota_bytes),
+            receipt_key: settings.receipt_key,
+            welcomes: Welcomes::default(),
+            leases: Leases::inherit(state, now),
+            slots: Slots::new(state, now),
+            roster_snapshots: RosterSnapshots::default(),
+            deferred: Vec::new(),
+            built_at: now,
+            survey_ms: cold.then_some(state.lease_ms().max(GRACE_MS)),
+            written_at: now,
+            head: None,
+            configuration: None,
+            heard_at: now,
+            ticked_at: now,
+        }
+    }
+
+    pub(super) fn is_surveying(&self) -> bool {
+        self.survey_ms.is_some()
+    }
+
+    pub(super) fn is_isolated(&self, state: &State, now: Millis) -> bool {
+        !self.is_surveying()
+            && !state.is_halted()
+            && !state.incarnations().is_empty()
+            && self.is_deserted(now, 2 * GRACE_MS)
+    }
+
+    fn is_deserted(&self, now: Millis, for_ms: Millis) -> bool {
+        now >= self.heard_at + for_ms
+    }
+
+    /// Whether the ledger may be acted on, judging by the ledger alone. Evidence of a rollback
+    /// does not count here: it is written ahead of all else anyway, and a site could otherwise stop
+    /// everything by showing it again and again.
+    pub(super) fn is_trusted(&self, state: &State) -> bool {
+        !self.is_surveying() && !state.is_halted()
+    }
+
+    pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
+        self.sites.get(&link).copied()
+    }
+
+    pub(super) fn forget(&mut self, link: LinkId) {
+        self.applicants.remove(&link);
+        if let Some(site) = self.sites.remove(&link) {
+            self.sessions.remove(&site);
+        }
+    }
+
+    fn close(&mut self, outputs: &mut Vec<Output>, link: LinkId) {
+        self.forget(link);
+        outputs.push(Output::Close(link));
+    }
+
+    fn dismiss(&mut self, outputs: &mut Vec<Output>, site: SiteId) {
+        if let Some(session) = self.sessions.get(&site) {
+            self.close(outputs, session.link);
+        }
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        restored: bool,
+    ) {
+        // A long gap between ticks means that this process was paused, not that sites were silent.
+        let deaf_ms = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
+        if deaf_ms >= GRACE_MS / 2 {
+            self.slots.excuse(deaf_ms);
+            self.heard_at += deaf_ms;
+        }
+        if let Some(left_ms) = self.survey_ms {
+            let members = state
+                .members()
+                .map(|(site, _)| site)
+                .filter(|&site| state.belongs(site));
+            let unheard: Vec<SiteId> = members
+                .filter(|site| !self.sessions.contains_key(site))
+                .collect();
+            if left_ms == 0 || unheard.is_empty() {
+                // They may be the only ones who know what the copy lacks.
+                unheard
+                    .into_iter()
+                    .filter(|_| restored)
+                    .for_each(|site| self.evidence.doubt(site));
+                self.survey_ms = None;
+                self.slots.call_for_offers(now);
+            }
+        }
+        // When all sites fall silent at once, the fault is more likely here, and withdrawing helps
+        // nobody.
+        if self.is_trusted(state)
+            && !self.is_deserted(now, GRACE_MS / 2)
+            && let Some((merge, excluded)) = self.slots.plan(state, &mut self.quotas, now)
+        {
+            // A new session makes the site catch up and offer again.
+            excluded
+                .into_iter()
+                .for_each(|site| self.dismiss(outputs, site));
+            outputs.push(Output::Merge(merge));
+        }
+    }
+
+    pub(super) fn roster_snapshot(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        log_index: LogIndex,
+        asker: SiteId,
+    ) -> Option<Arc<RosterSnapshot>> {
+        let roster_snapshot = self.roster_snapshots.find(now, log_index, asker);
+        if let (None, true, Some(head)) = (
+            &roster_snapshot,
+            self.roster_snapshots.may_open(now),
+            self.head,
+        ) {
+            let listening = self.sessions.iter().filter(|&(&site, session)| {
+                session.is_welcomed()
+                    && (site == asker || self.slots.silence_ms(now, site) < GRACE_MS)
+            });
+            let called: BTreeSet<SiteId> = listening.map(|(&site, _)| site).collect();
+            called
+                .iter()
+                .for_each(|&site| self.tell(state, outputs, site, ToSite::SignRoster));
+            self.roster_snapshots.open(state, now, head, called);
+        }
+        roster_snapshot
+    }
+}

@@ -1,0 +1,161 @@
+//! Turns all that is waiting into the next entry, and into replies to send once it is written.
+
+use std::collections::BTreeSet;
+
+use super::LeaderState;
+use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
+use crate::hub::quota::Priority;
+use crate::hub::session::Session;
+use crate::{Call, Event, Incarnation, Millis, Pseudonym, Query, SiteId, State, Wanted};
+
+/// A leader writes at least this often, which is how other hubs know that it lives.
+const HEARTBEAT_MS: Millis = 150;
+
+/// One write answers at most this many questions that take a pass over many erasures, or a read of
+/// the disk.
+const SCANS_MAX: usize = 64;
+
+impl LeaderState {
+    /// The events of the next write, which may be none, or nothing if no write is due.
+    pub(in crate::hub) fn next_events(
+        &mut self,
+        state: &State,
+        now: Millis,
+        wall_ms: u64,
+    ) -> Option<Vec<Event>> {
+        assert!(
+            self.deferred.is_empty(),
+            "invariant 5: a reply waits for the write that follows its request, and no other"
+        );
+        self.deferred.extend(
+            self.ungreeted
+                .drain(..)
+                .map(|link| (link, DeferredReply::Greet)),
+        );
+        let events = self.evidence.take_events(state);
+        if !events.is_empty() {
+            return Some(events);
+        }
+        let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
+        let trusted = self.is_trusted(state);
+        // Nobody is heard before all have shown what they know: one of them may have been removed.
+        if !self.is_surveying() {
+            if self.evidence.may_resume(state, now) {
+                return Some(vec![Event::Resume]);
+            }
+            let due = self
+                .sessions
+                .iter_mut()
+                .filter(|&(&site, _)| self.welcomes.is_due(now, site));
+            let hellos = due.filter_map(|(_, session)| Some((session.link, session.hello.take()?)));
+            self.deferred
+                .extend(hellos.map(|(link, hello)| (link, DeferredReply::Welcome(hello))));
+        }
+        if trusted {
+            entry.events.extend(self.leases.fence(state, now));
+            entry.take_share(|| self.slots.next_publishing());
+            entry.take_share(|| self.slots.next_attestation());
+            self.add_applications(&mut entry);
+        }
+        self.add_calls(&mut entry);
+        // Leases ride on writes that happen anyway, so many sites cost no more writes than few.
+        if entry.events.is_empty() && self.deferred.is_empty() && now < self.built_at + HEARTBEAT_MS
+        {
+            return None;
+        }
+        if trusted {
+            self.add_leases(&mut entry);
+        }
+        self.built_at = now;
+        Some(entry.events)
+    }
+
+    fn add_applications(&mut self, entry: &mut EntryBuilder) {
+        while !entry.sealed
+            && let Some((link, (key, application))) = self.applicants.pop_first()
+        {
+            let verdict = application.judge(entry.state, key, entry.wall_ms);
+            if let Ok(admission) = verdict
+                && entry.state.admitted(admission).is_none()
+            {
+                entry.events.push(Event::Admit(admission));
+                entry.sealed = true;
+            }
+            self.deferred
+                .push((link, DeferredReply::Decision(verdict.map(Box::new))));
+        }
+    }
+
+    /// Takes one call from each site in turn, so that one site's storm cannot starve another's
+    /// request.
+    fn add_calls(&mut self, entry: &mut EntryBuilder) {
+        let mut callers: Vec<&mut Session> = self
+            .sessions
+            .values_mut()
+            .filter(|s| !s.calls.is_empty())
+            .collect();
+        // Who goes first changes with each entry, since the last in line may find it full.
+        let first = entry.state.last_index() as usize % callers.len().max(1);
+        callers.rotate_left(first);
+        let mut bytes = 0;
+        while !callers.is_empty() {
+            callers.retain_mut(|session| {
+                let has_room = !entry.sealed && bytes < SHARE_BYTES;
+                let Some((id, call, call_bytes)) = has_room.then(|| session.calls.pop()).flatten()
+                else {
+                    return false;
+                };
+                bytes += call_bytes + answering_bytes(entry.state, session.incarnation.site, &call);
+                let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
+                self.deferred.push((session.link, reply));
+                true
+            });
+        }
+    }
+
+    fn add_leases(&mut self, entry: &mut EntryBuilder) {
+        let EntryBuilder { state, now, .. } = *entry;
+        let mut expired: BTreeSet<Incarnation> = self.leases.expired(state, now).collect();
+        for (&site, session) in &mut self.sessions {
+            let Some(asked_at) = session.asked_at.take() else {
+                continue;
+            };
+            let has_joined = state.incarnations().contains(&session.incarnation);
+            if state.belongs(site)
+                && (has_joined
+                    || entry.add(
+                        &mut self.quotas,
+                        site,
+                        Event::Join(session.incarnation),
+                        Priority::Vital,
+                    ))
+            {
+                expired.remove(&session.incarnation);
+                self.deferred.push((
+                    session.link,
+                    DeferredReply::Grant(session.incarnation, asked_at),
+                ));
+            }
+        }
+        entry.events.extend(expired.into_iter().map(Event::Lapse));
+    }
+}
+
+/// A question adds nothing to the entry, but answering it holds the leader as long as writing about
+/// this much.
+fn answering_bytes(state: &State, site: SiteId, call: &Call) -> usize {
+    match call {
+        Call::Query(Query::Proof(Wanted::Extract { .. })) => state
+            .member(site)
+            .map_or(0, |member| member.roster.len() * size_of::<Pseudonym>()),
+        Call::Query(
+            Query::Backlog
+            | Query::Network
+            | Query::Page { .. }
+            | Query::Feed { .. }
+            | Query::Received { .. }
+            | Query::Contribution(_),
+        ) => SHARE_BYTES / SCANS_MAX,
+        _ => 0,
+    }
+}

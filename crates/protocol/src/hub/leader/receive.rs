@@ -1,0 +1,121 @@
+//! What the leader does with a message. It only takes note: acting on it waits for a write.
+
+use ed25519_dalek::VerifyingKey;
+
+use super::LeaderState;
+use crate::hub::output::{LinkId, Output};
+use crate::hub::quota::Priority;
+use crate::hub::session::Session;
+use crate::{Millis, Reply, SiteId, State, ToHub, ToSite, encoded_bytes};
+
+impl LeaderState {
+    pub(in crate::hub) fn receive(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        link: LinkId,
+        key: &VerifyingKey,
+        message: ToHub,
+    ) {
+        let site = match (&message, self.site_at(link)) {
+            (ToHub::Hello(hello), None) => hello.incarnation.site,
+            (ToHub::Apply(application), None) => {
+                self.applicants.insert(link, (*key, *application));
+                return;
+            }
+            (ToHub::Hello(_), Some(_)) | (_, None) => return self.close(outputs, link),
+            (_, Some(site)) => site,
+        };
+        // A site speaks only for itself.
+        let is_itself = state.member(site).is_some_and(|member| member.key == *key);
+        if let ToHub::Hello(hello) = &message {
+            self.evidence.weigh(state, hello, is_itself.then_some(site));
+        }
+        if !is_itself {
+            return self.close(outputs, link);
+        }
+        // A removed hospital must not keep a leader in office that no member can reach.
+        if state.belongs(site) || !state.members().any(|(_, member)| !member.removed) {
+            self.heard_at = now;
+        }
+        self.slots.hear(now, site);
+        if let ToHub::Hello(hello) = message {
+            self.dismiss(outputs, site);
+            self.slots.forget_attestations(site);
+            self.sites.insert(link, site);
+            self.sessions.insert(site, Session::new(link, hello));
+        } else if !self.receive_in_session(state, outputs, now, site, message) {
+            self.close(outputs, link);
+        }
+    }
+
+    /// Returns whether an honest site could have sent the message.
+    fn receive_in_session(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        site: SiteId,
+        message: ToHub,
+    ) -> bool {
+        let session = self
+            .sessions
+            .get_mut(&site)
+            .expect("`sites` lists only live sessions");
+        match message {
+            ToHub::Hello(_) | ToHub::Ping => true,
+            ToHub::Apply(_) => false,
+            _ if !session.is_welcomed() => false,
+            ToHub::Ask { asked_at } => {
+                session.asked_at = Some(asked_at);
+                true
+            }
+            ToHub::Offer { .. } if !state.belongs(site) => true,
+            ToHub::Offer {
+                applied,
+                contribution,
+            } => {
+                let possible = applied <= state.erasures().last_erasure(site);
+                if possible {
+                    self.slots.offer(site, applied, contribution);
+                }
+                possible
+            }
+            ToHub::Cosign(cosigned) => {
+                let possible =
+                    state.contains(&cosigned.head) && cosigned.head.watermark <= state.watermark();
+                if possible {
+                    self.leases.cosign(state, session.incarnation, cosigned);
+                }
+                possible
+            }
+            ToHub::RosterSignature(roster_signature) => {
+                self.roster_snapshots.answer(site, roster_signature);
+                true
+            }
+            ToHub::Attest(mut attestation) => {
+                let possible = session.may_attest(state, &attestation);
+                if possible {
+                    // No erasure waits for quota: a site that has none loses only the details.
+                    let bytes = encoded_bytes(&attestation);
+                    if !self.quotas.spend(now, site, bytes, Priority::Ordinary) {
+                        attestation
+                            .purges
+                            .iter_mut()
+                            .for_each(|purge| purge.work.abridge());
+                    }
+                    self.slots.attest(site, attestation);
+                }
+                possible
+            }
+            ToHub::Call(id, call) => {
+                if !session.calls.push(id, call) {
+                    let busy = Reply::Unavailable("the hub is overloaded".into());
+                    outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));
+                }
+                true
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The answer to a hello: all that a site needs to catch up, whatever its disk remembers.
+
+use super::LeaderState;
+use crate::hub::output::{LinkId, Output};
+use crate::{Hello, Millis, State, ToSite, Welcome};
+
+impl LeaderState {
+    pub(super) fn welcome(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        link: LinkId,
+        hello: &Hello,
+    ) {
+        let site = hello.incarnation.site;
+        let known = hello.head.map(|signed| signed.head);
+        let (diverged, removed) = (
+            known.is_some_and(|head| !state.contains(&head)),
+            !state.belongs(site),
+        );
+        // A removed hospital serves nothing, so it needs no operator's consent to go on attesting.
+        if diverged && !hello.recovering && !removed {
+            outputs.push(Output::Send(link, ToSite::Diverged));
+            return self.close(outputs, link);
+        }
+        let (Some(head), Some(configuration)) = (self.head, self.configuration.clone()) else {
+            return;
+        };
+        let Some(session) = self.sessions.get_mut(&site) else {
+            return;
+        };
+        session.told = head.head.size;
+        let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
+        let welcome = Welcome {
+            head,
+            proof: state.tree().consistency(known, head.head.size),
+            halted: state.is_halted(),
+            vouched: state.knows_roster(site),
+            removed,
+            lease_ms: state.lease_ms(),
+            configuration,
+            last_erasure: state.erasures().last_erasure(site),
+            roster: state.listings(site),
+        };
+        let searched = if removed {
+            0
+        } else {
+            state.erasures_since(known).count()
+        };
+        self.welcomes
+            .charge(now, site, welcome.roster.len() + searched);
+        if !removed {
+            outputs.extend(
+                self.receipts(&state.requests_since(known, site))
+                    .map(|message| Output::Send(link, message)),
+            );
+        }
+        outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
+        self.tell_version(state, outputs, site);
+    }
+}

@@ -1,0 +1,29 @@
+//! What the rules ask their driver to do.
+
+use super::slots::Merge;
+use crate::{CallId, Entry, LogIndex, Query, SiteId, ToSite};
+
+/// Names one connection from a site. Never reused.
+pub type LinkId = u64;
+
+/// A write to perform. Both kinds succeed only if the ledger has not grown meanwhile.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Write {
+    /// Appends an entry at this log index.
+    Append(LogIndex, Entry),
+    /// Adds nothing, but proves that the ledger still has this many entries.
+    Touch(LogIndex),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Sends a message.
+    Send(LinkId, ToSite),
+    /// Closes a link, after what was sent on it.
+    Close(LinkId),
+    /// Merges contributions and reports to [`Hub::merged`](super::Hub::merged).
+    Merge(Merge),
+    /// Answers a query from [`Hub::state`](super::Hub::state), now or later.
+    Answer(LinkId, SiteId, CallId, Query),
+}

@@ -1,0 +1,26 @@
+//! What a hub is configured with.
+
+use crate::{Genesis, Millis, ReceiptKey, Signer};
+
+/// How long silence lasts before it is acted on: a holder's by the hub, the leader's by other hubs.
+pub(super) const GRACE_MS: Millis = 1_000;
+
+/// What a hub is told when it starts.
+pub struct Settings {
+    /// Which hub this is, from 1.
+    pub index: u8,
+    /// How many hubs there are.
+    pub hubs: u8,
+    /// Drawn at random when the process starts.
+    pub run: u64,
+    /// What it writes if the ledger is empty.
+    pub genesis: Genesis,
+    /// The hub's identity key.
+    pub signer: Signer,
+    /// Whether the hub's disk is empty or a copy, so that its ledger may well lack entries.
+    pub restored: bool,
+    /// The key of all hubs.
+    pub receipt_key: ReceiptKey,
+    /// How much one site may add to the ledger in a day.
+    pub quota_bytes: u64,
+}

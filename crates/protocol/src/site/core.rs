@@ -1,0 +1,134 @@
+//! What outlives a session: the saved memory, the lease, and the client requests that still wait.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::interface::{ClientRequest, Outcome, Output, Settings, Trouble};
+use super::memory::{Memory, Note};
+use super::serving::Serving;
+use crate::{
+    CallId, Millis, Pseudonym, Query, Reply, SignedConfiguration, SignedHead, SiteId, ToHub,
+};
+
+/// How long a client request waits for a quorum.
+const DEADLINE_MS: Millis = 8_000;
+
+/// Client requests beyond this many are turned away.
+const REQUESTS_MAX: usize = 4_096;
+
+/// What outlives a session.
+pub(super) struct Core {
+    pub(super) settings: Settings,
+    pub(super) memory: Memory,
+    /// The head last handed to [`Output::Save`].
+    pub(super) saved: Option<SignedHead>,
+    pub(super) serving: Serving,
+    pub(super) requests: BTreeMap<CallId, Pending>,
+    pub(super) last_call: CallId,
+    pub(super) last_batch: u64,
+    /// Set while an operator's consent to a recovery stands, with the sites not to wait for.
+    pub(super) recovery: Option<Vec<SiteId>>,
+    /// Whether the disk that the process started with has been purged of everyone erased since.
+    pub(super) caught_up: bool,
+    pub(super) records_missing: bool,
+    pub(super) hubs_voting: u32,
+    pub(super) trouble: Option<Trouble>,
+    pub(super) outputs: Vec<Output>,
+}
+
+pub(super) struct Pending {
+    pub(super) request: ClientRequest,
+    deadline: Millis,
+}
+
+impl Core {
+    pub(super) fn send(&mut self, message: ToHub) {
+        self.outputs.push(Output::Send(message));
+    }
+
+    pub(super) fn next_call(&mut self) -> CallId {
+        self.last_call += 1;
+        self.last_call
+    }
+
+    /// The hub has taken in the configuration that the hello showed, so its own is never the older.
+    pub(super) fn configure(&mut self, signed: Arc<SignedConfiguration>) {
+        if self
+            .memory
+            .configuration
+            .as_ref()
+            .is_none_or(|kept| kept.configuration != signed.configuration)
+        {
+            self.outputs.push(Output::Remember(Arc::clone(&signed)));
+            self.memory.configuration = Some(signed);
+        }
+    }
+
+    /// Adds to the roster, and returns what must be saved of that.
+    pub(super) fn enrol(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) -> Vec<Note> {
+        pseudonyms
+            .filter(|&pseudonym| self.memory.roster.insert(pseudonym))
+            .map(Note::Enrolled)
+            .collect()
+    }
+
+    pub(super) fn save(&mut self, notes: Vec<Note>) {
+        self.saved = self.memory.head;
+        self.outputs
+            .extend(self.memory.head.map(|head| Output::Save {
+                head,
+                notes,
+                then: None,
+            }));
+    }
+
+    pub(super) fn submit(&mut self, now: Millis, request: ClientRequest) -> CallId {
+        let id = self.next_call();
+        let wait_ms = match request {
+            ClientRequest::Query(Query::Erasures {
+                wait: Some((_, wait_ms)),
+                ..
+            }) => wait_ms,
+            _ => 0,
+        };
+        self.requests.insert(
+            id,
+            Pending {
+                request,
+                deadline: now + DEADLINE_MS + wait_ms,
+            },
+        );
+        if self.requests.len() > REQUESTS_MAX {
+            self.give_up(id, "too many requests are waiting for the ledger".into());
+        }
+        id
+    }
+
+    pub(super) fn expire_requests(&mut self, now: Millis) {
+        let blocker = self
+            .trouble
+            .clone()
+            .filter(|trouble| !matches!(trouble, Trouble::Rejected(_) | Trouble::Removed));
+        let expired = self
+            .requests
+            .iter()
+            .filter(|(_, pending)| blocker.is_some() || now >= pending.deadline);
+        for id in expired.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let reason = blocker.as_ref().map_or(
+                "no quorum of hubs answered in time".into(),
+                Trouble::to_string,
+            );
+            self.give_up(id, reason);
+        }
+    }
+
+    fn give_up(&mut self, id: CallId, reason: String) {
+        self.finish(id, Outcome::Reply(Reply::Unavailable(reason)));
+    }
+
+    pub(super) fn finish(&mut self, id: CallId, outcome: Outcome) {
+        if self.requests.remove(&id).is_some() {
+            self.outputs.push(Output::Finish(id, outcome));
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! What passes between the rules and their driver.
+
+use std::sync::Arc;
+
+use super::memory::Note;
+#[cfg(doc)]
+use super::{Memory, Site};
+#[cfg(doc)]
+use crate::hub::CALL_PATIENTS_MAX;
+use crate::{
+    CallId, ConfigChange, Holding, Incarnation, LogIndex, Millis, Pseudonym, Query, Reply, Seal,
+    SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans, Version,
+};
+
+/// What a site is told when it starts.
+pub struct Settings {
+    /// Which site this is, and which run of it.
+    pub incarnation: Incarnation,
+    /// The federation's name.
+    pub origin: String,
+    /// The site's identity key.
+    pub signer: Signer,
+    /// The site's own secret.
+    pub secret: [u8; 32],
+    /// The longest lease that the site accepts, whatever a hub says.
+    pub lease_ms: Millis,
+}
+
+/// What the rules need to read from the site's disk.
+pub trait Disk {
+    /// Every patient whose records are intact.
+    fn holdings(&self) -> Vec<(Pseudonym, Holding)>;
+    /// One patient's entry among them.
+    fn holding(&self, pseudonym: Pseudonym) -> Option<Holding>;
+}
+
+/// Something to do for a client. Each names at most [`CALL_PATIENTS_MAX`] patients.
+#[derive(Clone, Debug)]
+pub enum ClientRequest {
+    /// Before a load: puts patients on the roster, and finds out who is erased.
+    Enrol(Vec<Pseudonym>),
+    /// After a load: records what the disk now holds.
+    Confirm(Vec<(Pseudonym, Holding)>),
+    /// Erases patients.
+    Erase(Vec<Pseudonym>),
+    /// Asks a question.
+    Query(Query),
+    /// Changes the federation's configuration.
+    Reconfigure(ConfigChange),
+}
+
+/// How a client request ended.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    /// The patients whose records may be written, each with what was last confirmed. The rest are
+    /// erased.
+    Enrolled(Vec<(Pseudonym, Option<Holding>)>),
+    /// What the hub replied, or why it did not.
+    Reply(Reply),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Output {
+    /// Sends a message on the link that last greeted.
+    Send(ToHub),
+    /// Closes that link.
+    Hangup,
+    /// Ends a client request.
+    Finish(CallId, Outcome),
+    /// Saves the head and adds to the saved notes. Once that is durable, ends the client request,
+    /// if any.
+    Save {
+        head: SignedHead,
+        notes: Vec<Note>,
+        then: Option<(CallId, Outcome)>,
+    },
+    /// Saves this in place of the last configuration, before any later output is carried out.
+    Remember(Arc<SignedConfiguration>),
+    /// Likewise for [`Memory::losses`].
+    RememberLosses(Vec<(Pseudonym, Seal)>),
+    /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link
+    /// changes first.
+    Recall,
+    /// Trains by these plans.
+    Follow(TrainingPlans),
+    /// Erases patients. Each batch is answered by [`Site::contributed`], and each pseudonym by
+    /// [`Site::purged`]. The first is also answered by [`Site::caught_up`].
+    Erase {
+        batch: u64,
+        pseudonyms: Vec<Pseudonym>,
+    },
+    /// The purges of these patients need not be remembered any more.
+    Attested(Vec<Pseudonym>),
+    /// Serves new predictions from this version, leased until then. Once nothing can answer from it
+    /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
+    Install {
+        version: Version,
+        watermark: LogIndex,
+        until: Millis,
+    },
+    /// Extends the lease of every installed version from `watermark` on.
+    Extend { watermark: LogIndex, until: Millis },
+    /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.
+    Withdraw,
+}
+
+/// Something that an operator should know.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// The ledger lacks a head that a hub signed.
+    #[error(
+        "the ledger has lost entries that this site saw; find out why, then run `tamsin recover`"
+    )]
+    Diverged,
+    /// A hub sent a head that does not extend the last.
+    #[error("a hub showed a history that contradicts the one this site has checked")]
+    Forked,
+    /// Another site found the ledger rolled back.
+    #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
+    Halted,
+    /// The hub turned away what the site remembers.
+    #[error("the ledger would not take back what this site remembers: {0}")]
+    Unrestored(String),
+    /// The hub's check refused the contribution.
+    #[error("the hub rejected this site's contribution: {0}")]
+    Rejected(String),
+    /// An operator has removed the site.
+    #[error(
+        "this hospital was removed from the federation; keep its site running so \
+         that it attests erasures"
+    )]
+    Removed,
+}
+
+/// An error ends the session; with trouble, it also ends the lease.
+pub(super) type Verdict<T = ()> = Result<T, Option<Trouble>>;

@@ -1,0 +1,36 @@
+//! One site, as the ledger knows it.
+
+use ed25519_dalek::VerifyingKey;
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use tamsin_transparency::Roster;
+
+use super::timeline::as_of;
+use crate::{Admission, Commitment, Digest, LogIndex, Slot};
+
+/// What the ledger knows of one site.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    /// Its identity.
+    pub key: VerifyingKey,
+    /// How it joined, unless it is a founder.
+    pub admission: Option<Admission>,
+    /// Whether an operator has removed it.
+    pub removed: bool,
+    /// Every pseudonym that it has ever enrolled. None can be loaded after its erasure, so this
+    /// proves for all time whether the site was a holder.
+    pub roster: Roster,
+    /// Its signature on that roster, unless it has never enrolled anyone.
+    pub commitment: Option<Commitment>,
+    /// Its place in the newest version.
+    pub slot: Slot,
+    /// Each log index at which its slot changed, and the contribution in it from then on.
+    pub contributions: Vector<(LogIndex, Option<Digest>)>,
+}
+
+impl Member {
+    /// The last change to its slot up to `log_index`.
+    pub fn slot_at(&self, log_index: LogIndex) -> Option<(LogIndex, Option<Digest>)> {
+        as_of(&self.contributions, log_index)
+    }
+}
