@@ -45,7 +45,7 @@ impl Ticket {
     /// invitation file only the mask, so neither a hub nor whoever finds a used invitation learns
     /// it.
     pub fn mask(&self, pseudonym_key: [u8; 32]) -> [u8; 32] {
-        let mask = Digest::of("tamsin pseudonym key mask 1", &[self.0.as_bytes()]).0;
+        let mask = Digest::of("tamsin token key mask 1", &[self.0.as_bytes()]).0;
         std::array::from_fn(|index| pseudonym_key[index] ^ mask[index])
     }
 }

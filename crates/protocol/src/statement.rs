@@ -81,7 +81,7 @@ impl Commitment {
     }
 
     fn renewal(root: Hash, head: Head, site: SiteId, origin: &str) -> Vec<u8> {
-        encode(&("tamsin roster_signature 1", origin, site, head, root))
+        encode(&("tamsin presence 1", origin, site, head, root))
     }
 }
 
