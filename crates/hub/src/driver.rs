@@ -6,48 +6,26 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ed25519_dalek::VerifyingKey;
 use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
-use tamsin_protocol::{
-    Entry, Genesis, LogIndex, ModelSpec, Part, Query, Reply, State, ToHub, ToSite, TrainingPlan,
-};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tamsin_protocol::{Genesis, ModelSpec, Query, State, ToSite, TrainingPlan};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::answers::Question;
 use crate::changeover::Reports;
+use crate::input::{INPUTS_MAX, Input};
 use crate::learners::Learners;
 use crate::merging::{self, Job};
 use crate::peer::Peer;
-use crate::prover::{Caller, ProofQueue};
+use crate::prover::ProofQueue;
 use crate::snapshots::{self, SnapshotWriter};
-use crate::{Error, Health, INPUTS_MAX, ledger_io};
+use crate::{Error, Health, ledger_io};
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(20);
-
-pub(crate) enum Input {
-    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>),
-    Disconnected(LinkId),
-    Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
-    Rejected(LinkId, String),
-    Restored(Option<Box<State>>),
-    Read {
-        entries: Vec<Entry>,
-        length: LogIndex,
-        heartbeat: u64,
-    },
-    Written,
-    Overtaken,
-    Merged(LogIndex, Vec<Part>),
-    Proven(Caller, Box<Reply>),
-    Inspect(Box<dyn FnOnce(&Hub) + Send>),
-    Health(oneshot::Sender<Health>),
-    Failed(Error),
-}
 
 pub(crate) struct Driver {
     rules: Hub,

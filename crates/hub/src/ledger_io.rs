@@ -12,10 +12,10 @@ use tamsin_protocol::{Entry, LogIndex, State};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::driver::Input;
+use crate::input::Input;
 use crate::snapshots::Snapshot;
 
-/// How often a follower reads.
+/// How often a follower reads. `Ledger` offers no way to wait for a change.
 const POLL: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
 const STAMP_EVERY: Duration = Duration::from_secs(5);

@@ -7,6 +7,9 @@
 mod answers;
 mod changeover;
 mod driver;
+mod error;
+mod health;
+mod input;
 mod learners;
 mod ledger_io;
 mod links;
@@ -15,65 +18,17 @@ mod peer;
 mod prover;
 mod snapshots;
 
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use driver::{Driver, Input};
+use driver::Driver;
+pub use error::Error;
+pub use health::Health;
+use input::{INPUTS_MAX, Input};
 use learners::Learners;
 use tamsin_node::HubConfig;
 use tamsin_node::link::Listener;
-use tamsin_protocol::overview::Backlog;
-use tamsin_protocol::{LogIndex, UnreadableEntry, hub as rules};
+use tamsin_protocol::hub as rules;
 use tokio::sync::{mpsc, oneshot};
-
-/// Inputs beyond this many make links wait.
-const INPUTS_MAX: usize = 4_096;
-
-/// Why a hub cannot start, or has stopped.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// Its port is taken.
-    #[error("cannot listen on {0}: {1}; stop what uses that port, or change `listen` in hub.toml")]
-    Listen(SocketAddr, io::Error),
-    /// Its ledger cannot be used.
-    #[error(transparent)]
-    Ledger(#[from] tamsin_ledger::Error),
-    /// Its ledger has an entry that it cannot read.
-    #[error(transparent)]
-    Entry(#[from] UnreadableEntry),
-    /// Its ledger was founded with other keys or terms.
-    #[error(
-        "the ledger belongs to {found}, and trust.json names {own}; check data/, and [ledger] in hub.toml"
-    )]
-    #[allow(missing_docs, reason = "the message says it")]
-    ForeignLedger { found: String, own: String },
-    /// Its model spec is wrong.
-    #[error(transparent)]
-    ModelSpec(#[from] tamsin_learn::Error),
-    /// The system refused it a thread or randomness.
-    #[error("cannot start: {0}")]
-    System(#[from] io::Error),
-}
-
-/// How a hub is doing.
-#[derive(Clone, Copy, Debug)]
-pub struct Health {
-    /// Whether it believes that it leads.
-    pub leading: bool,
-    /// Whether it has read all of the ledger.
-    pub caught_up: bool,
-    /// Whether the ledger was found rolled back and is not yet recovered.
-    pub halted: bool,
-    /// How many hubs are up, caught up and voting, as last heard.
-    pub hubs_voting: u32,
-    /// What the scrub has found in its copy of the ledger.
-    pub integrity: tamsin_ledger::Integrity,
-    /// The last entry that it has read.
-    pub log_index: LogIndex,
-    /// Erasures, counted as far as it has read.
-    pub backlog: Backlog,
-}
 
 /// A running hub.
 #[derive(Clone)]
@@ -144,13 +99,6 @@ impl Hub {
         &self,
         look: impl FnOnce(&rules::Hub) -> T + Send + 'static,
     ) -> Option<T> {
-        let (reply, seen) = oneshot::channel();
-        self.inputs
-            .send(Input::Inspect(Box::new(move |rules| {
-                _ = reply.send(look(rules))
-            })))
-            .await
-            .ok()?;
-        seen.await.ok()
+        input::inspect(&self.inputs, look).await
     }
 }

@@ -16,8 +16,7 @@ use tamsin_protocol::{SiteId, ToHub, encoded_bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
-use crate::Hub;
-use crate::driver::Input;
+use crate::input::{Input, inspect};
 use crate::learners::Learners;
 
 /// Anybody can make a key and dial, so those that the ledger does not know get little room and
@@ -87,14 +86,9 @@ pub(crate) async fn accept_all(
 
 impl Link {
     async fn serve(self, reader: FrameReader, writer: FrameWriter, places: Arc<Places>) {
-        let (key, hub) = (
-            self.key,
-            Hub {
-                inputs: self.inputs.clone(),
-            },
-        );
+        let key = self.key;
         let find = move |rules: &rules::Hub| rules.state().site_of(key.as_bytes());
-        let Some(site) = hub.inspect(find).await else {
+        let Some(site) = inspect(&self.inputs, find).await else {
             return;
         };
 
@@ -111,7 +105,9 @@ impl Link {
         };
         let ended = tokio::select! {
             ended = wire::send_all(writer, queue) => ended,
-            ended = places.enter(site).hold(receiving) => ended.unwrap_or(Err(io::ErrorKind::TimedOut.into())),
+            ended = places.enter(site).hold(receiving) => {
+                ended.unwrap_or(Err(io::ErrorKind::TimedOut.into()))
+            }
         };
         match (site, ended) {
             (Some(site), Err(error)) if error.kind() == io::ErrorKind::InvalidData => {

@@ -7,7 +7,7 @@ use tamsin_learn::{Error, Merger};
 use tamsin_protocol::hub::Merge;
 use tamsin_protocol::{ModelSpec, Part};
 
-use crate::driver::Input;
+use crate::input::Input;
 use crate::learners::Learners;
 
 pub(crate) enum Job {

@@ -7,19 +7,16 @@ use std::sync::{Arc, mpsc};
 use ed25519_dalek::SigningKey;
 use tamsin_ledger::Ledger;
 use tamsin_proof::{ProofTask, Prover};
-use tamsin_protocol::hub::{Hub, LinkId};
-use tamsin_protocol::{Answer, CallId, Entry, LogIndex, Millis, Reply, SiteId, Wanted};
+use tamsin_protocol::hub::Hub;
+use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Reply, SiteId, Wanted};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::driver::Input;
+use crate::input::{Caller, Input};
 
 /// A site's queries beyond this many are turned away.
 const QUEUE_MAX: usize = 1_024;
 /// A site that has not answered a roster snapshot in this time cannot issue proofs just now.
 const PATIENCE_MS: Millis = 5_000;
-
-/// Where a reply goes.
-pub(crate) type Caller = (LinkId, CallId);
 
 struct Waiting {
     caller: Caller,

@@ -96,14 +96,14 @@ impl Snapshot {
 
     /// Replaces the file at `path`, whole or not at all.
     fn save(&self, path: &Path, format: u32) -> io::Result<()> {
-        let draft = path.with_extension("draft");
+        let partial = path.with_extension("draft");
         let header = Header {
             format,
             release: env!("CARGO_PKG_VERSION").into(),
             fingerprint: self.fingerprint,
         };
         let sink = Sink {
-            file: File::create(&draft)?,
+            file: File::create(&partial)?,
             hasher: blake3::Hasher::new(),
             unsynced_bytes: 0,
         };
@@ -116,7 +116,7 @@ impl Snapshot {
         } = writer.map_err(io::Error::other)?.into_inner()?;
         file.write_all(hasher.finalize().as_bytes())?;
         file.sync_data()?;
-        fs::rename(draft, path)
+        fs::rename(partial, path)
     }
 }
 
@@ -193,7 +193,10 @@ impl SnapshotWriter {
                     tracing::info!(log_index, ?paused, took = ?start.elapsed(), "saved a snapshot")
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "cannot save a snapshot, so the next restart will be slower");
+                    tracing::warn!(
+                        %error,
+                        "cannot save a snapshot, so the next restart will be slower"
+                    );
                     // On a full disk, the ledger needs the room more.
                     _ = fs::remove_file(path.with_extension("draft"));
                 }

@@ -1,0 +1,49 @@
+//! All that the other tasks and threads send to the driver, over one bounded channel.
+
+use ed25519_dalek::VerifyingKey;
+use tamsin_protocol::hub::{Hub, LinkId};
+use tamsin_protocol::{CallId, Entry, LogIndex, Part, Reply, State, ToHub, ToSite};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+
+use crate::{Error, Health};
+
+/// Inputs beyond this many make links wait.
+pub(crate) const INPUTS_MAX: usize = 4_096;
+
+/// Where a reply goes.
+pub(crate) type Caller = (LinkId, CallId);
+
+pub(crate) enum Input {
+    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>),
+    Disconnected(LinkId),
+    /// The permit is the message's room in its link's window, given back once it is handled.
+    Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
+    /// An offer failed the learner's check, for this reason.
+    Rejected(LinkId, String),
+    /// The state in the hub's snapshot, if it has one that the ledger agrees with.
+    Restored(Option<Box<State>>),
+    Read {
+        entries: Vec<Entry>,
+        length: LogIndex,
+        heartbeat: u64,
+    },
+    Written,
+    /// The write in flight lost to another hub's.
+    Overtaken,
+    Merged(LogIndex, Vec<Part>),
+    Proven(Caller, Box<Reply>),
+    Inspect(Box<dyn FnOnce(&Hub) + Send>),
+    Health(oneshot::Sender<Health>),
+    Failed(Error),
+}
+
+/// Runs `look` on the driver's thread; nothing if the driver has stopped.
+pub(crate) async fn inspect<T: Send + 'static>(
+    inputs: &mpsc::Sender<Input>,
+    look: impl FnOnce(&Hub) -> T + Send + 'static,
+) -> Option<T> {
+    let (reply, seen) = oneshot::channel();
+    let look = Box::new(move |rules: &Hub| _ = reply.send(look(rules)));
+    inputs.send(Input::Inspect(look)).await.ok()?;
+    seen.await.ok()
+}
