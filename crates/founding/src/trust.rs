@@ -32,7 +32,7 @@ pub struct Trust {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
-    /// The check value of the key that tokens are made with.
+    /// The check value of the key that pseudonyms are made with.
     pub pseudonym_key: Digest,
     /// How long leases last.
     #[serde(with = "humantime_serde")]
@@ -83,7 +83,7 @@ impl Trust {
         serde_json::to_string_pretty(self).expect("strings always serialize") + "\n"
     }
 
-    /// Whether this is the check value of the key that the federation's tokens are made with.
+    /// Whether this is the check value of the key that pseudonyms are made with.
     pub fn has_pseudonym_key(&self, check_value: Digest) -> bool {
         self.terms.pseudonym_key == check_value
     }

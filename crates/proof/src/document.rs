@@ -1,4 +1,4 @@
-//! The envelope of every file that a site signs, and the one way in for a verifier.
+//! The envelope of every file that a site signs.
 
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::de::DeserializeOwned;
@@ -7,9 +7,9 @@ use serde_json::Value;
 use tamsin_founding::Trust;
 use tamsin_protocol::{Admission, SiteId};
 
-use crate::audit::Report;
+use crate::encoding::encode;
 use crate::invalid::require;
-use crate::{Certificate, Explanation, Invalid};
+use crate::{Explanation, Invalid};
 
 /// A kind of document.
 pub trait Content: Serialize + DeserializeOwned {
@@ -92,16 +92,7 @@ impl<T: Content> Signed<T> {
     }
 
     fn statement(origin: &str, issuer: SiteId, content: &T) -> Vec<u8> {
-        crate::encode(&(T::FORMAT, origin, issuer, content))
-    }
-}
-
-/// Checks a file of any kind that a site signs.
-pub fn verify(json: &[u8], trust: &Trust) -> Result<Explanation, Invalid> {
-    if format_of(json)? == Report::FORMAT {
-        Signed::<Report>::parse(json)?.verify(trust)
-    } else {
-        Signed::<Certificate>::parse(json)?.verify(trust)
+        encode(&(T::FORMAT, origin, issuer, content))
     }
 }
 
@@ -117,7 +108,7 @@ fn with_newcomers(founders: &Trust, admissions: &[Admission]) -> Result<Trust, I
     Ok(trust)
 }
 
-fn format_of(json: &[u8]) -> Result<String, Invalid> {
+pub(crate) fn format_of(json: &[u8]) -> Result<String, Invalid> {
     #[derive(Deserialize)]
     struct Labelled {
         format: String,

@@ -1,6 +1,6 @@
 //! The leading hub's side of every proof, in two steps so that erasures never wait for one.
 //!
-//! An [`ProofTask`] takes what it needs from the hub's state. The [`Prover`] does the reading,
+//! A [`ProofTask`] takes what it needs from the hub's state. The [`Prover`] does the reading,
 //! hashing and signing, on any thread, from the archive and a [`RosterSnapshot`].
 
 use ed25519_dalek::SigningKey;
@@ -8,9 +8,10 @@ use tamsin_protocol::hub::RosterSnapshot;
 use tamsin_protocol::{Answer, LogIndex, SiteId, State, Wanted};
 
 use crate::archive::{Archive, Source, Stub, Unprovable};
-use crate::audit::Draft;
+use crate::audit::UnsignedExtract;
 use crate::certificate::ErasureEntries;
-use crate::{encode, notes};
+use crate::encoding::encode;
+use crate::notes;
 
 /// A proof to be made.
 pub struct ProofTask {
@@ -24,11 +25,11 @@ enum Task {
     Head { since: Option<u64> },
     Entry(Stub),
     Keys,
-    Extract(Box<Draft>),
+    Extract(Box<UnsignedExtract>),
 }
 
 impl ProofTask {
-    /// The order, and the log index that its snapshot must reach; or the answer that there can be
+    /// The task, and the log index that its snapshot must reach; or the answer that there can be
     /// no such proof.
     pub fn new(state: &State, asker: SiteId, wanted: Wanted) -> Result<(Self, LogIndex), Answer> {
         let (task, log_index) = match wanted {
@@ -55,7 +56,7 @@ impl ProofTask {
             Wanted::Keys => (Task::Keys, state.last_index()),
             Wanted::Extract { nonce } => (
                 Task::Extract(Box::new(
-                    Draft::new(state, asker, nonce).ok_or(Answer::NotFound)?,
+                    UnsignedExtract::new(state, asker, nonce).ok_or(Answer::NotFound)?,
                 )),
                 0,
             ),
@@ -71,7 +72,7 @@ impl ProofTask {
     }
 }
 
-/// Fulfils orders.
+/// Carries out each [`ProofTask`].
 pub struct Prover {
     archive: Archive,
     key: SigningKey,
@@ -113,7 +114,9 @@ impl Prover {
                 &note(),
             )),
             Task::Keys => encode(&notes::site_keys(roster_snapshot, &origin)),
-            Task::Extract(draft) => encode(&draft.sign(&mut self.archive, &origin, &self.key)?),
+            Task::Extract(extract) => {
+                encode(&extract.sign(&mut self.archive, &origin, &self.key)?)
+            }
         })
     }
 }

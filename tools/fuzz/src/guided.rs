@@ -24,7 +24,8 @@ libfuzzer_sys::fuzz_target!(
         tamsin_fuzz::ignore_contained_panics();
         let corpus = env::var("FUZZ_CORPUS").expect("scripts/fuzz sets it");
         for (number, seed) in target.seeds.iter().enumerate() {
-            fs::write(format!("{corpus}/seed-{number}"), seed).expect("scripts/fuzz makes the folder");
+            fs::write(format!("{corpus}/seed-{number}"), seed)
+                .expect("scripts/fuzz makes the folder");
         }
     }),
     |input: &[u8]| {

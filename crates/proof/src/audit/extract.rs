@@ -11,7 +11,7 @@ use tamsin_protocol::{
 use tamsin_transparency::Head;
 
 use crate::archive::{Archive, Unprovable};
-use crate::encode;
+use crate::encoding::encode;
 
 /// One site's commitments at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,13 +100,13 @@ fn statement(extract: &Extract, origin: &str) -> Vec<u8> {
 }
 
 /// An extract that still lacks what only the archive has.
-pub(crate) struct Draft {
+pub(crate) struct UnsignedExtract {
     extract: Extract,
     annex: Annex,
     included: Option<(LogIndex, Digest)>,
 }
 
-impl Draft {
+impl UnsignedExtract {
     pub(crate) fn new(state: &State, site: SiteId, nonce: Digest) -> Option<Self> {
         let included = state
             .member(site)?

@@ -6,7 +6,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-pub(crate) use extract::Draft;
+pub(crate) use extract::UnsignedExtract;
 pub use extract::{Annex, Extract, SignedExtract};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
@@ -173,14 +173,21 @@ impl Report {
             Scope::Erasure(id) => format!("where the patient of erasure {id} belongs"),
         };
         checked.push(format!(
-            "Retrained {} ({chosen}) from nothing, on {}: {} gave the very checkpoint that the ledger has.",
+            "Retrained {} ({chosen}) from nothing, on {}: {} gave the very checkpoint that the \
+             ledger has.",
             counted(replays().count(), "shard"),
-            counted(replays().map(|replay| replay.rows as usize).fold(0, usize::saturating_add), "record"),
+            counted(
+                replays()
+                    .map(|replay| replay.rows as usize)
+                    .fold(0, usize::saturating_add),
+                "record"
+            ),
             agreeing.count(),
         ));
         let mut trusted = vec![
             format!(
-                "The auditor ran an unchanged tamsin. It signs with {site}'s key, so take this file from the auditor."
+                "The auditor ran an unchanged tamsin. It signs with {site}'s key, so take this \
+                 file from the auditor."
             ),
             format!("{site} has no records or checkpoints outside its own folders."),
         ];

@@ -11,6 +11,7 @@ use tamsin_transparency::{verify_consistency, verify_inclusion};
 use super::{Clearing, Evidence, Holder, Included, Place, Word};
 use crate::Invalid;
 use crate::document::key;
+use crate::encoding::encode;
 use crate::invalid::require;
 
 /// Enough for the snapshots and fences of a storm at hundreds of sites.
@@ -22,7 +23,7 @@ const REMEMBERED_MAX: usize = 16_384;
 fn once(inputs: impl Serialize, check: impl FnOnce() -> bool) -> bool {
     static PASSED: Mutex<BTreeSet<Digest>> = Mutex::new(BTreeSet::new());
     let passed = || PASSED.lock().unwrap_or_else(PoisonError::into_inner);
-    let inputs = Digest::of("tamsin signature check 1", &[&crate::encode(&inputs)]);
+    let inputs = Digest::of("tamsin signature check 1", &[&encode(&inputs)]);
     if passed().contains(&inputs) {
         return true;
     }

@@ -4,30 +4,27 @@ use std::collections::BTreeSet;
 
 use tamsin_protocol::SiteId;
 
-use super::{Certificate, Holder, Summary, Word};
+use super::{Certificate, Clearing, Holder, Summary, Word};
 use crate::Explanation;
 use crate::explanation::{counted, names, timestamp};
 
 /// What no longer is known of an erasure that a recovery of the ledger has overtaken.
-pub(super) const RECOVERED: &str = "The ledger lost entries after this request was made, so the erasure took its \
-    steps again. It may have been complete earlier. Checkpoints deleted then are no longer known, nor is a holder \
+pub(super) const RECOVERED: &str = "\
+    The ledger lost entries after this request was made, so the erasure took its steps again. It \
+    may have been complete earlier. Checkpoints deleted then are no longer known, nor is a holder \
     that lost its disk as well. A certificate that was fetched before remains valid.";
 
 impl Certificate {
     pub(super) fn explain(&self, issuer: SiteId) -> Explanation {
-        let Self {
-            summary:
-                Summary {
-                    id,
-                    accepted_at,
-                    fenced_at,
-                    completed_at,
-                    holders,
-                    recovered,
-                    ..
-                },
-            evidence,
-        } = self;
+        let Self { summary, evidence } = self;
+        let Summary {
+            id,
+            accepted_at,
+            completed_at,
+            holders,
+            recovered,
+            ..
+        } = summary;
         let sites = || evidence.sites().map(|(site, _)| site);
         let silent = evidence
             .sites()
@@ -44,7 +41,8 @@ impl Certificate {
         };
         let mut checked = vec![
             format!(
-                "The request was taken by {} and accepted at {accepted_at}, in entry {} of the ledger.",
+                "The request was taken by {} and accepted at {accepted_at}, in entry {} of the \
+                 ledger.",
                 evidence.request.taken_by,
                 evidence.request.place.log_index()
             ),
@@ -63,38 +61,13 @@ impl Certificate {
         ];
 
         if let Some(clearing) = &evidence.clearing {
-            let departed: BTreeSet<SiteId> = clearing
-                .departures
-                .iter()
-                .map(|departure| departure.site)
-                .collect();
-            checked.push(format!(
-                "Version {} (entry {}) is the first in which every holder's contribution was replaced or withdrawn.",
-                clearing.version,
-                clearing.version_place.log_index()
-            ));
-            checked.push(format!(
-                "By {fenced_at}, {} of {} had signed that they serve no earlier version.",
-                departed.len(),
-                counted(sites().count(), "hospital")
-            ));
-            trusted.push(
-                "Holders did what they signed, and the hub merged what it logged. \
-                 An audit tests a holder's word, by retraining."
-                    .into(),
-            );
-            let lapsed = names(sites().filter(|site| !departed.contains(site)));
-            if !lapsed.is_empty() {
-                let lapsed = lapsed.join(", ");
-                trusted.push(format!(
-                    "{lapsed} did not sign by then. The hub logged that no lease let them serve."
-                ));
-            }
+            self.explain_clearing(clearing, &mut checked, &mut trusted);
         }
         if !silent.is_empty() {
             trusted.push(format!(
-                "{} did not answer when this was issued. That the rosters shown for them are their latest \
-                 is the hub's word; a certificate fetched once they are back does without it.",
+                "{} did not answer when this was issued. That the rosters shown for them are their \
+                 latest is the hub's word; a certificate fetched once they are back does without \
+                 it.",
                 silent.join(", ")
             ));
         }
@@ -120,6 +93,44 @@ impl Certificate {
             favourable: true,
         }
     }
+
+    fn explain_clearing(
+        &self,
+        clearing: &Clearing,
+        checked: &mut Vec<String>,
+        trusted: &mut Vec<String>,
+    ) {
+        let fenced_at = &self.summary.fenced_at;
+        let sites = || self.evidence.sites().map(|(site, _)| site);
+        let departed: BTreeSet<SiteId> = clearing
+            .departures
+            .iter()
+            .map(|departure| departure.site)
+            .collect();
+        checked.push(format!(
+            "Version {} (entry {}) is the first in which every holder's contribution was \
+                 replaced or withdrawn.",
+            clearing.version,
+            clearing.version_place.log_index()
+        ));
+        checked.push(format!(
+            "By {fenced_at}, {} of {} had signed that they serve no earlier version.",
+            departed.len(),
+            counted(sites().count(), "hospital")
+        ));
+        trusted.push(
+            "Holders did what they signed, and the hub merged what it logged. \
+                 An audit tests a holder's word, by retraining."
+                .into(),
+        );
+        let lapsed = names(sites().filter(|site| !departed.contains(site)));
+        if !lapsed.is_empty() {
+            let lapsed = lapsed.join(", ");
+            trusted.push(format!(
+                "{lapsed} did not sign by then. The hub logged that no lease let them serve."
+            ));
+        }
+    }
 }
 
 impl Holder {
@@ -127,8 +138,8 @@ impl Holder {
         let (site, time) = (self.site, timestamp(self.attestation.place.time_ms()));
         if self.unlisted.is_some() {
             return format!(
-                "By {time}, {site} had signed that it had deleted the patient's records and the checkpoints that \
-                 saw them. The ledger had room only for a digest of their list."
+                "By {time}, {site} had signed that it had deleted the patient's records and the \
+                 checkpoints that saw them. The ledger had room only for a digest of their list."
             );
         }
         let retired = self
@@ -142,8 +153,8 @@ impl Holder {
             .map(|retirement| retirement.replacements.len())
             .sum();
         format!(
-            "By {time}, {site} had signed that it had deleted the patient's records and {} that saw them, \
-             and put {replacements} in their place.",
+            "By {time}, {site} had signed that it had deleted the patient's records and {} that \
+             saw them, and put {replacements} in their place.",
             counted(retired, "checkpoint")
         )
     }

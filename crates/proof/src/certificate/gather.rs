@@ -53,7 +53,7 @@ impl ErasureEntries {
         })
     }
 
-    /// The evidence of the erasure, which was complete when `roster_snapshot` was called.
+    /// The evidence of the erasure, which was complete when `roster_snapshot` was taken.
     pub(crate) fn evidence(
         &self,
         archive: &mut Archive,

@@ -33,7 +33,10 @@ impl Signed<Certificate> {
                 body {
                     header {
                         h1 { "Certificate of erasure" }
-                        p { "Issued by " (self.issuer) " of the federation " code { (self.origin) } }
+                        p {
+                            "Issued by " (self.issuer) " of the federation "
+                            code { (self.origin) }
+                        }
                     }
                     p {
                         @if summary.holders.is_empty() && summary.recovered {
@@ -41,10 +44,12 @@ impl Signed<Certificate> {
                         } @else if summary.holders.is_empty() {
                             "No hospital had given this patient's records to the shared model. "
                         } @else {
-                            "This patient's records were deleted from the shared model's training data at every \
-                             hospital that held them, and the model is now as if it had never seen them. "
+                            "This patient's records were deleted from the shared model's training \
+                             data at every hospital that held them, and the model is now as if it \
+                             had never seen them. "
                         }
-                        "It will not take their records again. The hospitals' own medical records are not affected."
+                        "It will not take their records again. The hospitals' own medical records \
+                         are not affected."
                     }
                     @if summary.recovered { p { (RECOVERED) } }
                     dl {
@@ -54,12 +59,20 @@ impl Signed<Certificate> {
                         dt { "Out of all predictions" } dd { (moment(&summary.fenced_at)) }
                         dt { "Complete" } dd { (moment(&summary.completed_at)) }
                         dt { "Held by" @if summary.recovered { ", as far as is still known" } }
-                        dd { @if summary.holders.is_empty() { "no hospital" } @else { (summary.holders.join(", ")) } }
+                        dd {
+                            @if summary.holders.is_empty() { "no hospital" }
+                            @else { (summary.holders.join(", ")) }
+                        }
                     }
                     @if !retirements.is_empty() {
                         h2 { "Checkpoints" }
                         table {
-                            tr { th { "Hospital" } th { "Shard" } th { "Deleted" } th { "In their place" } }
+                            tr {
+                                th { "Hospital" }
+                                th { "Shard" }
+                                th { "Deleted" }
+                                th { "In their place" }
+                            }
                             @for (site, retirement) in retirements {
                                 tr {
                                     td { (site) }
@@ -75,8 +88,9 @@ impl Signed<Certificate> {
                         ul { @for point in points { li { (point) } } }
                     }
                     footer {
-                        "Paper proves nothing by itself. Keep the certificate's JSON file, which anyone can check \
-                         offline with " code { "tamsin verify FILE --trust trust.json" } "."
+                        "Paper proves nothing by itself. Keep the certificate's JSON file, which \
+                         anyone can check offline with "
+                        code { "tamsin verify FILE --trust trust.json" } "."
                     }
                 }
             }
@@ -93,6 +107,8 @@ fn moment(rfc3339: &str) -> Markup {
 fn chain(heads: &[ShardHead]) -> Markup {
     html! {
         (heads.len())
-        @if let Some(last) = heads.last() { ", ending in " code { (last.checkpoint.to_string()[..16]) "…" } }
+        @if let Some(last) = heads.last() {
+            ", ending in " code { (last.checkpoint.to_string()[..16]) "…" }
+        }
     }
 }

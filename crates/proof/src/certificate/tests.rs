@@ -51,7 +51,8 @@ fn a_certificate_says_what_happened_and_what_it_takes_on_trust() {
         "was complete at 2027-01-15T08:00:11.000Z",
         "taken by site-2 and accepted at 2027-01-15T08:00:06.000Z",
         "held by site-1, site-3 and no other",
-        "By 2027-01-15T08:00:11.000Z, site-3 had signed that it had deleted the patient's records and 2 checkpoints",
+        "By 2027-01-15T08:00:11.000Z, site-3 had signed that it had deleted the patient's records \
+         and 2 checkpoints",
         "(entry 9) is the first",
         "By 2027-01-15T08:00:09.000Z, 3 of 4 hospitals had signed",
         "site-4 did not sign by then",
