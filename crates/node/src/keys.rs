@@ -26,7 +26,7 @@ impl PseudonymKey {
 
     /// Tells this key from any other, and gives nothing of it away.
     pub(crate) fn check_value(&self) -> Digest {
-        Digest::of("tamsin pseudonym key check value 1", &[&self.0])
+        Digest::of("tamsin token key check value 1", &[&self.0])
     }
 }
 
