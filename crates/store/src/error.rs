@@ -22,10 +22,12 @@ pub enum Error {
     #[error("{} is in use by another process; stop that one first", .0.display())]
     Locked(PathBuf),
     /// The folder holds something that this site cannot read, and therefore could not purge.
-    #[error("{} was written by another site or another version of Tamsin; move it away", .0.display())]
+    #[error("{0} was written by another site or another version of Tamsin; move it away")]
     Foreign(PathBuf),
     /// What is left of the disk is kept for erasures.
-    #[error("the disk of {} is nearly full, and what is left is kept for erasures; free some space", .0.display())]
+    #[error(
+        "the disk of {0} is nearly full, and what is left is kept for erasures; free some space"
+    )]
     Full(PathBuf),
 }
 

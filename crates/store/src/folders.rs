@@ -1,6 +1,6 @@
 //! The folders that hold segment files: the site's own, and perhaps a mirror of it.
 //!
-//! A segment has a random name, and only the process that made it appends to it. So a place means
+//! A segment has a random name, and only the process that made it appends to it. So an extent means
 //! the same frame in every folder and in every old copy of one.
 
 use std::path::{Path, PathBuf};
@@ -21,14 +21,14 @@ pub type SegmentId = u64;
 
 /// Some bytes of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
+pub struct Extent {
     pub(crate) segment: SegmentId,
     pub(crate) offset: u32,
     /// How many bytes.
     pub length: u32,
 }
 
-impl Place {
+impl Extent {
     pub(crate) fn end(&self) -> u64 {
         u64::from(self.offset) + u64::from(self.length)
     }
@@ -117,9 +117,9 @@ impl Folders {
             .try_for_each(|folder| self.disk.sync(folder))
     }
 
-    /// The frame at `place` in one copy of its segment, if it is intact.
-    pub fn read(&self, file: &Path, place: Place) -> Result<Option<Frame>, Error> {
-        let bytes = salvage::read(&*self.disk, file, place.offset.into()..place.end())?;
+    /// The frame at `extent` in one copy of its segment, if it is intact.
+    pub fn read(&self, file: &Path, extent: Extent) -> Result<Option<Frame>, Error> {
+        let bytes = salvage::read(&*self.disk, file, extent.offset.into()..extent.end())?;
         Ok(bytes.and_then(|bytes| Frame::parse(&self.secret, &bytes)))
     }
 
@@ -129,15 +129,15 @@ impl Folders {
         &self,
         folder: &Path,
         segment: SegmentId,
-        mut visit: impl FnMut(Place, Option<Frame>),
+        mut visit: impl FnMut(Extent, Option<Frame>),
     ) -> Result<(), Error> {
         let bytes = salvage::read_all(&*self.disk, &self.file(folder, segment))?;
-        let place = |start: usize, end: usize| Place {
+        let extent = |start: usize, end: usize| Extent {
             segment,
             offset: start as u32,
             length: (end - start) as u32,
         };
-        let mut remains: Option<Place> = None;
+        let mut remains: Option<Extent> = None;
         let mut start = 0;
         while start < bytes.len() {
             let frame = Frame::parse(&self.secret, &bytes[start..]);
@@ -149,9 +149,9 @@ impl Folders {
                     .take()
                     .into_iter()
                     .for_each(|remains| visit(remains, None));
-                visit(place(start, end), frame);
+                visit(extent(start, end), frame);
             } else if bytes[start..end].iter().any(|&byte| byte != 0) {
-                remains = Some(place(
+                remains = Some(extent(
                     remains.map_or(start, |remains| remains.offset as usize),
                     end,
                 ));

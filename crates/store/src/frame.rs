@@ -1,8 +1,8 @@
 //! One patient's records as they lie in a segment file.
 //!
 //! ```text
-//! magic 4 | body length 4 | pseudonym 16 | sequence 8 | rows 4 | fingerprint 16 | notes length 4 | notes
-//!   | check 16 | body
+//! magic 4 | body length 4 | pseudonym 16 | sequence 8 | rows 4 | fingerprint 16
+//!   | notes length 4 | notes | check 16 | body
 //! ```
 //!
 //! The check covers all before it, and the fingerprint covers the body. Both are keyed, so a client

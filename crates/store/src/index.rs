@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use tamsin_protocol::{Holding, Pseudonym};
 
-use crate::folders::Place;
+use crate::folders::Extent;
 use crate::frame::Summary;
 
 /// A patient's present frame.
@@ -13,7 +13,7 @@ pub struct Entry {
     /// What it holds.
     pub summary: Summary,
     /// Where it lies, in every folder.
-    pub place: Place,
+    pub extent: Extent,
 }
 
 /// Which patients the store holds, and in what condition.
@@ -23,7 +23,7 @@ pub struct Index {
     pub entries: BTreeMap<Pseudonym, Entry>,
     /// The sum of the entries' rows.
     pub rows: u64,
-    /// Patients whose erasure has been ordered.
+    /// Patients who are erased or being erased. Loads leave them out.
     pub suppressed: HashSet<Pseudonym>,
     /// Entries of which no copy is intact.
     pub damaged: BTreeSet<Pseudonym>,
@@ -33,7 +33,7 @@ pub struct Index {
     /// Entries of which some copy is intact and some copy is not.
     pub(crate) degraded: BTreeSet<Pseudonym>,
     /// Frames that no entry points to any more, and that have yet to be wiped.
-    pub(crate) dead: Vec<Place>,
+    pub(crate) dead: Vec<Extent>,
 }
 
 impl Index {
@@ -48,7 +48,7 @@ impl Index {
     /// Returns the entry that this one replaces, whose frame is then dead.
     pub fn insert(&mut self, pseudonym: Pseudonym, entry: Entry) -> Option<Entry> {
         let old = self.remove(pseudonym);
-        self.dead.extend(old.map(|old| old.place));
+        self.dead.extend(old.map(|old| old.extent));
         self.rows += u64::from(entry.summary.rows);
         self.frameless.remove(&pseudonym);
         self.entries.insert(pseudonym, entry);
@@ -65,7 +65,7 @@ impl Index {
     }
 
     /// Has a frame wiped that never became an entry, or is one no longer.
-    pub fn discard(&mut self, place: Place) {
-        self.dead.push(place);
+    pub fn discard(&mut self, extent: Extent) {
+        self.dead.push(extent);
     }
 }

@@ -31,7 +31,7 @@ mod writer;
 pub use chart::Chart;
 pub use disk::{Disk, SystemDisk};
 pub use error::Error;
-pub use folders::{Folders, Place, SegmentId};
+pub use folders::{Extent, Folders, SegmentId};
 pub use frame::{Frame, Summary};
 pub use index::{Entry, Index};
 pub use keys::Secret;

@@ -26,7 +26,8 @@ pub fn read(disk: &dyn Disk, file: &Path, bytes: Range<u64>) -> Result<Option<Ve
             outcome => return outcome,
         }
     }
-    tracing::error!(file = %file.display(), ?bytes, "the disk cannot read part of a file; replace the disk");
+    let file = file.display();
+    tracing::error!(%file, ?bytes, "the disk cannot read part of a file; replace the disk");
     Ok(None)
 }
 

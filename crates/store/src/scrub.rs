@@ -16,7 +16,7 @@ impl Store {
     /// not take the writer's lock, so no purge waits for it.
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
         let index = self.index.read();
-        let segments = || index.entries.values().map(|entry| entry.place.segment);
+        let segments = || index.entries.values().map(|entry| entry.extent.segment);
         let next = segments()
             .filter(|&segment| Some(segment) > scrub.last)
             .min();
@@ -27,9 +27,9 @@ impl Store {
         let inside = index
             .entries
             .iter()
-            .filter(|(_, entry)| entry.place.segment == segment);
+            .filter(|(_, entry)| entry.extent.segment == segment);
         let mut frames: Vec<_> = inside
-            .map(|(&pseudonym, entry)| (entry.place, pseudonym))
+            .map(|(&pseudonym, entry)| (entry.extent, pseudonym))
             .collect();
         drop(index);
 
@@ -41,7 +41,7 @@ impl Store {
         frames.sort_unstable();
         frames
             .iter()
-            .map(|&(place, pseudonym)| self.read(pseudonym).map(|_| u64::from(place.length)))
+            .map(|&(extent, pseudonym)| self.read(pseudonym).map(|_| u64::from(extent.length)))
             .sum()
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -13,7 +13,7 @@ use tamsin_protocol::{Holding, Pseudonym};
 use crate::chart::Chart;
 use crate::disk::Disk;
 use crate::error::Error;
-use crate::folders::{Folders, Place};
+use crate::folders::{Extent, Folders, SegmentId};
 use crate::frame::{Frame, Summary};
 use crate::index::{Entry, Index};
 use crate::keys::Secret;
@@ -30,12 +30,12 @@ pub struct Store {
     /// Held across file calls, and taken before the index.
     writer: Mutex<Writer>,
     next_sequence: AtomicU64,
-    /// Whether the writer may have a pending erasure or a wasteful segment.
-    untidy: AtomicBool,
+    /// Whether the writer may have deferred work or a wasteful segment.
+    writer_has_work: AtomicBool,
 }
 
 /// An intact frame that a scan found, perhaps in several folders.
-struct Sighting {
+struct FoundFrame {
     sequence: u64,
     summary: Summary,
     files: Vec<PathBuf>,
@@ -49,7 +49,7 @@ impl Store {
         paths.iter().try_for_each(|path| disk.create_folder(path))?;
         let folders = Folders::new(disk, secret, paths);
         let mut writer = Writer::default();
-        let mut sightings = BTreeMap::<Pseudonym, Vec<(Place, Sighting)>>::new();
+        let mut found = BTreeMap::new();
         // What the last process wrote but did not sync is about to be believed, so it must be
         // durable.
         folders.sync_names()?;
@@ -58,45 +58,38 @@ impl Store {
                 let file = folders.file(folder, id);
                 folders.disk.sync(&file)?;
                 folders.disk.drop_cache(&file)?;
-                let segment = writer.segments.entry(id).or_default();
-                segment.length_bytes = segment.length_bytes.max(folders.disk.length(&file)?);
-                folders.scan(folder, id, |place, frame| {
-                    let Some(Frame { pseudonym, sequence, summary, .. }) = frame else {
-                        tracing::warn!(file = %file.display(), bytes = place.length, "found torn or damaged records");
-                        return writer.to_wipe.entry(file.clone()).or_default().push(place);
-                    };
-                    let seen = sightings.entry(pseudonym).or_insert_with(|| Vec::with_capacity(1));
-                    match seen.iter_mut().find(|(other, _)| *other == place) {
-                        Some((_, twin)) => twin.files.push(file.clone()),
-                        None => seen.push((place, Sighting { sequence, summary, files: vec![file.clone()] })),
-                    }
-                })?;
+                scan(&folders, folder, id, &mut writer, &mut found)?;
             }
         }
         let mut index = Index::default();
         let mut last_sequence = 0;
-        for (pseudonym, mut seen) in sightings {
-            seen.sort_by_key(|(_, sighting)| (sighting.sequence, sighting.files.len()));
-            let (place, newest) = seen
+        for (pseudonym, mut seen) in found {
+            // Of equally new frames, keep the one that the most folders have.
+            seen.sort_by_key(|(_, frame)| (frame.sequence, frame.files.len()));
+            let (extent, newest) = seen
                 .pop()
-                .expect("a pseudonym is listed with its first sighting");
+                .expect("a pseudonym is listed with its first frame");
             index.insert(
                 pseudonym,
                 Entry {
                     summary: newest.summary,
-                    place,
+                    extent,
                 },
             );
             index
                 .degraded
                 .extend((newest.files.len() < folders.paths.len()).then_some(pseudonym));
-            writer.segments.entry(place.segment).or_default().live_bytes += u64::from(place.length);
+            writer
+                .segments
+                .entry(extent.segment)
+                .or_default()
+                .live_bytes += u64::from(extent.length);
             last_sequence = last_sequence.max(newest.sequence);
-            for (place, superseded) in seen {
+            for (extent, superseded) in seen {
                 superseded
                     .files
                     .into_iter()
-                    .for_each(|file| writer.to_wipe.entry(file).or_default().push(place));
+                    .for_each(|file| writer.to_wipe.entry(file).or_default().push(extent));
             }
         }
         Ok(Self {
@@ -104,7 +97,7 @@ impl Store {
             index: RwLock::new(index),
             writer: Mutex::new(writer),
             next_sequence: AtomicU64::new(last_sequence + 1),
-            untidy: AtomicBool::new(true),
+            writer_has_work: AtomicBool::new(true),
         })
     }
 
@@ -127,10 +120,13 @@ impl Store {
             };
             let mut copies: Vec<_> = self
                 .folders
-                .files(entry.place.segment)
-                .map(|file| self.folders.read(&file, entry.place))
+                .files(entry.extent.segment)
+                .map(|file| self.folders.read(&file, entry.extent))
                 .collect();
-            let is_intact = |copy: &Result<Option<Frame>, Error>| matches!(copy, Ok(Some(frame)) if frame.summary == entry.summary);
+            let is_intact = |copy: &Result<Option<Frame>, Error>| match copy {
+                Ok(Some(frame)) => frame.summary == entry.summary,
+                _ => false,
+            };
             if copies.iter().all(is_intact) {
                 return copies.swap_remove(0);
             }
@@ -140,6 +136,7 @@ impl Store {
             }
             let mut index = self.index.write();
             if index.entries.get(&pseudonym) != Some(&entry) {
+                // The frame was moved, replaced or erased while it was being read.
                 continue;
             }
             if let Some(intact) = intact {
@@ -197,46 +194,48 @@ impl Store {
         drop(index);
         self.folders
             .ensure_room(frames.iter().map(|frame| frame.length_bytes() as u64).sum())?;
-        let places = writer
+        let extents = writer
             .append(&self.folders, &frames)
-            .inspect_err(|_| self.untidy.store(true, Ordering::SeqCst))?;
-        let entry = |(frame, place): (&Frame, Place)| {
+            .inspect_err(|_| self.writer_has_work.store(true, Ordering::SeqCst))?;
+        let entry = |(frame, extent): (&Frame, Extent)| {
             (
                 frame.pseudonym,
                 Entry {
                     summary: frame.summary,
-                    place,
+                    extent,
                 },
             )
         };
-        Ok(commit(frames.iter().zip(places).map(entry).collect()))
+        Ok(commit(frames.iter().zip(extents).map(entry).collect()))
     }
 
     /// Wipes `erased` and every other dead frame. On success, the files durably hold only what the
     /// index does.
-    pub fn purge(&self, erased: Vec<Place>) -> Result<(), Error> {
+    pub fn purge(&self, erased: Vec<Extent>) -> Result<(), Error> {
         let mut writer = self.writer.lock();
         let dead = std::mem::take(&mut self.index.write().dead);
         erased
             .into_iter()
             .chain(dead)
-            .for_each(|place| writer.wipe(&self.folders, place));
-        let settled = writer.settle(&self.folders);
-        self.untidy.store(
-            settled.is_err() || writer.wasteful().is_some(),
+            .for_each(|extent| writer.wipe(&self.folders, extent));
+        let flushed = writer.flush(&self.folders);
+        self.writer_has_work.store(
+            flushed.is_err() || writer.wasteful().is_some(),
             Ordering::SeqCst,
         );
-        settled
+        flushed
     }
 
-    /// Whether [`Self::tidy`] has anything to do.
-    pub fn is_untidy(&self) -> bool {
+    /// Whether [`Self::upkeep`] has anything to do.
+    pub fn needs_upkeep(&self) -> bool {
         let index = self.index.read();
-        self.untidy.load(Ordering::SeqCst) || !index.dead.is_empty() || !index.degraded.is_empty()
+        self.writer_has_work.load(Ordering::SeqCst)
+            || !index.dead.is_empty()
+            || !index.degraded.is_empty()
     }
 
     /// One bounded round of upkeep: restores some lost copies, or else compacts one segment.
-    pub fn tidy(&self) -> Result<(), Error> {
+    pub fn upkeep(&self) -> Result<(), Error> {
         self.purge(Vec::new())?;
         let mut writer = self.writer.lock();
         let degraded: Vec<Pseudonym> = self
@@ -247,12 +246,12 @@ impl Store {
             .take(RESTORED_AT_ONCE)
             .copied()
             .collect();
-        self.untidy.store(true, Ordering::SeqCst);
+        self.writer_has_work.store(true, Ordering::SeqCst);
         if !degraded.is_empty() {
             self.rewrite(&mut writer, degraded)?;
         } else if let Some(segment) = writer.wasteful() {
             let inside = |(&pseudonym, entry): (&Pseudonym, &Entry)| {
-                (entry.place.segment == segment).then_some(pseudonym)
+                (entry.extent.segment == segment).then_some(pseudonym)
             };
             let pseudonyms = self
                 .index
@@ -275,21 +274,55 @@ impl Store {
             .into_iter()
             .filter_map(|pseudonym| self.read(pseudonym).transpose())
             .collect::<Result<_, _>>()?;
-        let places = writer.append(&self.folders, &frames)?;
+        let extents = writer.append(&self.folders, &frames)?;
         let mut index = self.index.write();
-        for (frame, place) in frames.iter().zip(places) {
+        for (frame, extent) in frames.iter().zip(extents) {
+            // The patient may have been erased since their frame was read.
             if index.entries.contains_key(&frame.pseudonym) {
                 index.insert(
                     frame.pseudonym,
                     Entry {
                         summary: frame.summary,
-                        place,
+                        extent,
                     },
                 );
             } else {
-                index.discard(place);
+                index.discard(extent);
             }
         }
         Ok(())
     }
+}
+
+/// Adds the intact frames in one copy of a segment to `found`, and lists the rest for wiping.
+fn scan(
+    folders: &Folders,
+    folder: &Path,
+    id: SegmentId,
+    writer: &mut Writer,
+    found: &mut BTreeMap<Pseudonym, Vec<(Extent, FoundFrame)>>,
+) -> Result<(), Error> {
+    let file = folders.file(folder, id);
+    let segment = writer.segments.entry(id).or_default();
+    segment.length_bytes = segment.length_bytes.max(folders.disk.length(&file)?);
+    folders.scan(folder, id, |extent, frame| {
+        let Some(frame) = frame else {
+            let bytes = extent.length;
+            tracing::warn!(file = %file.display(), bytes, "found torn or damaged records");
+            return writer.to_wipe.entry(file.clone()).or_default().push(extent);
+        };
+        let seen = found
+            .entry(frame.pseudonym)
+            .or_insert_with(|| Vec::with_capacity(1));
+        if let Some((_, twin)) = seen.iter_mut().find(|(other, _)| *other == extent) {
+            twin.files.push(file.clone());
+        } else {
+            let first = FoundFrame {
+                sequence: frame.sequence,
+                summary: frame.summary,
+                files: vec![file.clone()],
+            };
+            seen.push((extent, first));
+        }
+    })
 }

@@ -1,13 +1,13 @@
 //! Appending to segments, and wiping what must not stay in them.
 //!
 //! A failed sync may leave the cache clean and the device stale, so syncing again proves nothing.
-//! Each pending erasure below therefore stays listed until its write *and* the sync after it have
-//! both succeeded.
+//! Each wipe, truncation and removal therefore stays listed until its write *and* the sync after it
+//! have both succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use crate::folders::{Folders, Place, SegmentId};
+use crate::folders::{Extent, Folders, SegmentId};
 use crate::frame::Frame;
 use crate::{Error, salvage};
 
@@ -30,17 +30,17 @@ pub(crate) struct Writer {
     pub segments: BTreeMap<SegmentId, Segment>,
     /// The segment that is being appended to.
     active: Option<SegmentId>,
-    /// Pending erasure: bytes to overwrite with zeros, by file.
-    pub to_wipe: BTreeMap<PathBuf, Vec<Place>>,
-    /// Pending erasure: files in which a failed append may have left bytes beyond this length.
+    /// Deferred: bytes to overwrite with zeros, by file.
+    pub to_wipe: BTreeMap<PathBuf, Vec<Extent>>,
+    /// Deferred: files in which a failed append may have left bytes beyond this length.
     to_truncate: BTreeMap<PathBuf, u64>,
-    /// Pending erasure: segments to remove.
+    /// Deferred: segments to remove.
     to_remove: BTreeSet<SegmentId>,
 }
 
 impl Writer {
     /// Makes `frames` durable in every folder, and says where each lies.
-    pub fn append(&mut self, folders: &Folders, frames: &[Frame]) -> Result<Vec<Place>, Error> {
+    pub fn append(&mut self, folders: &Folders, frames: &[Frame]) -> Result<Vec<Extent>, Error> {
         if frames.is_empty() {
             return Ok(Vec::new());
         }
@@ -51,10 +51,10 @@ impl Writer {
         let segment = self.segments.entry(id).or_default();
         let start = segment.length_bytes;
         let mut bytes = Vec::new();
-        let mut places = Vec::new();
+        let mut extents = Vec::new();
         for frame in frames {
             let offset = (start + bytes.len() as u64) as u32;
-            places.push(Place {
+            extents.push(Extent {
                 segment: id,
                 offset,
                 length: frame.length_bytes() as u32,
@@ -77,6 +77,7 @@ impl Writer {
                 }
             });
         if let Err(error) = written {
+            // Part of the frames may have reached a file, and no purge would know whose they are.
             if start == 0 {
                 self.remove(id);
             } else {
@@ -88,17 +89,17 @@ impl Writer {
         segment.length_bytes += bytes.len() as u64;
         segment.live_bytes += bytes.len() as u64;
         self.active = (segment.length_bytes < SEGMENT_BYTES).then_some(id);
-        Ok(places)
+        Ok(extents)
     }
 
     /// Lists a frame for wiping, in every folder.
-    pub fn wipe(&mut self, folders: &Folders, place: Place) {
+    pub fn wipe(&mut self, folders: &Folders, extent: Extent) {
         // A segment that is not listed has been removed, or is about to be.
-        if let Some(segment) = self.segments.get_mut(&place.segment) {
-            segment.live_bytes -= u64::from(place.length);
+        if let Some(segment) = self.segments.get_mut(&extent.segment) {
+            segment.live_bytes -= u64::from(extent.length);
             folders
-                .files(place.segment)
-                .for_each(|file| self.to_wipe.entry(file).or_default().push(place));
+                .files(extent.segment)
+                .for_each(|file| self.to_wipe.entry(file).or_default().push(extent));
         }
     }
 
@@ -108,8 +109,8 @@ impl Writer {
         self.to_remove.insert(segment);
     }
 
-    /// Carries out every pending erasure. None of them needs free space.
-    pub fn settle(&mut self, folders: &Folders) -> Result<(), Error> {
+    /// Carries out all the deferred work. None of it needs free space.
+    pub fn flush(&mut self, folders: &Folders) -> Result<(), Error> {
         let disk = &folders.disk;
         if !self.to_remove.is_empty() {
             self.to_remove
@@ -130,15 +131,15 @@ impl Writer {
         while let Some(next) = self.to_wipe.first_entry() {
             // An old copy of a segment may be shorter than its twin, or missing.
             let length = folders.length(next.key())?;
-            for place in next
+            for extent in next
                 .get()
                 .iter()
-                .filter(|place| u64::from(place.offset) < length)
+                .filter(|extent| u64::from(extent.offset) < length)
             {
                 salvage::zero(
                     &**disk,
                     next.key(),
-                    place.offset.into()..place.end().min(length),
+                    extent.offset.into()..extent.end().min(length),
                     length,
                 )?;
             }

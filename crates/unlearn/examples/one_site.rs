@@ -19,8 +19,10 @@ const THREADS: usize = 4;
 
 fn main() -> Result<()> {
     println!(
-        "| learner, checkpoints, layout | load | training | on disk | one erasure: contributed, purged (p50 / worst) \
-         | storm: purged | rows trained | processor time | back after a kill |\n|---|---|---|---|---|---|---|---|---|"
+        "| learner, checkpoints, layout | load | training | on disk \
+         | one erasure: contributed, purged (p50 / worst) \
+         | storm: purged | rows trained | processor time | back after a kill |\n\
+         |---|---|---|---|---|---|---|---|---|"
     );
     std::env::args().skip(1).try_for_each(|case| measure(&case))
 }
@@ -91,7 +93,8 @@ fn measure(case: &str) -> Result<()> {
 
     let (middle, last) = (SINGLE_ERASURES / 2, SINGLE_ERASURES - 1);
     println!(
-        "| {case} | {load:.0?} | {training:.1?} | {megabytes:.1} MB | {:.1?} / {:.0?}, {:.1?} / {:.0?} | {storm:.0?} | {:.3} F | {processor:.0?} | {:.0?} |",
+        "| {case} | {load:.0?} | {training:.1?} | {megabytes:.1} MB | {:.1?} / {:.0?}, \
+         {:.1?} / {:.0?} | {storm:.0?} | {:.3} F | {processor:.0?} | {:.0?} |",
         contributed[middle],
         contributed[last],
         purged[middle],

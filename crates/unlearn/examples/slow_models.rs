@@ -78,7 +78,8 @@ fn main() {
 fn table(title: &str, scenario: Scenario, layouts: &[(u32, u32)]) {
     println!("\n{title}\n");
     println!(
-        "| shards x slices | median wait | p99 | longest | least serving | at the worst hospital | replayed |"
+        "| shards x slices | median wait | p99 | longest | least serving \
+         | at the worst hospital | replayed |"
     );
     println!("|---|---|---|---|---|---|---|");
     for &(shards, slices) in layouts {

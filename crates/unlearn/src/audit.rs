@@ -74,9 +74,9 @@ impl Inspection {
                 .into_iter()
                 .find(|&id| scanned.insert(id))
             {
-                folders.scan(folder, segment, |place, frame| {
+                folders.scan(folder, segment, |extent, frame| {
                     let Some(frame) = frame else {
-                        return stray_bytes += u64::from(place.length);
+                        return stray_bytes += u64::from(extent.length);
                     };
                     pseudonyms.insert(frame.pseudonym);
                     if shards.contains(&Placement::of(frame.pseudonym, plan.layout).shard)

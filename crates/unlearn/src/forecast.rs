@@ -71,7 +71,7 @@ struct Arrival {
 
 /// What all the hospitals add to.
 struct Totals {
-    /// By ticket.
+    /// By request.
     waits_hours: Vec<f64>,
     /// For each sample of time, the sum of the fewest slices that each hospital served in it.
     served: Vec<u64>,

@@ -70,10 +70,13 @@ struct Merged {
 /// What a load does about records that are still missing after it.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Losses {
+    /// They stay missing, and the site goes on saying so.
     Carry,
+    /// They are given up for good.
     WriteOff,
 }
 
+/// Carries out loads, on the threads of their callers.
 pub(crate) struct Loader {
     /// Lets one portion at a time read, merge and write, so that two loads of a patient both count.
     turn: Mutex<()>,
@@ -131,14 +134,8 @@ impl Loader {
         patient: &Patient,
         losses: Losses,
     ) -> Result<Merged, Error> {
-        let (
-            Resources { store, secret, .. },
-            &Patient {
-                pseudonym,
-                confirmed,
-                ..
-            },
-        ) = (resources, patient);
+        let Resources { store, secret, .. } = resources;
+        let (pseudonym, confirmed) = (patient.pseudonym, patient.confirmed);
         let old = store.read(pseudonym)?;
         let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
         let before = chart.hashes(secret);

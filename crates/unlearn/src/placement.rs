@@ -49,7 +49,11 @@ mod tests {
 
     proptest::proptest! {
         #[test]
-        fn a_placement_and_its_range_agree(pseudonym: [u8; 16], shards in 1..300u32, slices in 1..60u32) {
+        fn a_placement_and_its_range_agree(
+            pseudonym: [u8; 16],
+            shards in 1..300u32,
+            slices in 1..60u32,
+        ) {
             let layout = Layout { shards, slices };
             for pseudonym in [pseudonym, [0; 16], [255; 16]].map(Pseudonym) {
                 let placement = Placement::of(pseudonym, layout);

@@ -9,13 +9,15 @@ use tamsin_protocol::{Contribution, Pseudonym, Purge};
 pub enum Report {
     /// What the site's shards can serve now.
     Contribution {
-        /// It owes nothing to any patient of this order or an earlier one.
+        /// The number of a call of [`Engine::erase`](crate::Engine::erase). No patient of that
+        /// call, or of an earlier one, has any part in the contribution.
         batch: u64,
         /// The contribution, which may be the same as the last.
         contribution: Arc<Contribution>,
     },
-    /// Comes once. The patients of the first order are durably gone from all files, so a backup
-    /// that the process began with has been purged. Replaying without them may take much longer.
+    /// Comes once. The patients of the first batch of erasures are durably gone from all files, so
+    /// a backup that the process began with has been purged. Replaying without them may take much
+    /// longer.
     CaughtUp,
     /// These patients are durably gone from all files, and the lineage that contributes has been
     /// retrained without them.

@@ -125,6 +125,10 @@ impl TrainingPlan {
         patients: &[Frame],
         stop: &Stop,
     ) -> Result<Vec<u8>, Error> {
+        assert!(
+            patients.is_sorted_by_key(|patient| patient.pseudonym),
+            "invariant 1: the order of training owes nothing to the order of arrival"
+        );
         let charts: Vec<_> = patients.iter().map(Frame::chart).collect();
         let stays: Vec<&[Row]> = charts
             .iter()

@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tamsin_simulator::{Scenario, Tally};
+use tamsin_simulator::{Counts, Scenario};
 
 use crate::progress;
 
@@ -41,8 +41,8 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let bar = progress::bar("seeds", Some(args.seeds));
-    let (tally, failures) =
-        tamsin_simulator::sweep(args.from..args.from.saturating_add(args.seeds), || {
+    let (counts, failures) =
+        tamsin_simulator::run_seeds(args.from..args.from.saturating_add(args.seeds), || {
             bar.inc(1)
         });
     bar.finish_and_clear();
@@ -52,10 +52,10 @@ pub fn run(args: Args) -> Result<()> {
             .collect();
         println!(
             "{}",
-            json!({"seeds": args.seeds, "passed": tally, "failures": failures})
+            json!({"seeds": args.seeds, "passed": counts, "failures": failures})
         );
     } else {
-        let Tally {
+        let Counts {
             steps,
             simulated_ms,
             faults,
@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<()> {
             recoveries,
             erasures,
             ..
-        } = tally;
+        } = counts;
         println!(
             "{} seeds kept every promise: {:.1} simulated hours, {steps} steps, {faults} faults, \
              {takeovers} takeovers, {recoveries} recoveries, {erasures} erasures completed",

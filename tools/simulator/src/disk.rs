@@ -25,7 +25,7 @@ impl Clone for Files {
 /// What survives a crash, and what a backup copies.
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
-    /// The engine's records, checkpoints and recovery log.
+    /// The engine's records, checkpoints and retirement log.
     pub files: Files,
     /// Whose records any file has, or could have again after a power cut.
     pub held: Patients,

@@ -69,7 +69,7 @@ impl World<'_> {
         });
         (disk.has_suffered, disk.has_rotted) = (true, true);
         disk.scan();
-        self.forgive_losses(site);
+        self.release_lost_records(site);
         if let Some((process, running)) = self
             .env
             .process(Node::Site(site))

@@ -93,7 +93,7 @@ impl Engine {
     }
 
     pub fn erase(&mut self, disk: &Disk, batch: u64, pseudonyms: Vec<Pseudonym>) {
-        self.inspector.ordered(&pseudonyms, disk);
+        self.inspector.erasing(&pseudonyms, disk);
         self.wake().erase(batch, pseudonyms);
     }
 
@@ -141,7 +141,7 @@ impl Engine {
                 let longest_ms = if job.bulk {
                     env.scenario.training_ms / SLICES
                 } else {
-                    env.scenario.chore_ms
+                    env.scenario.brief_work_ms
                 };
                 match job.advance() {
                     ControlFlow::Continue(rest) => {
@@ -171,7 +171,7 @@ impl Engine {
     pub fn step(&mut self, env: &mut Env, disk: &mut Disk) -> Vec<Report> {
         if disk
             .full_until
-            .take_if(|until| *until <= env.now && self.inspector.owed.is_empty())
+            .take_if(|until| *until <= env.now && self.inspector.pending.is_empty())
             .is_some()
         {
             disk.files.0.set_free_bytes(None);
@@ -209,7 +209,7 @@ impl Engine {
 
     /// For as long as a thread may wait for the processor.
     fn schedule_briefly(&mut self, env: &mut Env, work: Work) {
-        self.schedule(env, env.scenario.chore_ms / SLICES + 1, work);
+        self.schedule(env, env.scenario.brief_work_ms / SLICES + 1, work);
     }
 
     fn schedule(&mut self, env: &mut Env, longest_ms: Millis, work: Work) {

@@ -1,4 +1,4 @@
-//! What every simulated node shares: true time, the agenda of events, and its machine's clock.
+//! What every simulated node shares: true time, the queue of events, and its machine's clock.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,7 +8,7 @@ use tamsin_protocol::{Millis, SiteId};
 use crate::dice::Dice;
 use crate::network::Network;
 use crate::oracle::Oracle;
-use crate::{Scenario, Tally, hub, ledger, site};
+use crate::{Counts, Scenario, hub, ledger, site};
 
 /// A machine, by its index among its kind.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,7 +60,7 @@ pub(crate) struct Env<'t> {
     pub dice: Dice,
     pub network: Network,
     pub oracle: Oracle,
-    pub tally: Tally,
+    pub counts: Counts,
     /// What the hubs' wall clocks add to true time. It jumps about.
     pub wall_offset_ms: u64,
     /// By hub: whether it can tell that its disk is a copy.
@@ -79,7 +79,7 @@ impl<'t> Env<'t> {
             dice: Dice::new(scenario.seed, 1),
             network: Network::new(&scenario),
             oracle: Oracle::new(&scenario),
-            tally: Tally::default(),
+            counts: Counts::default(),
             wall_offset_ms: 0,
             restored: vec![true; scenario.hubs],
             machines: vec![Machine::default(); scenario.hubs + scenario.sites],

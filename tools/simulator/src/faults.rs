@@ -49,7 +49,7 @@ pub enum Fault {
 
 impl Fault {
     /// Those that may be mixed freely.
-    pub(crate) const UNRULY: [Self; 17] = [
+    pub(crate) const MIXABLE: [Self; 17] = [
         Self::CrashHub,
         Self::CrashSite,
         Self::CrashAll,
@@ -75,7 +75,7 @@ const ELECTION_MS: Millis = 1_700;
 
 impl World<'_> {
     /// Injects one fault, and returns the least time before the next.
-    pub(crate) fn strike(&mut self, fault: Fault) -> Millis {
+    pub(crate) fn inject(&mut self, fault: Fault) -> Millis {
         let (hubs, sites) = (self.hubs.len(), self.sites.len());
         let leader = self
             .hubs
@@ -96,7 +96,7 @@ impl World<'_> {
             some = some.rotate_right(1);
             some & 1 == 1
         };
-        self.env.tally.faults += 1;
+        self.env.counts.faults += 1;
         self.env.note(format_args!(
             "FAULT {fault:?} ({:?}, {:?}) until {until}",
             Node::Hub(hub),

@@ -162,7 +162,7 @@ impl HubProcess {
                 let model =
                     Patients::in_model(merge.contributions.iter().flat_map(|each| &each.parts));
                 env.soon(
-                    env.scenario.chore_ms,
+                    env.scenario.brief_work_ms,
                     Event::Hub(self.process, Input::Merged(merge.id, model)),
                 );
             }

@@ -19,15 +19,15 @@ pub(crate) struct Inspector {
     contribution: Option<Arc<Contribution>>,
     /// Whether that has been set against training from nothing.
     is_audited: bool,
-    /// The checkpoints that each open erasure has to retire.
+    /// The checkpoints that each pending erasure has to retire.
     due: BTreeMap<Pseudonym, BTreeSet<Digest>>,
-    /// Ordered, and not yet reported purged.
-    pub owed: Patients,
+    /// Being erased, and not yet reported purged.
+    pub pending: Patients,
 }
 
 impl Inspector {
     pub fn new(settings: Settings) -> Self {
-        let (made, own, contribution, is_audited, due, owed) = Default::default();
+        let (made, own, contribution, is_audited, due, pending) = Default::default();
         Self {
             settings,
             made,
@@ -35,7 +35,7 @@ impl Inspector {
             contribution,
             is_audited,
             due,
-            owed,
+            pending,
         }
     }
 
@@ -50,8 +50,8 @@ impl Inspector {
 
     /// An erasure must retire what saw the patient, of what is on the disk now and of the last
     /// contribution.
-    pub fn ordered(&mut self, pseudonyms: &[Pseudonym], disk: &Disk) {
-        self.owed |= pseudonyms.iter().copied().collect();
+    pub fn erasing(&mut self, pseudonyms: &[Pseudonym], disk: &Disk) {
+        self.pending |= pseudonyms.iter().copied().collect();
         let new = Vec::from_iter(
             pseudonyms
                 .iter()
@@ -124,7 +124,7 @@ impl Inspector {
             self.settings.site,
             Patients::from_iter(purge.pseudonyms.iter().copied()),
         );
-        self.owed -= patients;
+        self.pending -= patients;
         if !(disk.traces() & patients).is_empty() {
             return Err(Violation::PurgedEarly(site, disk.traces() & patients));
         }

@@ -84,7 +84,7 @@ impl Ledger {
                     "{hub:?} writes {log_index}: {:?}",
                     entry.events
                 ));
-                env.oracle.committed(&entry, &mut env.tally);
+                env.oracle.committed(&entry, &mut env.counts);
                 self.entries.push(entry);
             }
             _ => return false,

@@ -43,7 +43,7 @@ use world::World;
 
 /// How much happened, which shows that passing was not trivial.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Tally {
+pub struct Counts {
     /// Events, after each of which the promises were checked.
     pub steps: u64,
     /// Simulated time.
@@ -64,7 +64,7 @@ pub struct Tally {
     pub erasures: u64,
 }
 
-impl std::ops::AddAssign for Tally {
+impl std::ops::AddAssign for Counts {
     fn add_assign(&mut self, other: Self) {
         self.steps += other.steps;
         self.simulated_ms += other.simulated_ms;
@@ -91,7 +91,7 @@ pub struct Failure {
 }
 
 /// Runs one scenario, and hands `trace` a line for each thing that happens.
-pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<Tally, Failure> {
+pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<Counts, Failure> {
     let seed = scenario.seed;
     let mut world = World::new(scenario, trace.map(|trace| trace as _));
     let ending = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or(Err(Violation::Panic));
@@ -104,7 +104,7 @@ pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<
 
 /// Runs the scenario of each seed, on all cores, and calls `progress` after each. Failures are in
 /// order of seed.
-pub fn sweep(seeds: Range<u64>, progress: impl Fn() + Sync) -> (Tally, Vec<Failure>) {
+pub fn run_seeds(seeds: Range<u64>, progress: impl Fn() + Sync) -> (Counts, Vec<Failure>) {
     let one = |seed| {
         // The engine warns of every injected fault, which is of use only when one seed is replayed.
         let ending = tracing::dispatcher::with_default(&tracing::Dispatch::none(), || {
@@ -112,16 +112,16 @@ pub fn sweep(seeds: Range<u64>, progress: impl Fn() + Sync) -> (Tally, Vec<Failu
         });
         progress();
         ending.map_or_else(
-            |failure| (Tally::default(), vec![failure]),
-            |tally| (tally, Vec::new()),
+            |failure| (Counts::default(), vec![failure]),
+            |counts| (counts, Vec::new()),
         )
     };
     seeds.into_par_iter().map(one).reduce(
         Default::default,
-        |(mut tally, mut failures), (more, failed)| {
-            tally += more;
+        |(mut counts, mut failures), (more, failed)| {
+            counts += more;
             failures.extend(failed);
-            (tally, failures)
+            (counts, failures)
         },
     )
 }

@@ -109,7 +109,7 @@ impl World<'_> {
             self.env
                 .at(self.now(), Event::Start(Node::Site(self.admitted)));
             self.admitted += 1;
-            self.env.tally.admissions += 1;
+            self.env.counts.admissions += 1;
         }
     }
 
@@ -172,7 +172,7 @@ impl World<'_> {
             &blank_signer(),
         );
 
-        self.env.tally.intrusions += 1;
+        self.env.counts.intrusions += 1;
         let (link, delay_ms) = (self.env.serial(), self.env.dice.span(2_000));
         self.visit(0, link, site, vec![ToHub::Hello(hello)]);
         self.visit(delay_ms, link, site, calls);

@@ -9,7 +9,7 @@ use tamsin_protocol::{
 
 use crate::disk::Disk;
 use crate::scenario::site_key;
-use crate::{Patients, Scenario, Tally};
+use crate::{Counts, Patients, Scenario};
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,7 +42,7 @@ pub enum Violation {
     #[error("a recovery lost a change of membership or of model that a site knew of")]
     ConfigurationLost,
     #[error("the ledger took more than what was owed from {0}, which was removed")]
-    Trespass(SiteId),
+    RemovedSiteActed(SiteId),
     #[error("{0} reported {1:?} purged, and a file still has a trace of them")]
     PurgedEarly(SiteId, Patients),
     #[error("{0} retired a checkpoint that never saw {1:?}")]
@@ -177,12 +177,12 @@ impl Oracle {
         )
     }
 
-    pub fn committed(&mut self, entry: &Entry, tally: &mut Tally) {
+    pub fn committed(&mut self, entry: &Entry, counts: &mut Counts) {
         let (was_halted, before) = (self.ledger.is_halted(), self.in_ledger());
         entry
             .events
             .iter()
-            .for_each(|event| self.judge(event, tally));
+            .for_each(|event| self.judge(event, counts));
         self.ledger.apply(entry);
         let after = self.in_ledger();
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
@@ -197,9 +197,9 @@ impl Oracle {
             .pseudonyms()
             .for_each(|pseudonym| self.check_holders(pseudonym));
         if let Some(&Event::Lead { run, .. }) = entry.events.last() {
-            tally.takeovers += u64::from(self.leader.replace(run) != Some(run));
+            counts.takeovers += u64::from(self.leader.replace(run) != Some(run));
         }
-        tally.recoveries += u64::from(self.ledger.is_halted() && !was_halted);
+        counts.recoveries += u64::from(self.ledger.is_halted() && !was_halted);
         if self.ledger.is_halted() && !self.rolled_back {
             self.violation = Some(Violation::FalseAlarm);
         }
@@ -221,7 +221,7 @@ impl Oracle {
     }
 
     /// Judges an event by the ledger before it.
-    fn judge(&mut self, event: &Event, tally: &mut Tally) {
+    fn judge(&mut self, event: &Event, counts: &mut Counts) {
         let index = |site: &SiteId| usize::from(site.0) - 1;
         match event {
             Event::Erase {
@@ -236,14 +236,14 @@ impl Oracle {
             | Event::Reconfigure { site, .. }
                 if self.knows_removed(index(site)) =>
             {
-                self.violation = Some(Violation::Trespass(*site));
+                self.violation = Some(Violation::RemovedSiteActed(*site));
             }
             Event::Attest { site, attestation }
                 if attestation
                     .pseudonyms()
                     .any(|pseudonym| !self.enrolled[index(site)].has(pseudonym)) =>
             {
-                self.violation = Some(Violation::Trespass(*site));
+                self.violation = Some(Violation::RemovedSiteActed(*site));
             }
             Event::Enrol {
                 site, pseudonyms, ..
@@ -252,7 +252,7 @@ impl Oracle {
                 change: ConfigChange::Remove(site),
                 ..
             } => self.removed[index(site)] = true,
-            Event::Excuse { .. } => tally.excuses += 1,
+            Event::Excuse { .. } => counts.excuses += 1,
             Event::Resume if !self.has_configuration() => {
                 self.violation = Some(Violation::ConfigurationLost)
             }

@@ -1,7 +1,7 @@
 //! The faults that take a node back in time, and the promises that they may cost.
 //!
 //! A promise is released only when every copy of what it rests on is gone at once: see
-//! [`World::forgive`].
+//! [`World::release_lost_promises`].
 
 use tamsin_protocol::site::Disk as _;
 use tamsin_protocol::{Millis, RosterStatus, SiteId, State};
@@ -27,8 +27,8 @@ impl World<'_> {
             "its disk now holds {:?}",
             self.disks[site].held
         ));
-        self.forgive();
-        self.forgive_losses(site);
+        self.release_lost_promises();
+        self.release_lost_records(site);
     }
 
     /// Nobody can notice a rollback while all who know better are out of reach. So if a site that
@@ -74,19 +74,19 @@ impl World<'_> {
                 oracle.forgotten[site] |= oracle.enrolled[site];
             }
         }
-        self.forgive();
-        (0..self.sites.len()).for_each(|site| self.forgive_losses(site));
+        self.release_lost_promises();
+        (0..self.sites.len()).for_each(|site| self.release_lost_records(site));
     }
 
     /// A site need not report records that it lost together with the ledger's note of them. Only a
-    /// fault calls this, so a site that forgets a loss of its own accord is not forgiven.
-    pub(crate) fn forgive_losses(&mut self, site: usize) {
+    /// fault calls this, so a site that forgets a loss of its own accord still breaks a promise.
+    pub(crate) fn release_lost_records(&mut self, site: usize) {
         let (disk, oracle) = (&self.disks[site], &mut self.env.oracle);
         if !oracle.rolled_back {
             return;
         }
         let listings = oracle.ledger.listings(site_id(site)).into_iter();
-        let sealed = listings
+        let confirmed = listings
             .filter(|(_, it)| matches!(it, RosterStatus::Held(Some(_))))
             .map(|(pseudonym, _)| pseudonym);
         let saved = disk
@@ -103,7 +103,8 @@ impl World<'_> {
         } else {
             disk.held
         };
-        oracle.accountable[site] &= held | sealed.chain(saved).chain(reported.flatten()).collect();
+        oracle.accountable[site] &=
+            held | confirmed.chain(saved).chain(reported.flatten()).collect();
     }
 
     /// Whether a site is a member in good health that knows of a loss of which `ledger` does not.
@@ -131,7 +132,7 @@ impl World<'_> {
     /// Releases the promises that rest on something of which neither the ledger nor any site has a
     /// copy. Sites that an operator has given up on do not count while they are away, nor does a
     /// halt wait for a removed hospital.
-    pub(crate) fn forgive(&mut self) {
+    pub(crate) fn release_lost_promises(&mut self) {
         let oracle = &mut self.env.oracle;
         let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
         let (mut at_hand, complete) = (remembered, oracle.in_ledger().complete);

@@ -38,7 +38,7 @@ pub struct Scenario {
     /// A message's time on the network, or to or from the ledger.
     pub latency_ms: Millis,
     /// A disk write, a merge or a prediction.
-    pub chore_ms: Millis,
+    pub brief_work_ms: Millis,
     /// A retrain.
     pub training_ms: Millis,
     /// How far a clock's rate may be off, in thousandths. The protocol allows for 25.
@@ -74,10 +74,10 @@ impl Scenario {
             reconfigures: dice.one_in(4),
             hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
-            chore_ms: dice.pick(&[2, 50, 1_500]),
+            brief_work_ms: dice.pick(&[2, 50, 1_500]),
             training_ms: dice.pick(&[10, 500, 3_000, 14_000]),
             drift_permille: 25,
-            faults: Fault::UNRULY
+            faults: Fault::MIXABLE
                 .into_iter()
                 .filter(|_| dice.one_in(2))
                 .collect(),
@@ -101,7 +101,7 @@ impl Scenario {
     fn rolling_back(self) -> Self {
         Self {
             hubs: 1,
-            chore_ms: 1_500,
+            brief_work_ms: 1_500,
             training_ms: self.training_ms.min(500),
             faults: vec![Fault::RollBackLedger, Fault::PauseSite],
             fault_gap_ms: 4_000,
@@ -121,7 +121,7 @@ impl Scenario {
             duration_ms: 25_000,
             request_gap_ms: 400,
             reconfigures: true,
-            chore_ms: self.chore_ms.min(50),
+            brief_work_ms: self.brief_work_ms.min(50),
             training_ms: self.training_ms.min(500),
             faults: vec![
                 Fault::RollBackLedger,
@@ -142,7 +142,7 @@ impl Scenario {
             lease_ms: 5_000,
             reconfigures: false,
             latency_ms: self.latency_ms.min(40),
-            chore_ms: self.chore_ms.min(50),
+            brief_work_ms: self.brief_work_ms.min(50),
             faults: vec![Fault::LoseMinority],
             always_serving: true,
             ..self

@@ -244,12 +244,12 @@ impl SiteProcess {
         self.waiting.extend(waiting.map(|waiting| (id, waiting)));
     }
 
-    /// Tells a client how its client request ended.
+    /// Tells a client how its request ended.
     fn finish(&mut self, env: &mut Env, disk: &Disk, id: CallId, outcome: Outcome) {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
             (_, Outcome::Enrolled(enrolled)) => {
-                self.soon(env, env.scenario.chore_ms, Input::Load(enrolled))
+                self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
             }
             (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
                 env.oracle.confirmed[self.index] |= patients;
@@ -275,7 +275,7 @@ impl SiteProcess {
     }
 
     fn carry_out(&mut self, env: &mut Env, disk: &mut Disk, output: Output) {
-        let chore_ms = env.scenario.chore_ms;
+        let brief_work_ms = env.scenario.brief_work_ms;
         match output {
             Output::Send(message) => {
                 if matches!(message, ToHub::Ask { .. } | ToHub::Offer { .. }) {
@@ -298,10 +298,10 @@ impl SiteProcess {
             Output::Recall => self
                 .greeted_by
                 .iter()
-                .for_each(|&link| self.soon(env, chore_ms, Input::Recalled(link))),
+                .for_each(|&link| self.soon(env, brief_work_ms, Input::Recalled(link))),
             Output::Save { head, notes, then } => {
                 self.saves.push_back(Save { head, notes, then });
-                self.soon(env, chore_ms, Input::Saved);
+                self.soon(env, brief_work_ms, Input::Saved);
             }
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
             Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
@@ -342,7 +342,7 @@ impl SiteProcess {
         if let Some(version) = self.installed.iter_mut().find(|version| version.newest) {
             version.newest = false;
             let released = Input::Released(version.log_index);
-            self.soon(env, env.scenario.chore_ms, released);
+            self.soon(env, env.scenario.brief_work_ms, released);
         }
     }
 
@@ -372,7 +372,7 @@ impl SiteProcess {
                 self.process.node, disk.trained
             ));
             self.reports.push_back(report);
-            self.soon(env, env.scenario.chore_ms, Input::Reported);
+            self.soon(env, env.scenario.brief_work_ms, Input::Reported);
         }
     }
 

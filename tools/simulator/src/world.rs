@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use crate::oracle::site_id;
 use crate::scenario::plan;
 use crate::site::{self, SiteProcess};
-use crate::{Patients, Scenario, Tally, Violation};
+use crate::{Counts, Patients, Scenario, Violation};
 
 /// How long after the last fault has ended everything must be complete: several of the slowest
 /// retrains.
@@ -59,7 +59,7 @@ impl<'t> World<'t> {
             .chain((0..self.admitted).map(Node::Site))
     }
 
-    pub fn run(&mut self) -> Result<Tally, Violation> {
+    pub fn run(&mut self) -> Result<Counts, Violation> {
         let scenario = self.env.scenario.clone();
         self.env.note(format_args!("{scenario:?}"));
         self.nodes()
@@ -74,7 +74,7 @@ impl<'t> World<'t> {
             let is_round = matches!(event, Event::Operator);
             self.step(event);
             self.check()?;
-            let overdue = self.now() > calm_at + HEALING_MS || self.env.tally.steps > STEPS_MAX;
+            let overdue = self.now() > calm_at + HEALING_MS || self.env.counts.steps > STEPS_MAX;
             if overdue || (is_round && self.now() > scenario.duration_ms) {
                 match self.unfinished() {
                     None => return self.conclude(),
@@ -87,7 +87,7 @@ impl<'t> World<'t> {
 
     fn step(&mut self, event: Event) {
         let env = &mut self.env;
-        env.tally.steps += 1;
+        env.counts.steps += 1;
         let busy = env.now < env.scenario.duration_ms;
         match event {
             Event::Start(node) => {
@@ -122,13 +122,13 @@ impl<'t> World<'t> {
                 let length = self.ledger.entries().len();
                 self.ledger.handle(env, from, request);
                 if env.oracle.rolled_back && self.ledger.entries().len() > length {
-                    self.forgive();
+                    self.release_lost_promises();
                 }
             }
             Event::Client if busy => self.client(),
             Event::Fault if busy && !env.scenario.faults.is_empty() => {
                 let fault = env.dice.pick(&env.scenario.faults);
-                let next = self.strike(fault)
+                let next = self.inject(fault)
                     + self.now()
                     + self.env.dice.span(self.env.scenario.fault_gap_ms);
                 self.env.at(next, Event::Fault);
@@ -209,9 +209,11 @@ impl<'t> World<'t> {
         let everyone = members.fold(Patients::default(), |everyone, site| {
             everyone | self.disks[site].held
         });
-        self.sites.iter().enumerate().take(self.admitted).find_map(|(site, process)| {
+        (0..self.admitted).find_map(|site| {
             let (id, kept) = (site_id(site), self.disks[site].traces() & erasures.accepted);
-            let Some(process) = process else { return Some(format!("{id} is down")) };
+            let Some(process) = &self.sites[site] else {
+                return Some(format!("{id} is down"));
+            };
             let serving = process.serving(&self.env);
             let settled = process.site.settled_at().is_some() && process.engine.is_idle();
             if !kept.is_empty() {
@@ -226,7 +228,7 @@ impl<'t> World<'t> {
         })
     }
 
-    fn conclude(&mut self) -> Result<Tally, Violation> {
+    fn conclude(&mut self) -> Result<Counts, Violation> {
         let oracle = &self.env.oracle;
         for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
             let lost = oracle.accountable[site] - disk.held - oracle.ever.accepted;
@@ -238,10 +240,10 @@ impl<'t> World<'t> {
             }
         }
         let erasures = oracle.in_ledger().complete.0.count_ones().into();
-        Ok(Tally {
+        Ok(Counts {
             simulated_ms: self.now(),
             erasures,
-            ..self.env.tally
+            ..self.env.counts
         })
     }
 }

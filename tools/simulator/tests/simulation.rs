@@ -1,10 +1,10 @@
 //! The protocol keeps its promises, and the simulator would notice if it did not.
 
-use tamsin_simulator::{Fault, Scenario, Violation, run, sweep};
+use tamsin_simulator::{Fault, Scenario, Violation, run, run_seeds};
 
 #[test]
 fn ten_thousand_seeds_keep_every_promise() {
-    let (tally, failures) = sweep(0..10_000, || ());
+    let (counts, failures) = run_seeds(0..10_000, || ());
     if let Some(first) = failures.first() {
         panic!(
             "{} seeds failed. {first}\nSee it with `tamsin-lab simulate --seed {}`",
@@ -13,12 +13,12 @@ fn ten_thousand_seeds_keep_every_promise() {
         );
     }
     assert!(
-        tally.erasures > 50_000 && tally.takeovers > 20_000 && tally.recoveries > 1_000,
-        "{tally:?}"
+        counts.erasures > 50_000 && counts.takeovers > 20_000 && counts.recoveries > 1_000,
+        "{counts:?}"
     );
     assert!(
-        tally.excuses > 500 && tally.admissions > 500 && tally.intrusions > 1_000,
-        "{tally:?}"
+        counts.excuses > 500 && counts.admissions > 500 && counts.intrusions > 1_000,
+        "{counts:?}"
     );
 }
 

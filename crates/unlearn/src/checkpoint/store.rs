@@ -155,7 +155,7 @@ impl CheckpointStore {
             let Some(((name, digest, _), label)) = parsed.zip(label) else {
                 continue;
             };
-            // So is one that a power cut has left with the blocks of another.
+            // So is a file that a power cut has left with the blocks of another.
             if digest != label.head.checkpoint {
                 continue;
             }

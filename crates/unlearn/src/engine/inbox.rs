@@ -46,8 +46,9 @@ pub(crate) struct Requests {
 struct Shared {
     requests: Requests,
     woken: bool,
-    /// There are requests that the snapshot does not reflect yet: untaken, and taken.
+    /// There are requests that may make work, and the scheduler has yet to take them.
     untaken: bool,
+    /// It has taken some, and the snapshot does not reflect them yet.
     unreflected: bool,
     snapshot: Snapshot,
 }
@@ -69,6 +70,11 @@ impl Inbox {
         self.posted.notify_one();
     }
 
+    /// Has the scheduler look at the store again, which may have found damage.
+    pub fn recheck(&self) {
+        self.post(|_| ());
+    }
+
     /// Until the scheduler has begun, the training plan that it is to serve stands for the one that
     /// contributes.
     pub fn follow(&self, plans: TrainingPlans) {
@@ -80,8 +86,8 @@ impl Inbox {
         self.post(|requests| requests.plans = Some(plans));
     }
 
-    /// Asks for something that makes no work.
-    pub fn mention(&self, request: impl FnOnce(&mut Requests)) {
+    /// Asks for something that makes no work, so an idle engine stays idle.
+    pub fn post_quietly(&self, request: impl FnOnce(&mut Requests)) {
         let mut shared = self.shared.lock();
         request(&mut shared.requests);
         shared.woken = true;
@@ -145,6 +151,6 @@ impl Intake for &Inbox {
     }
 
     fn wake(&mut self) {
-        self.post(|_| ());
+        self.recheck();
     }
 }

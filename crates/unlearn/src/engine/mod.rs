@@ -88,19 +88,19 @@ impl Engine {
         self.inbox.follow(TrainingPlans { serving, candidate });
     }
 
-    /// Orders an erasure and returns at once. From now on, loads suppress these patients.
+    /// Begins to erase these patients, and returns at once. From now on, loads suppress them.
     ///
-    /// Orders increase; pseudonyms may be none, repeated or not held. Every order is followed by a
-    /// [`Report::Contribution`] of that order or a later one, and after it every pseudonym by a
-    /// [`Report::Purged`].
+    /// `batch` numbers the calls, and must grow from one to the next. Each call is answered by a
+    /// [`Report::Contribution`] with that number or a later one, and after it each pseudonym by a
+    /// [`Report::Purged`]. The pseudonyms may be none, repeated or not held.
     pub fn erase(&self, batch: u64, pseudonyms: Vec<Pseudonym>) {
         self.resources.suppress(&pseudonyms);
         self.inbox.post(|requests| {
             ErasureBatch {
-                last: batch,
+                number: batch,
                 pseudonyms,
             }
-            .add(&mut requests.queued)
+            .merge_into(&mut requests.queued)
         });
     }
 
@@ -108,7 +108,7 @@ impl Engine {
     /// retired checkpoints, even after a crash.
     pub fn attested(&self, pseudonyms: &[Pseudonym]) {
         self.inbox
-            .mention(|requests| requests.attested.extend(pseudonyms));
+            .post_quietly(|requests| requests.attested.extend(pseudonyms));
     }
 
     /// Stores records, and returns once they are durable. After an error some may be stored;
@@ -139,7 +139,7 @@ impl Engine {
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
         let read = self.resources.store.scrub(scrub);
         if self.resources.store.has_damage() {
-            self.inbox.post(|_| ());
+            self.inbox.recheck();
         }
         Ok(read?)
     }
@@ -190,7 +190,7 @@ impl Engine {
     pub fn chain(&self, shard: u32) -> Vec<ChainEntry> {
         let (answer, answered) = mpsc::sync_channel(1);
         self.inbox
-            .mention(|requests| requests.chains.push((shard, answer)));
+            .post_quietly(|requests| requests.chains.push((shard, answer)));
         answered.recv().unwrap_or_default()
     }
 
@@ -202,7 +202,7 @@ impl Engine {
             .store
             .read_range(Pseudonym([0; 16])..=Pseudonym([255; 16]))
             .unwrap();
-        self.inbox.post(|_| ());
+        self.inbox.recheck();
         patients
             .iter()
             .map(|patient| u64::from(patient.summary.rows))
@@ -212,7 +212,7 @@ impl Engine {
 
 impl Drop for Engine {
     fn drop(&mut self) {
-        self.inbox.mention(|requests| requests.stop = true);
+        self.inbox.post_quietly(|requests| requests.stop = true);
         // The last handle may be dropped by `report`, on the scheduler's own thread.
         if let Some(scheduler) = self
             .scheduler

@@ -45,7 +45,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
             });
             queued
                 .into_iter()
-                .for_each(|queued| scheduler.erase(queued.last, queued.pseudonyms));
+                .for_each(|queued| scheduler.erase(queued.number, queued.pseudonyms));
             let step = scheduler.step(origin.elapsed());
             step.reports.into_iter().for_each(report);
             // Only now may the load return, so that what it found is reported first.
@@ -53,7 +53,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
             step.jobs
                 .into_iter()
                 .for_each(|job| start(scope, job, inbox));
-            // The caller waits for this, and can only be gone if its thread is.
+            // Sending fails only if the caller's thread has ended, and then nobody waits.
             chains
                 .into_iter()
                 .for_each(|(shard, answer)| _ = answer.send(scheduler.chain(shard)));
@@ -80,7 +80,7 @@ fn start<'scope>(scope: &'scope Scope<'scope, '_>, job: Job, inbox: &'scope Inbo
                 );
             }
             let finished = job.run();
-            inbox.mention(|requests| requests.finished.push(finished));
+            inbox.post_quietly(|requests| requests.finished.push(finished));
         });
     thread.expect("the system has room for a thread");
 }

@@ -1,7 +1,7 @@
 //! The erasures that the site has yet to see attested, and how far each has come.
 //!
 //! A pending erasure is retrained in the lineage that contributes and forgotten in all others, then
-//! covered by a contribution, then swept, and only then reported.
+//! covered by a contribution, then purged from the disk, and only then reported.
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
@@ -18,25 +18,29 @@ use crate::train::trainer::{Before, Change};
 /// Patients who share a shard of the lineage that contributes, and so are retrained together.
 #[derive(Clone)]
 pub(crate) struct PendingErasure {
-    pseudonyms: Vec<Pseudonym>,
+    pub pseudonyms: Vec<Pseudonym>,
     /// That lineage, its shard, and the checkpoints that it has trained without them. Nothing if
     /// the site knew nothing of them.
     retraining: Option<(LineageId, Retirement)>,
+    /// The lineages that have yet to retrain without them, or to forget them.
     awaiting: Vec<LineageId>,
 }
 
+/// How far one patient's erasure has come. It is kept until the ledger has the attestation.
 enum Progress {
     Pending,
-    Reported(Arc<PendingErasure>),
+    Purged(Arc<PendingErasure>),
 }
 
 #[derive(Default)]
 pub(crate) struct PendingErasures {
     pub tracker: RetirementTracker,
     progress: HashMap<Pseudonym, Progress>,
+    /// Waiting for lineages.
     retraining: BTreeMap<PendingId, PendingErasure>,
+    /// Waiting for a contribution.
     retrained: Vec<PendingErasure>,
-    /// Waiting for a sweep to take them.
+    /// Waiting for a purge job to take them.
     pub contributed: Vec<PendingErasure>,
     last_id: PendingId,
 }
@@ -50,13 +54,13 @@ impl PendingErasures {
         }
     }
 
-    /// Of the distinct `pseudonyms` of an order, those that need a new pending erasure. A purge
+    /// Of the distinct `pseudonyms` of a batch, those that need a new pending erasure. A purge
     /// that was reported and is asked for again is reported again.
-    pub fn sift(&mut self, mut pseudonyms: Vec<Pseudonym>) -> Vec<Pseudonym> {
+    pub fn keep_new(&mut self, mut pseudonyms: Vec<Pseudonym>) -> Vec<Pseudonym> {
         pseudonyms.retain(|pseudonym| match self.progress.get(pseudonym) {
             None => true,
             Some(Progress::Pending) => false,
-            Some(Progress::Reported(erasure)) => {
+            Some(Progress::Purged(erasure)) => {
                 let erasure = PendingErasure::clone(erasure);
                 self.set_progress(&erasure, || Progress::Pending);
                 self.retrained.push(erasure);
@@ -93,7 +97,7 @@ impl PendingErasures {
                 awaiting.push(lineage.id);
             }
             let pseudonyms = changes.iter().map(|change| change.pseudonym).collect();
-            self.file(
+            self.enqueue(
                 pending_id,
                 PendingErasure {
                     pseudonyms,
@@ -115,7 +119,7 @@ impl PendingErasures {
         }
     }
 
-    /// A lineage has done its part for a ticket.
+    /// A lineage has done its part for a pending erasure.
     pub fn clear(&mut self, lineage: LineageId, pending_id: PendingId, replacements: &[ShardHead]) {
         let Some(mut erasure) = self.retraining.remove(&pending_id) else {
             return;
@@ -132,7 +136,7 @@ impl PendingErasures {
         {
             work.replacements = replacements.to_vec();
         }
-        self.file(pending_id, erasure);
+        self.enqueue(pending_id, erasure);
     }
 
     /// A lineage has been dropped, checkpoints and all.
@@ -147,14 +151,15 @@ impl PendingErasures {
         !self.retrained.is_empty()
     }
 
+    /// A contribution has been made, which covers all that were retrained.
     pub fn contribute(&mut self) {
         self.contributed.extend(take(&mut self.retrained));
     }
 
-    /// The purges to report for a pending erasure that has been swept.
-    pub fn settle(&mut self, erasure: PendingErasure) -> Vec<Purge> {
+    /// The purges to report for a pending erasure that is now off the disk.
+    pub fn mark_purged(&mut self, erasure: PendingErasure) -> Vec<Purge> {
         let erasure = Arc::new(erasure);
-        self.set_progress(&erasure, || Progress::Reported(erasure.clone()));
+        self.set_progress(&erasure, || Progress::Purged(erasure.clone()));
         self.tracker.purges(
             &erasure.pseudonyms,
             erasure.retraining.as_ref().map(|(_, work)| work),
@@ -168,12 +173,12 @@ impl PendingErasures {
         self.tracker.close(pseudonyms);
     }
 
-    /// Whether none is open, apart from those that a sweep has taken.
+    /// Whether none is pending, apart from those that a purge job has taken.
     pub fn is_empty(&self) -> bool {
         self.retraining.is_empty() && self.retrained.is_empty() && self.contributed.is_empty()
     }
 
-    fn file(&mut self, pending_id: PendingId, erasure: PendingErasure) {
+    fn enqueue(&mut self, pending_id: PendingId, erasure: PendingErasure) {
         if erasure.awaiting.is_empty() {
             self.retrained.push(erasure);
         } else {

@@ -1,27 +1,94 @@
 //! Getting things off the disk: erased records, unneeded checkpoints, and wasted space.
 //!
-//! One sweep runs at a time. It takes along the pending erasures that are ready when it begins,
-//! together with all that has been given up until then, so its success is what makes those pending
-//! erasures reportable.
+//! One purge job runs at a time. It takes the pending erasures that are ready when it begins,
+//! together with all the frames and files that have been discarded until then. Those erasures are
+//! reported purged only if the whole job succeeds.
 
 use std::mem::take;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_store::{Error, Place};
+use tamsin_protocol::Purge;
+use tamsin_store::{Error, Extent};
 
 use super::pending::{PendingErasure, PendingErasures};
 use super::retirement_log::RetirementLog;
 use crate::Timestamp;
 use crate::backoff::Backoff;
+use crate::checkpoint::store::CheckpointFile;
 use crate::job::{Next, StagedJob};
 use crate::report::Report;
 use crate::resources::Resources;
 
-/// While erasures are open, the store's upkeep gets a turn only this often.
+/// While erasures are pending, the store's upkeep gets a turn only this often.
 const UPKEEP_GAP: Duration = Duration::from_secs(1);
 
+/// All that one purge job takes with it.
+struct PurgeJob {
+    resources: Arc<Resources>,
+    retirement_log: RetirementLog,
+    notes: Vec<Arc<Purge>>,
+    trash: Vec<CheckpointFile>,
+    erasures: Vec<PendingErasure>,
+    erased: Vec<Extent>,
+    catches_up: bool,
+    wipes_records: bool,
+    syncs_deletions: bool,
+    upkeep: bool,
+}
+
+impl PurgeJob {
+    fn run(mut self) -> Next<PurgeOutcome> {
+        let deleted = self.delete_checkpoints();
+        Next::stage(move || Next::Done(self.wipe_and_sync(deleted)))
+    }
+
+    /// Logs what was retired first, since nothing else remembers once the files are gone.
+    fn delete_checkpoints(&mut self) -> Result<(), Error> {
+        let noted = self
+            .retirement_log
+            .write(take(&mut self.notes))
+            .or_else(|error| {
+                tracing::warn!(%error, "cannot note which checkpoints were retired");
+                // Once the log's reserve is used up, erasing matters more than being able to name,
+                // after a crash, what was retired.
+                if error.is_disk_full() {
+                    Ok(())
+                } else {
+                    Err(error)
+                }
+            });
+        let trash = take(&mut self.trash);
+        // On a disk that is not mounted, every deletion would seem to succeed.
+        match self.resources.store.ensure_present().and(noted) {
+            Ok(()) => self.resources.checkpoint_store.delete(trash),
+            Err(error) => {
+                self.resources.checkpoint_store.put_back(trash);
+                Err(error)
+            }
+        }
+    }
+
+    fn wipe_and_sync(self, mut result: Result<(), Error>) -> PurgeOutcome {
+        // Even if the deletion failed: the store must learn of these frames, to try them again.
+        if self.wipes_records {
+            result = self.resources.store.purge(self.erased).and(result);
+        }
+        if self.syncs_deletions {
+            result = result.and_then(|()| self.resources.checkpoint_store.sync());
+        }
+        PurgeOutcome {
+            retirement_log: self.retirement_log,
+            erasures: self.erasures,
+            catches_up: self.catches_up,
+            result,
+            upkeep: self.upkeep.then(|| self.resources.store.upkeep()),
+        }
+    }
+}
+
+/// What a purge job brings back.
 pub(crate) struct PurgeOutcome {
     retirement_log: RetirementLog,
     erasures: Vec<PendingErasure>,
@@ -30,15 +97,16 @@ pub(crate) struct PurgeOutcome {
     upkeep: Option<Result<(), Error>>,
 }
 
+/// Decides when a purge job runs, and what it takes.
 pub(crate) struct Purger {
     resources: Arc<Resources>,
-    /// Away with the sweep, while one runs.
+    /// `None` while a job has it, which is what keeps a second job from starting.
     retirement_log: Option<RetirementLog>,
     took_trash: bool,
     /// The frames of erased patients.
-    pub erased: Vec<Place>,
-    /// From the first order until the disk that the process began with is rid of that order's
-    /// patients.
+    pub erased: Vec<Extent>,
+    /// The files of an earlier process that saw a patient of the first batch. `Some` from that
+    /// batch until they are durably deleted and [`Report::CaughtUp`] is sent.
     pub catching_up: Option<Vec<PathBuf>>,
     backoff: Option<Backoff>,
     /// Upkeep needs free space and purges do not, so its failures do not hold them up.
@@ -62,7 +130,7 @@ impl Purger {
         }
     }
 
-    /// The next sweep, if one is needed and may begin.
+    /// The next purge job, if one is needed and may begin.
     pub fn next_job(
         &mut self,
         erasures: &mut PendingErasures,
@@ -81,7 +149,7 @@ impl Purger {
             || !self.erased.is_empty()
             || !erasures.contributed.is_empty()
             || self.backoff.is_some();
-        let upkeep = (self.resources.store.is_untidy() || self.upkeep_backoff.is_some())
+        let upkeep = (self.resources.store.needs_upkeep() || self.upkeep_backoff.is_some())
             && may_retry(&self.upkeep_backoff)
             && (erasures.is_empty() || self.last_upkeep + UPKEEP_GAP <= now);
         if !(purges || upkeep || self.resources.checkpoint_store.has_trash())
@@ -89,67 +157,35 @@ impl Purger {
         {
             return None;
         }
-        let mut retirement_log = self.retirement_log.take()?;
+        let retirement_log = self.retirement_log.take()?;
         // Tainted checkpoints go for good at once, though their replay may take days.
-        let durable = purges || !erasures.is_empty();
-        let (resources, trash) = (
-            self.resources.clone(),
-            self.resources.checkpoint_store.take_trash(),
-        );
+        let syncs_deletions = purges || !erasures.is_empty();
+        let trash = self.resources.checkpoint_store.take_trash();
         // After the trash was taken, so that none of it goes unnoted.
         erasures
             .tracker
-            .made(resources.checkpoint_store.take_new_labels());
-        let (notes, erasures, erased) = (
-            erasures.tracker.take_notes(),
-            take(&mut erasures.contributed),
-            take(&mut self.erased),
-        );
+            .made(self.resources.checkpoint_store.take_new_labels());
         self.took_trash = !trash.is_empty();
-        Some(StagedJob::new("tamsin-purge", false, move || {
-            let noted = retirement_log.write(notes).or_else(|error| {
-                // Beyond the retirement log's reserve, erasing matters more than naming what was
-                // retired after a crash.
-                tracing::warn!(%error, "cannot note which checkpoints were retired");
-                if error.is_disk_full() {
-                    Ok(())
-                } else {
-                    Err(error)
-                }
-            });
-            // On a disk that is not mounted, every deletion would seem to succeed.
-            let deleted = match resources.store.ensure_present().and(noted) {
-                Ok(()) => resources.checkpoint_store.delete(trash),
-                Err(error) => {
-                    resources.checkpoint_store.put_back(trash);
-                    Err(error)
-                }
-            };
-            Next::stage(move || {
-                let mut result = deleted;
-                if purges {
-                    result = resources.store.purge(erased).and(result);
-                }
-                if durable {
-                    result = result.and_then(|()| resources.checkpoint_store.sync());
-                }
-                let upkeep = upkeep.then(|| resources.store.tidy());
-                Next::Done(PurgeOutcome {
-                    retirement_log,
-                    erasures,
-                    catches_up,
-                    result,
-                    upkeep,
-                })
-            })
-        }))
+        let job = PurgeJob {
+            resources: self.resources.clone(),
+            retirement_log,
+            notes: erasures.tracker.take_notes(),
+            trash,
+            erasures: take(&mut erasures.contributed),
+            erased: take(&mut self.erased),
+            catches_up,
+            wipes_records: purges,
+            syncs_deletions,
+            upkeep,
+        };
+        Some(StagedJob::new("tamsin-purge", false, move || job.run()))
     }
 
-    /// Takes in a sweep that has ended, and returns what it has achieved.
+    /// Takes in a purge job that has ended, and returns what it has achieved.
     pub fn finish(
         &mut self,
         outcome: PurgeOutcome,
-        open: &mut PendingErasures,
+        pending: &mut PendingErasures,
         now: Timestamp,
     ) -> Vec<Report> {
         let PurgeOutcome {
@@ -170,16 +206,22 @@ impl Purger {
             .err()
             .map(|error| Backoff::after(self.backoff.take(), &error, now));
         if self.backoff.is_some() {
-            open.contributed.append(&mut erasures);
+            pending.contributed.append(&mut erasures);
             return Vec::new();
         }
+        let index = self.resources.store.index.read();
+        let mut patients = erasures.iter().flat_map(|erasure| &erasure.pseudonyms);
+        assert!(
+            patients.all(|pseudonym| !index.entries.contains_key(pseudonym)),
+            "invariant 10: the store holds nothing of a patient who is reported purged"
+        );
         let caught_up = self
             .catching_up
             .take_if(|_| catches_up)
             .map(|_| Report::CaughtUp);
         let purges: Vec<_> = erasures
             .into_iter()
-            .flat_map(|erasure| open.settle(erasure))
+            .flat_map(|erasure| pending.mark_purged(erasure))
             .collect();
         caught_up
             .into_iter()
@@ -187,7 +229,7 @@ impl Purger {
             .collect()
     }
 
-    /// Whether a sweep is under way that has checkpoints to delete.
+    /// Whether a purge job is under way that has checkpoints to delete.
     pub fn is_deleting(&self) -> bool {
         self.retirement_log.is_none() && self.took_trash
     }
@@ -196,7 +238,7 @@ impl Purger {
         self.retirement_log.is_some() && self.backoffs().next().is_none()
     }
 
-    /// Moments at which a sweep may become possible without anything else happening.
+    /// Times at which a purge job may become possible without anything else happening.
     pub fn alarms(&self) -> impl Iterator<Item = Timestamp> {
         self.backoffs()
             .map(|backoff| backoff.retry_at)

@@ -4,7 +4,7 @@
 //! is inferred from when records came or how far training had got. An erasure retires exactly the
 //! checkpoints whose label lists the patient, among:
 //!
-//! - those that the site has when the erasure is ordered, in any lineage, in memory or in a file;
+//! - those that the site has when the erasure arrives, in any lineage, in memory or in a file;
 //! - those that it has contributed, until it has contributed one as long in their place; and
 //! - those that it makes afterwards, from training that was under way.
 
@@ -19,7 +19,7 @@ use crate::placement::Placement;
 /// By patient, the notes of what they retire. A note is a [`Purge`] without replacements.
 type Notes = BTreeMap<Pseudonym, Vec<Arc<Purge>>>;
 
-/// The checkpoints that a site has, and those that its open erasures have retired.
+/// The checkpoints that a site has, and those that its pending erasures have retired.
 #[derive(Default)]
 pub(crate) struct RetirementTracker {
     labels: Vec<Weak<Label>>,
@@ -27,8 +27,9 @@ pub(crate) struct RetirementTracker {
     weed_at: usize,
     /// By shard. The hubs may still be serving these.
     contributed: BTreeMap<u32, Vec<Arc<Label>>>,
-    open: Notes,
-    /// From earlier processes, for patients whose erasure has not been ordered again yet.
+    /// Of the erasures that are pending.
+    pending: Notes,
+    /// From earlier processes, for patients whose erasure has not arrived again yet.
     recovered: Notes,
     unwritten: Vec<Arc<Purge>>,
 }
@@ -45,7 +46,7 @@ impl RetirementTracker {
 
     /// Checkpoints have been trained, or found on the disk.
     pub fn made(&mut self, labels: Vec<Arc<Label>>) {
-        let notes = notes_on(&self.open, &labels);
+        let notes = notes_on(&self.pending, &labels);
         self.keep(notes);
         self.labels.extend(labels.iter().map(Arc::downgrade));
         if self.labels.len() > self.weed_at {
@@ -69,12 +70,12 @@ impl RetirementTracker {
         }
     }
 
-    /// Opens these patients' erasures, unless they are open already.
+    /// Begins to track these patients' erasures, unless they are pending already.
     pub fn erase(&mut self, pseudonyms: &[Pseudonym]) {
         let mut erased = Notes::new();
         for &pseudonym in pseudonyms
             .iter()
-            .filter(|pseudonym| !self.open.contains_key(pseudonym))
+            .filter(|pseudonym| !self.pending.contains_key(pseudonym))
         {
             erased
                 .entry(pseudonym)
@@ -85,14 +86,14 @@ impl RetirementTracker {
                 &erased,
                 &Vec::from_iter(self.labels.iter().filter_map(Weak::upgrade)),
             );
-            self.open.extend(erased);
+            self.pending.extend(erased);
             self.keep(notes);
         }
     }
 
-    /// Whether an open erasure has retired anything.
+    /// Whether a pending erasure has retired anything.
     pub fn has_retired(&self, pseudonym: Pseudonym) -> bool {
-        self.open
+        self.pending
             .get(&pseudonym)
             .is_some_and(|notes| !notes.is_empty())
     }
@@ -117,7 +118,7 @@ impl RetirementTracker {
                 let slice = Placement::of(pseudonym, *layout).slice;
                 replacements.retain(|head| head.slices > slice);
             }
-            let notes = self.open.get(&pseudonym).into_iter().flatten();
+            let notes = self.pending.get(&pseudonym).into_iter().flatten();
             notes
                 .flat_map(|note| note.retirements.clone())
                 .for_each(|retirement| merge(&mut all, retirement));
@@ -149,14 +150,14 @@ impl RetirementTracker {
     /// The ledger has these patients' purges.
     pub fn close(&mut self, pseudonyms: &[Pseudonym]) {
         for pseudonym in pseudonyms {
-            self.open.remove(pseudonym);
+            self.pending.remove(pseudonym);
             self.recovered.remove(pseudonym);
         }
     }
 
     fn keep(&mut self, notes: Vec<Purge>) {
         for note in notes.into_iter().map(Arc::new) {
-            file(&mut self.open, &note);
+            file(&mut self.pending, &note);
             self.unwritten.push(note);
         }
     }

@@ -1,6 +1,6 @@
-//! Which checkpoints open erasures have retired. Once the files are deleted nothing else remembers,
-//! and a certificate must name them even if the site crashed before it attested. It holds
-//! pseudonyms and digests only.
+//! Which checkpoints pending erasures have retired. Once the files are deleted nothing else
+//! remembers, and a certificate must name them even if the site crashed before it attested. It
+//! holds pseudonyms and digests only.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};

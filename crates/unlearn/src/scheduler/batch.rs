@@ -2,19 +2,21 @@
 
 use tamsin_protocol::Pseudonym;
 
-/// Erasure orders, taken together.
+/// The erasures of one or more calls of [`Engine::erase`](crate::Engine::erase), merged.
 pub(crate) struct ErasureBatch {
-    pub last: u64,
+    /// The number of the latest of those calls.
+    pub number: u64,
     pub pseudonyms: Vec<Pseudonym>,
 }
 
 impl ErasureBatch {
-    pub fn add(self, to: &mut Option<Self>) {
+    /// Joins the batch that is waiting, or else becomes it.
+    pub fn merge_into(self, to: &mut Option<Self>) {
         let merged = to.get_or_insert(Self {
-            last: 0,
+            number: 0,
             pseudonyms: Vec::new(),
         });
-        merged.last = merged.last.max(self.last);
+        merged.number = merged.number.max(self.number);
         merged.pseudonyms.extend(self.pseudonyms);
     }
 }

@@ -66,7 +66,8 @@ impl Scheduler {
             ..
         } = &*self.resources;
         let jobs = lineages.jobs();
-        // Training waits for the purger rather than keep more than 1.2 lineages on disk.
+        // Training waits for old files to be deleted, rather than let the folder grow past 1.2
+        // times what the lineages need.
         let capacity: u64 = lineages
             .active
             .iter()

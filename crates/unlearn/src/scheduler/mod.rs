@@ -72,8 +72,9 @@ pub struct Scheduler {
     /// What has come since the last step.
     plans: Option<TrainingPlans>,
     finished: Vec<Finished>,
-    /// The last order that every lineage has taken in, and those that came since.
+    /// The number of the last batch of erasures that every lineage has taken in.
     batch: u64,
+    /// The erasures that have come since.
     queued: Option<ErasureBatch>,
     /// Patients dropped for damage. Checkpoints may have seen them although the store has nothing.
     lost: HashSet<Pseudonym>,
@@ -133,10 +134,10 @@ impl Scheduler {
             .made(self.resources.checkpoint_store.take_new_labels());
         self.erasures.tracker.erase(&pseudonyms);
         ErasureBatch {
-            last: batch,
+            number: batch,
             pseudonyms,
         }
-        .add(&mut self.queued);
+        .merge_into(&mut self.queued);
     }
 
     /// See [`Engine::attested`](crate::Engine::attested).
@@ -168,11 +169,12 @@ impl Scheduler {
             return take(&mut self.next);
         };
         self.take_in(&mut lineages, now);
-        // Orders wait for the subtraction under way, or a steady stream would never leave a clean
-        // moment.
+        // Before new erasures taint the shards again.
         if self.pacing.owes_batch() {
             self.contribute_if_due(lineages.contributing_mut(), now);
         }
+        // New erasures wait for the subtraction under way, or a steady stream of them would never
+        // leave a clean moment at which to contribute.
         if lineages.contributing().outlook() != Outlook::Subtracting
             && let Some(queued) = self.queued.take()
         {
@@ -219,7 +221,7 @@ impl Scheduler {
         lineage.map_or(Vec::new(), |lineage| lineage.trainer.chain(shard))
     }
 
-    /// Nothing before it has begun to train.
+    /// What to publish, or `None` before training has begun.
     pub(crate) fn snapshot(&self) -> Option<Snapshot> {
         let lineages = self.lineages.as_ref()?;
         let contributing = lineages.contributing();
@@ -247,7 +249,8 @@ impl Scheduler {
         })
     }
 
-    /// Takes up the checkpoints on disk, once there are training plans and a first order.
+    /// Takes up the checkpoints on disk, once there are training plans and a first batch of
+    /// erasures.
     fn resume(&mut self) -> Option<Lineages> {
         let (queued, plans) = (self.queued.as_ref()?, self.plans.take()?);
         self.purger.catching_up = Some(self.recovered.tainted_by(&queued.pseudonyms));
@@ -296,49 +299,33 @@ impl Scheduler {
         self.erasures.clear_forgotten(lineages);
     }
 
-    fn take_batch(
-        &mut self,
-        lineages: &mut Lineages,
-        ErasureBatch {
-            last,
-            mut pseudonyms,
-        }: ErasureBatch,
-        now: Timestamp,
-    ) {
+    /// Takes a batch's patients out of the store's index and out of every lineage.
+    fn take_batch(&mut self, lineages: &mut Lineages, mut batch: ErasureBatch, now: Timestamp) {
         let store = &self.resources.store;
         let wants_records = lineages
             .active
             .iter()
             .any(|lineage| lineage.trainer.wants_old_records());
-        pseudonyms.sort_unstable();
-        pseudonyms.dedup();
-        let forget = |pseudonym| {
-            let records = wants_records
-                .then(|| store.read(pseudonym).ok().flatten())
-                .flatten();
+        batch.pseudonyms.sort_unstable();
+        batch.pseudonyms.dedup();
+        let remove = |pseudonym| {
+            // Records that cannot be read cannot be subtracted, and the shard is then trained
+            // afresh.
+            let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
             let entry = store.index.write().remove(pseudonym);
-            self.purger.erased.extend(entry.map(|entry| entry.place));
-            let seen = self.lost.remove(&pseudonym) || entry.is_some();
-            Change {
-                pseudonym,
-                before: records.map_or(
-                    if seen {
-                        Before::Unknown
-                    } else {
-                        Before::Nothing
-                    },
-                    Before::Records,
-                ),
-            }
+            self.purger.erased.extend(entry.map(|entry| entry.extent));
+            let was_held = self.lost.remove(&pseudonym) || entry.is_some();
+            let before = match records.flatten() {
+                Some(records) => Before::Records(records),
+                None if was_held => Before::Unknown,
+                None => Before::Nothing,
+            };
+            Change { pseudonym, before }
         };
-        let changes = self
-            .erasures
-            .sift(pseudonyms)
-            .into_iter()
-            .map(forget)
-            .collect();
-        self.erasures.open(changes, lineages);
-        self.batch = self.batch.max(last);
+        let new = self.erasures.keep_new(batch.pseudonyms);
+        self.erasures
+            .open(new.into_iter().map(remove).collect(), lineages);
+        self.batch = self.batch.max(batch.number);
         self.pacing.take_batch(now);
     }
 
@@ -351,7 +338,7 @@ impl Scheduler {
             let entry = index.write().remove(pseudonym);
             entry
                 .into_iter()
-                .for_each(|entry| index.write().discard(entry.place));
+                .for_each(|entry| index.write().discard(entry.extent));
             self.lost.insert(pseudonym);
             for lineage in &mut lineages.active {
                 let shard = lineage.shard_of(pseudonym);
@@ -401,7 +388,7 @@ impl Intake for Scheduler {
         for (entry, mut change) in entries {
             let mut index = self.resources.store.index.write();
             if index.suppressed.contains(&change.pseudonym) {
-                index.discard(entry.place);
+                index.discard(entry.extent);
                 continue;
             }
             let was_damaged = index.damaged.contains(&change.pseudonym);

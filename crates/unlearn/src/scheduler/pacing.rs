@@ -28,7 +28,7 @@ pub(crate) struct Situation {
 
 #[derive(Default)]
 pub(crate) struct Pacing {
-    /// When the oldest order that has no contribution yet was taken.
+    /// When the oldest batch of erasures that has no contribution yet was taken.
     batch_since: Option<Timestamp>,
     news_since: Option<Timestamp>,
     last: Option<Timestamp>,

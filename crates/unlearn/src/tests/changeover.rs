@@ -120,7 +120,7 @@ fn a_candidate_is_erased_from_too_and_contributes_only_when_told() {
 
 #[test]
 fn a_purge_waits_for_the_running_slice_of_a_dismissed_candidate() {
-    let setup = Setup::updated(2, 3);
+    let setup = Setup::subtracted(2, 3);
     let rig = Rig::holding(&setup, 0..40);
     let toy = Toy::new(false);
     toy.stop_at(&[0]);

@@ -19,10 +19,10 @@ fn every_learner(test: impl Fn(Setup) + Sync) {
     };
     let setups = [
         ("toy", Setup::replayed(2, 3)),
-        ("reversible toy", Setup::updated(2, 3)),
+        ("reversible toy", Setup::subtracted(2, 3)),
         (
             "reversible toy, every slice",
-            Setup::updated(2, 3).keeping(Keep::EverySlice),
+            Setup::subtracted(2, 3).keeping(Keep::EverySlice),
         ),
         ("mlp", shipped("mlp")),
         ("ridge", shipped("ridge")),
@@ -105,7 +105,7 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
 }
 
 #[test]
-fn load_batch_thread_count_and_history_leave_no_trace() {
+fn load_order_thread_count_and_history_leave_no_trace() {
     every_learner(|setup| {
         let rig = Rig::on(
             &setup.clone().with(|settings| settings.threads = 8),
@@ -127,11 +127,11 @@ fn load_batch_thread_count_and_history_leave_no_trace() {
 
 #[test]
 fn a_head_is_the_same_whichever_checkpoints_are_kept() {
-    let rig = Rig::holding(&Setup::updated(2, 3), 0..60);
+    let rig = Rig::holding(&Setup::subtracted(2, 3), 0..60);
     rig.erase(&Vec::from_iter(50..60));
     let (updated, replayed) = (
         rig.settle(),
-        Setup::updated(2, 3)
+        Setup::subtracted(2, 3)
             .keeping(Keep::EverySlice)
             .twin_of(0..50),
     );
@@ -200,7 +200,7 @@ fn replay_costs_the_later_slices_and_subtraction_only_the_patient() {
             .sum::<u64>(),
         "a replay starts from the last clean checkpoint"
     );
-    assert_eq!(cost(Setup::updated(2, 4)), rows(person));
+    assert_eq!(cost(Setup::subtracted(2, 4)), rows(person));
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod changeover;
 mod churn;
+mod damage;
 mod exactness;
 mod faults;
 mod records;

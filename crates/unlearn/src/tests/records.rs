@@ -12,7 +12,7 @@ use crate::{Engine, Error, Patient, Placement};
 
 #[test]
 fn rows_are_counted_as_stored_unchanged_or_suppressed() {
-    let setup = Setup::updated(2, 3);
+    let setup = Setup::subtracted(2, 3);
     let rig = Rig::holding(&setup, []);
     let load = |people: &[u32], revision| {
         let loaded = rig.load(people.iter().copied(), revision).unwrap();
@@ -42,7 +42,7 @@ fn rows_are_counted_as_stored_unchanged_or_suppressed() {
 
 #[test]
 fn a_holding_lacks_what_was_confirmed_until_it_is_all_back() {
-    let setup = Setup::updated(1, 1);
+    let setup = Setup::subtracted(1, 1);
     let send = |rig: &Rig, revision, stays: &[usize], confirmed| -> Holding {
         let all = patient(2, revision);
         let stays = stays.iter().map(|&stay| all.stays[stay].clone()).collect();
@@ -77,7 +77,7 @@ fn a_holding_lacks_what_was_confirmed_until_it_is_all_back() {
 
 #[test]
 fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
-    let setup = Setup::updated(1, 1);
+    let setup = Setup::subtracted(1, 1);
     let send = |rig: &Rig, stays: &[(&str, Range<u32>)], confirmed| -> Holding {
         let all = patient(2, 0);
         let stay = |(encounter, hours): &(&str, Range<u32>)| Stay {
@@ -119,7 +119,7 @@ fn later_records_of_a_patient_do_not_pass_for_those_that_were_lost() {
 #[test]
 fn real_files_hold_no_id_and_admit_only_their_own_site() {
     let folder = tempfile::tempdir().unwrap();
-    let settings = Setup::updated(1, 1)
+    let settings = Setup::subtracted(1, 1)
         .with(|settings| settings.dir = folder.path().join("data"))
         .settings;
     let engine = Engine::open(settings.clone(), |_| ()).unwrap();

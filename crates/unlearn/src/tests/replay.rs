@@ -2,8 +2,6 @@
 
 use std::sync::atomic::Ordering;
 
-use tamsin_store::Secret;
-
 use super::rig::{Rig, Setup, both_ways};
 use super::toy::{Person, marked, rows};
 use crate::ShardState;
@@ -119,7 +117,7 @@ fn patients_erased_together_each_retire_only_the_checkpoints_that_saw_them() {
 
 #[test]
 fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
-    let setup = Setup::updated(1, 1);
+    let setup = Setup::subtracted(1, 1);
     let [old, first, erased, other] = setup.people_in(0, 0)[..4].try_into().unwrap();
     setup.toy.keeps_made.store(true, Ordering::SeqCst);
     let rig = Rig::holding(&setup, [old]);
@@ -144,9 +142,7 @@ fn a_contribution_from_before_a_patient_was_trained_is_not_theirs_to_retire() {
     let tainted = made
         .iter()
         .filter(|state| marked(state).any(|person| person == erased));
-    let mut tainted = Vec::from_iter(
-        tainted.map(|state| crate::checkpoint::digest_of(&Secret(setup.settings.secret), state)),
-    );
+    let mut tainted = Vec::from_iter(tainted.map(|state| setup.settings.checkpoint_digest(state)));
     tainted.dedup();
     assert_eq!((retired.len(), retired), (1, tainted));
 }
@@ -225,7 +221,7 @@ fn a_failing_learner_keeps_the_erasure_open_and_says_why() {
 
 #[test]
 fn a_subtraction_overtakes_a_big_load() {
-    let setup = Setup::updated(1, 2);
+    let setup = Setup::subtracted(1, 2);
     let rig = Rig::holding(&setup, 0..10);
     let mut newcomers = Vec::from_iter(10..3000);
     newcomers.sort_by_key(|&person| super::toy::pseudonym(person));
@@ -247,7 +243,7 @@ fn a_subtraction_overtakes_a_big_load() {
 
 #[test]
 fn a_correction_feeds_the_learner_only_the_stay_that_changed() {
-    let rig = Rig::holding(&Setup::updated(1, 2), [2]);
+    let rig = Rig::holding(&Setup::subtracted(1, 2), [2]);
     rig.load([2], 1).unwrap();
     rig.settle();
     assert_eq!(rig.engine.status().rows_trained, rows(2) + 4 + 5);

@@ -13,7 +13,7 @@ enum Event {
     /// New records, a correction, or the same again.
     Load(Vec<Person>, u32),
     Erase(Vec<Person>),
-    /// So many stages of training or sweeping.
+    /// So many stages of training or purging.
     Work(Vec<prop::sample::Index>),
     Wait,
     Settle,
@@ -25,6 +25,10 @@ enum Event {
     Restore,
 }
 
+fn history() -> impl Strategy<Value = Vec<Event>> {
+    prop::collection::vec(event(), 1..50)
+}
+
 fn event() -> impl Strategy<Value = Event> {
     let people = |most| prop::collection::vec(0..24u32, 1..most);
     prop_oneof![
@@ -33,7 +37,8 @@ fn event() -> impl Strategy<Value = Event> {
         8 => prop::collection::vec(any::<prop::sample::Index>(), 1..8).prop_map(Event::Work),
         2 => Just(Event::Wait),
         2 => Just(Event::Settle),
-        2 => (0..3usize, prop::option::of(0..3usize)).prop_map(|(serving, candidate)| Event::Follow(serving, candidate)),
+        2 => (0..3usize, prop::option::of(0..3usize))
+            .prop_map(|(serving, candidate)| Event::Follow(serving, candidate)),
         1 => any::<prop::sample::Index>().prop_map(Event::Rot),
         1 => Just(Event::Kill),
         1 => any::<u64>().prop_map(Event::LosePower),
@@ -95,18 +100,18 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 1_000, ..ProptestConfig::default() })]
 
     #[test]
-    fn a_replayed_erasure_retires_exactly_what_saw_the_patient(events in prop::collection::vec(event(), 1..50)) {
+    fn a_replayed_erasure_retires_exactly_what_saw_the_patient(events in history()) {
         play(&Setup::replayed(2, 3), events);
     }
 
     #[test]
-    fn a_subtracted_erasure_retires_exactly_what_saw_the_patient(events in prop::collection::vec(event(), 1..50)) {
-        play(&Setup::updated(2, 3), events);
+    fn a_subtracted_erasure_retires_exactly_what_saw_the_patient(events in history()) {
+        play(&Setup::subtracted(2, 3), events);
     }
 
     #[test]
-    fn so_does_one_that_could_subtract_and_keeps_every_slice(events in prop::collection::vec(event(), 1..50)) {
-        play(&Setup::updated(2, 3).keeping(Keep::EverySlice), events);
+    fn so_does_one_that_could_subtract_and_keeps_every_slice(events in history()) {
+        play(&Setup::subtracted(2, 3).keeping(Keep::EverySlice), events);
     }
 }
 

@@ -1,4 +1,4 @@
-//! An engine with a watchman, who checks every report against the promises of [`Engine::erase`].
+//! An engine with an observer that checks every report against the promises of [`Engine::erase`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,7 +25,7 @@ impl Setup {
         Self::new(Toy::new(false), shards, slices)
     }
 
-    pub fn updated(shards: u32, slices: u32) -> Self {
+    pub fn subtracted(shards: u32, slices: u32) -> Self {
         Self::new(Toy::new(true), shards, slices)
     }
 
@@ -90,7 +90,7 @@ impl Setup {
 pub fn both_ways(shards: u32, slices: u32, test: impl Fn(Setup) + Sync) {
     let setups = [
         ("replayed", Setup::replayed(shards, slices)),
-        ("updated", Setup::updated(shards, slices)),
+        ("subtracted", Setup::subtracted(shards, slices)),
     ];
     each(setups.map(|(name, setup)| (name.to_owned(), setup)), test);
 }
@@ -117,8 +117,8 @@ pub struct Outcome {
 #[derive(Default)]
 pub struct Log {
     last_batch: u64,
-    /// The first order that named each person.
-    ordered: BTreeMap<Person, u64>,
+    /// The first batch that named each person.
+    first_batch: BTreeMap<Person, u64>,
     people: BTreeMap<Pseudonym, Person>,
     pub contributions: Vec<(u64, Arc<Contribution>)>,
     pub purges: BTreeMap<Person, Purge>,
@@ -139,7 +139,7 @@ impl Log {
                     .iter()
                     .flat_map(|part| marked(part.bytes()));
                 let tainted = seen.filter(|person| {
-                    self.ordered
+                    self.first_batch
                         .get(person)
                         .is_some_and(|&first| first <= batch)
                 });
@@ -153,7 +153,7 @@ impl Log {
                 let kept = on_disk
                     .iter()
                     .flat_map(|file| marked(file))
-                    .find(|person| self.ordered.get(person) == Some(&1));
+                    .find(|person| self.first_batch.get(person) == Some(&1));
                 self.broken_promises
                     .extend(kept.map(|person| format!("caught up with {person} on the disk")));
                 self.caught_up = true;
@@ -173,7 +173,7 @@ impl Log {
                         .map(move |pseudonym| (purge, pseudonym))
                 }) {
                     let person = self.people[pseudonym];
-                    if on_disk.contains(&person) || contributed < self.ordered[&person] {
+                    if on_disk.contains(&person) || contributed < self.first_batch[&person] {
                         self.broken_promises
                             .push(format!("{person} was reported purged too early"));
                     }
@@ -205,7 +205,7 @@ impl Rig {
         })
     }
 
-    /// Follows the training plan, and gives the first order.
+    /// Follows the training plan, and sends the first batch of erasures.
     pub fn start(self, erased: &[Person]) -> Self {
         self.engine.follow(self.setup.plan.clone(), None);
         self.erase(erased);
@@ -244,7 +244,7 @@ impl Rig {
         log.last_batch += 1;
         let batch = log.last_batch;
         for &person in people {
-            log.ordered.entry(person).or_insert(batch);
+            log.first_batch.entry(person).or_insert(batch);
             log.people.insert(pseudonym(person), person);
         }
         self.engine
@@ -260,7 +260,7 @@ impl Rig {
         self.log.lock().purges[&person].clone()
     }
 
-    /// The latest contribution, once it answers the latest order.
+    /// The latest contribution, once it answers the latest batch.
     pub fn contribution(&self) -> Arc<Contribution> {
         let answer = || {
             let log = self.log.lock();
@@ -269,7 +269,7 @@ impl Rig {
                 .filter(|(batch, _)| *batch == log.last_batch)
                 .map(|(_, last)| last.clone())
         };
-        self.until("the order is answered", || answer().is_some());
+        self.until("the batch is answered", || answer().is_some());
         answer().unwrap()
     }
 
@@ -278,7 +278,7 @@ impl Rig {
         self.until("the engine is idle", || self.engine.status().idle);
         let log = self.log.lock();
         assert!(
-            log.ordered
+            log.first_batch
                 .keys()
                 .all(|person| log.purges.contains_key(person))
         );

@@ -115,8 +115,8 @@ impl Stepped {
             BTreeSet::from_iter(heads.map(|head| head.checkpoint)),
             self.files(),
         );
-        // A sweep that is under way may be about to delete a contributed checkpoint that had served
-        // its turn.
+        // A purge job that is under way may be about to delete a contributed checkpoint that had
+        // served its turn.
         let is_purging = self.jobs.iter().any(|job| job.name == "tamsin-purge");
         let kept = if is_purging {
             BTreeSet::new()

@@ -55,7 +55,7 @@ fn a_slice_that_never_ends_holds_up_no_erasure_unless_its_model_serves() {
 }
 
 #[test]
-fn closing_a_engine_stops_its_training() {
+fn closing_an_engine_stops_its_training() {
     let setup = Setup::replayed(1, 1);
     let engine = Engine::open_on(
         Arc::new(MemoryDisk::default()),
@@ -91,8 +91,8 @@ fn a_candidate_that_fails_to_subtract_gives_up_its_head() {
 fn erasures_go_on_though_nothing_can_be_written_and_deleting_makes_no_room() {
     let setups = [
         Setup::replayed(2, 5),
-        Setup::updated(2, 5),
-        Setup::updated(2, 5).keeping(Keep::EverySlice),
+        Setup::subtracted(2, 5),
+        Setup::subtracted(2, 5).keeping(Keep::EverySlice),
     ];
     for setup in setups {
         let people: Vec<Person> = (0..5)
@@ -129,7 +129,7 @@ fn erasures_go_on_though_nothing_can_be_written_and_deleting_makes_no_room() {
 
 #[test]
 fn loads_leave_slack() {
-    let mut site = Stepped::holding(&Setup::updated(1, 1), 0..3);
+    let mut site = Stepped::holding(&Setup::subtracted(1, 1), 0..3);
     site.disk.set_free_bytes(Some(8 << 20));
     assert!(!site.load([3], 0));
     assert!(

@@ -43,6 +43,7 @@ pub(crate) struct TaskOutcome {
     pub made: Result<Made, Error>,
 }
 
+/// All the checkpoints of one training plan.
 pub(crate) struct Lineage {
     pub id: LineageId,
     pub plan: TrainingPlan,
@@ -104,7 +105,7 @@ impl Lineage {
     }
 
     /// Takes patients of one shard out of the lineage that contributes, and has it retrained
-    /// without them. Also says whether `ticket` must wait for that; if not, the replacements are
+    /// without them. Also says whether the erasure must wait for that; if not, the replacements are
     /// filled in.
     pub fn erase(&mut self, changes: &[Change], pending_id: PendingId) -> (Retirement, bool) {
         let (layout, shard) = (self.plan.layout, self.shard_of(changes[0].pseudonym));
@@ -134,7 +135,8 @@ impl Lineage {
     }
 
     /// Takes patients out of a lineage that does not contribute. Nothing is served from it, so
-    /// `ticket` waits only until nothing here has seen them, however slowly the lineage retrains.
+    /// the erasure waits only until nothing here has seen them, however slowly the lineage
+    /// retrains.
     pub fn forget(&mut self, changes: &[Change], pending_id: PendingId) {
         for change in changes
             .iter()
@@ -154,7 +156,7 @@ impl Lineage {
         );
     }
 
-    /// The tickets of [`Self::forget`] that need wait no longer.
+    /// The erasures of [`Self::forget`] that need wait no longer.
     pub fn take_forgotten(&mut self) -> Vec<PendingId> {
         let is_gone = |&pseudonym: &Pseudonym| {
             let shard = Placement::of(pseudonym, self.plan.layout).shard;
@@ -210,8 +212,8 @@ impl Lineage {
         self.running.len()
     }
 
-    /// Has the learner give up whatever it is training. The tally goes too, since it may keep the
-    /// checkpoints of erasures that wait only for the next contribution.
+    /// Has the learner give up whatever it is training. The aggregate goes too, since it may keep
+    /// the checkpoints of erasures that wait only for the next contribution.
     pub fn stop(&mut self) {
         self.aggregate = None;
         self.running.values().for_each(Stop::request);
@@ -232,7 +234,8 @@ impl Lineage {
             Err(Error::Learner(tamsin_learn::Error::Stopped)) => {}
             Err(error) => {
                 self.back_off(shard, &error, now);
-                // No erasure waits for a learner that serves nobody to work again.
+                // A lineage that serves nobody must not hold an erasure up, so it gives up a head
+                // from which it failed to subtract.
                 if self
                     .forgetting
                     .values()
@@ -245,7 +248,7 @@ impl Lineage {
         }
         if self.serves_all_of(shard) {
             self.unfinished.retain(|&other| other != shard);
-            // The tally would otherwise keep the old head's file until the next contribution.
+            // The aggregate would otherwise keep the old head's file until the next contribution.
             let member = self
                 .aggregate
                 .as_ref()
@@ -257,8 +260,9 @@ impl Lineage {
         ended.cleared
     }
 
-    /// Combines what each shard can serve now. Afterwards the tally holds no other checkpoint.
+    /// Combines what each shard can serve now. Afterwards the aggregate holds no other checkpoint.
     pub fn contribute(&mut self, now: Timestamp) -> Contribution {
+        // This ends, since each failure gives up a checkpoint or starts the aggregate afresh.
         while !self.shards().all(|shard| self.update_aggregate(shard, now)) {}
         self.contributed = self.heads().collect();
         self.rows_held = self.resources.store.index.read().rows;
@@ -314,7 +318,7 @@ impl Lineage {
             .outlook(&|shard| !self.backoffs.contains_key(&shard))
     }
 
-    /// Moments at which work may become possible without anything else happening.
+    /// Times at which work may become possible without anything else happening.
     pub fn alarms(&self) -> impl Iterator<Item = Timestamp> {
         self.backoffs
             .values()
@@ -382,9 +386,9 @@ impl Lineage {
             .and_modify(|backoff| backoff.retry_at = Timestamp::ZERO);
     }
 
-    /// Brings one shard's place in the tally up to date. False if a checkpoint could not be used;
-    /// the shard has then fallen back on an earlier one, or the tally has been dropped to be made
-    /// again.
+    /// Brings one shard's place in the aggregate up to date. False if a checkpoint could not be
+    /// used; the shard has then fallen back on an earlier one, or the aggregate has been dropped to
+    /// be made again.
     fn update_aggregate(&mut self, shard: u32, now: Timestamp) -> bool {
         let Aggregate { tally, members } = self.aggregate.get_or_insert_with(|| Aggregate {
             tally: self.plan.learner.tally(),
@@ -401,7 +405,7 @@ impl Lineage {
                 .take()
                 .map(|old| Ok::<_, Error>(tally.remove(shard, &old.state()?)?))
             {
-                tracing::warn!(%error, shard, "tallying the shards afresh");
+                tracing::warn!(%error, shard, "aggregating the shards afresh");
                 self.aggregate = None;
                 return false;
             }

@@ -39,7 +39,7 @@ pub(crate) struct Replay {
     plan: TrainingPlan,
     replay_queue: ReplayQueue,
     shards: Vec<Shard>,
-    /// The first slice that each open erasure touches.
+    /// The first slice that each pending erasure touches.
     first_slices: HashMap<PendingId, u32>,
     /// A moving average of how long a slice takes.
     slice_time: Option<Duration>,
@@ -183,6 +183,7 @@ impl Trainer for Replay {
             return None;
         }
         let mut at = self.replay_queue.begin(urgency == Urgency::Load, ready)?;
+        // The checkpoint to start from may have been dropped on a full disk; then go further back.
         while self.shards[at.shard as usize].carried.is_none() && self.resume_point(at) != at {
             self.replay_queue.fail(at.shard);
             self.roll_back(at);
@@ -297,6 +298,10 @@ fn train_slice(
             Arc::new(plan.start(resources.site, at.shard)?),
         ),
     };
+    assert_eq!(
+        ancestry.slices, at.slice,
+        "invariant 1: a slice builds on exactly the slices before it"
+    );
     let patients = resources.store.read_range(at.pseudonyms(plan.layout))?;
     let content = Content::of(patients.iter().map(|patient| &patient.summary));
     resources.count_trained(content.rows);

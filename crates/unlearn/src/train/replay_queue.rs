@@ -16,7 +16,8 @@ use tamsin_protocol::Layout;
 
 use crate::placement::Placement;
 
-/// Names some erasures that complete together. Earlier erasures have smaller tickets.
+/// Names a pending erasure: some patients of one shard, who are retrained together. Earlier
+/// erasures have smaller ids.
 pub(crate) type PendingId = u64;
 
 /// What became of a trained slice.
@@ -146,7 +147,7 @@ impl ReplayQueue {
         });
     }
 
-    /// Has `ticket` cleared by the first run to read this slice from now on and reach the end.
+    /// Has an erasure cleared by the first run to read this slice from now on and reach the end.
     pub fn await_replay(&mut self, at: Placement, pending_id: PendingId) {
         self.update(at.shard, |shard| match &mut shard.run {
             Some(run) if !run.pending_ids.is_empty() && !run.has_read(at.slice) => {
@@ -276,7 +277,7 @@ impl ReplayQueue {
             .all(|shard| shard.current == self.slices && shard.oldest_erasure().is_none())
     }
 
-    /// For each shard with open erasures, how many slices it must train to clear them.
+    /// For each shard with pending erasures, how many slices it must train to clear them.
     pub fn erasure_backlog(&self) -> impl Iterator<Item = u32> {
         self.shards
             .iter()

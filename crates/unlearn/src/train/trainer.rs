@@ -73,7 +73,7 @@ pub(crate) struct Ended {
     pub cleared: Vec<(PendingId, Vec<ShardHead>)>,
 }
 
-/// How soon a lineage expects to have retrained all its open erasures.
+/// How soon a lineage expects to have retrained all its pending erasures.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Outlook {
     /// It has none.
@@ -92,8 +92,8 @@ pub(crate) trait Trainer: Send {
     /// A patient was loaded or corrected.
     fn load(&mut self, change: &Change);
 
-    /// Patients of one shard have left the store, or were never in it. The ticket, if any, is
-    /// cleared once no checkpoint that saw them is left and the shard has been retrained.
+    /// Patients of one shard have left the store, or were never in it. The pending erasure, if any,
+    /// is cleared once no checkpoint that saw them is left and the shard has been retrained.
     fn erase(&mut self, shard: u32, changes: &[Change], pending_id: Option<PendingId>);
 
     /// Whether the task under way has read someone who is now erased, and will be of no use.

@@ -17,7 +17,7 @@ pub(super) struct InFlight {
     pub edits: Vec<Edit>,
     pub erased: BTreeSet<Pseudonym>,
     pub pending_ids: Vec<PendingId>,
-    /// It leaves nothing behind.
+    /// After it, no patient is left in [`Shard::behind`].
     pub catches_up: bool,
     /// It only writes the head to its file.
     pub saves: bool,
@@ -33,8 +33,8 @@ pub(super) struct Shard {
     /// The head's file, or else when to write one.
     pub saved: Option<Checkpoint>,
     pub save_at: Option<Timestamp>,
-    /// Patients of whom the head, once the job in flight is in it, has other records than the store:
-    /// these.
+    /// The patients for whom the head differs from the store, each with the records that the head
+    /// has of them. The job in flight counts as being in the head.
     pub behind: BTreeMap<Pseudonym, Option<Frame>>,
     pub behind_bytes: usize,
     /// Those of them who are erased.

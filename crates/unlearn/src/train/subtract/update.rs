@@ -65,7 +65,7 @@ pub(super) fn update(
     let learner = plan
         .learner
         .reversible()
-        .expect("only reversible learners are updated");
+        .expect("only reversible learners can subtract");
     let contents = contents_after(head.as_ref(), edits, plan);
     let (mut state, mut seen) = match head {
         Some(Head { checkpoint, .. }) => (
