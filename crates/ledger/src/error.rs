@@ -38,7 +38,8 @@ pub enum Error {
     },
     /// The same on a lone hub, which has nobody to ask.
     #[error(
-        "ledger entry {log_index} in {} is damaged, and a lone hub has no other copy. Put that file back from \
+        "ledger entry {log_index} in {} is damaged, and a lone hub has no other copy. Put that \
+         file back from \
          a backup; or restore or empty the whole data folder, then run `tamsin recover`",
         path.display()
     )]

@@ -9,12 +9,11 @@ mod checked;
 mod embedded;
 mod error;
 mod etcd;
-mod member;
 mod scrub;
 mod settings;
 mod stamp;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
@@ -125,4 +124,10 @@ fn nonce() -> u64 {
 /// The fewest of `hubs` that make a quorum.
 fn majority(hubs: usize) -> usize {
     hubs / 2 + 1
+}
+
+/// Every change under this crate's locks is made whole or not at all, so a panic elsewhere spoils
+/// nothing.
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

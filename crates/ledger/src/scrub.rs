@@ -11,8 +11,8 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::archive::{Anchor, Archive, locked};
-use crate::{Error, blocking};
+use crate::archive::{Anchor, Archive};
+use crate::{Error, blocking, locked};
 
 /// The average pace, unless a read has found damage.
 const BYTES_PER_SECOND: f64 = (1 << 20) as f64;

@@ -5,7 +5,8 @@
 //! stamp is a file that records its own inode number and birth time, which copying cannot carry
 //! over. It survives crashes and power loss, so a whole cluster still restarts by itself.
 //!
-//! A member's stamp also holds the hubs' beats, which expose the copies that do keep their inodes.
+//! A member's stamp also holds the hubs' generations, which expose the copies that do keep their
+//! inodes.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -31,8 +32,8 @@ struct Identity {
 /// What a member knew when it was stamped.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stamp {
-    /// The latest beat of each hub.
-    pub beats: Vec<u64>,
+    /// The latest generation of each hub.
+    pub generations: Vec<u64>,
     /// An entry that its write-ahead log had by then.
     pub raft_index: u64,
 }
@@ -48,7 +49,7 @@ pub fn stamp_as_current(dir: &Path) -> Result<(), Error> {
     renew(
         dir,
         Stamp {
-            beats: Vec::new(),
+            generations: Vec::new(),
             raft_index: 0,
         },
     )

@@ -4,6 +4,7 @@
 //! entries are verified whenever they are read, and by the [scrub](crate::scrub). Damage never
 //! shortens the log: it is [mended](Archive::mend) in place.
 
+mod catalog;
 mod mend;
 mod recover;
 mod seal;
@@ -15,15 +16,16 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::error::At;
+use crate::{Error, locked};
+use catalog::Catalog;
 pub(crate) use mend::SegmentCopy;
 use recover::recover;
 use seal::{End, Seal};
@@ -33,10 +35,6 @@ use segment::{FIRST_RECORD, Segment};
 /// A segment that has reached this size takes no more entries. All hubs must agree on it, or they
 /// could not mend each other's files.
 const SEGMENT_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
-/// A page takes no more entries once it has reached this size.
-const PAGE_BYTES: u64 = 4 << 20;
-/// How many segments' indexes stay in memory.
-const INDEXES_KEPT: usize = 64;
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LINK_BYTES: usize = 32;
 
@@ -72,7 +70,7 @@ pub(crate) enum Role {
     Replica,
 }
 
-/// The tip that a segment is known to end in.
+/// The tip that a segment is known to end in, against which it can be verified or mended.
 #[derive(Clone, Copy)]
 pub(crate) struct Anchor {
     pub tip: Tip,
@@ -90,19 +88,6 @@ pub(crate) struct Archive {
     writer: Mutex<File>,
     catalog: Mutex<Catalog>,
     _lock: File,
-}
-
-/// Where the entries are.
-struct Catalog {
-    end: End,
-    cuts: u64,
-    /// Oldest first; never empty.
-    segments: Vec<Segment>,
-    /// The offsets of the newest segment's records, and of its end, as far as damage lets them be
-    /// found.
-    newest: Vec<u64>,
-    /// The same for some older segments, by their first log index.
-    older: BTreeMap<u64, Vec<u64>>,
 }
 
 impl Archive {
@@ -263,7 +248,7 @@ impl Archive {
     /// Verifies the segment that ends at `anchor`. Returns the anchor of the one before and how
     /// many bytes were read, or nothing if the anchor is void.
     pub fn check(&self, anchor: Anchor) -> Result<Option<(Anchor, usize)>, Error> {
-        let segment = locked(&self.catalog).holder(anchor.tip.length).clone();
+        let segment = locked(&self.catalog).segment_of(anchor.tip.length).clone();
         let bytes = segment.load()?;
         let start = if segment.first <= anchor.tip.length {
             segment.verify(&bytes, anchor.tip)
@@ -290,7 +275,7 @@ impl Archive {
         if log_index > self.tip().length {
             return Err(Error::NotArchived { log_index });
         }
-        let segment = locked(&self.catalog).holder(log_index).clone();
+        let segment = locked(&self.catalog).segment_of(log_index).clone();
         Ok(SegmentCopy {
             first: segment.first,
             bytes: segment.load()?.into(),
@@ -355,83 +340,8 @@ impl Archive {
     }
 }
 
-impl Catalog {
-    /// Forgets what was known of the files' contents, and opens the newest for writing.
-    fn reopen(&mut self) -> Result<File, Error> {
-        let newest = self.holder(u64::MAX);
-        let file = newest.writer()?;
-        self.newest = newest.index()?;
-        self.older.clear();
-        Ok(file)
-    }
-
-    /// The segment that has entry `log_index`, or a neighbour if that file is gone.
-    fn holder(&self, log_index: u64) -> &Segment {
-        &self.segments[self
-            .segments
-            .partition_point(|segment| segment.first <= log_index)
-            .saturating_sub(1)]
-    }
-
-    /// The end of the last sound entry among the first `length`.
-    fn readable_end(&mut self, length: u64) -> Result<End, Error> {
-        for log_index in (1..=length.min(self.end.tip.length)).rev() {
-            let end = self
-                .locate(log_index, log_index)
-                .and_then(|(segment, offsets)| {
-                    let tip = segment.read(log_index, &offsets)?[0].1;
-                    Ok(End {
-                        tip,
-                        segment: segment.first,
-                        offset: offsets[1],
-                    })
-                });
-            if !matches!(end, Err(Error::Damaged { .. })) {
-                return end;
-            }
-        }
-        Ok(End {
-            tip: Tip::default(),
-            segment: 1,
-            offset: FIRST_RECORD,
-        })
-    }
-
-    /// The segment that has entry `from`, and the bounds of a page of its records up to `to`.
-    fn locate(&mut self, from: u64, to: u64) -> Result<(Segment, Vec<u64>), Error> {
-        if !(1..=self.end.tip.length).contains(&from) {
-            return Err(Error::NotArchived { log_index: from });
-        }
-        let later = self
-            .segments
-            .partition_point(|segment| segment.first <= from);
-        let Some(segment) = self.segments[..later].last() else {
-            return Err(self.segments[0].damaged(from));
-        };
-        let index = if later == self.segments.len() {
-            &self.newest
-        } else {
-            if !self.older.contains_key(&segment.first) {
-                if self.older.len() == INDEXES_KEPT {
-                    self.older.pop_first();
-                }
-                self.older.insert(segment.first, segment.index()?);
-            }
-            &self.older[&segment.first]
-        };
-        let offsets = index
-            .get((from - segment.first) as usize..)
-            .unwrap_or_default();
-        let fitting = offsets.partition_point(|offset| offset - offsets[0] < PAGE_BYTES);
-        let count = fitting.min((to - from + 1) as usize);
-        Ok((
-            segment.clone(),
-            offsets.iter().take(count + 1).copied().collect(),
-        ))
-    }
-}
-
-/// Locks the folder, allowing a moment for a ledger that was just dropped to let go of it.
+/// Locks the folder, allowing a moment for a ledger that was just dropped to let go of it. It
+/// polls, because a blocking `flock` has no timeout.
 fn lock(dir: &Path) -> Result<File, Error> {
     let (folder, start) = (File::open(dir).at(dir)?, Instant::now());
     loop {
@@ -444,9 +354,4 @@ fn lock(dir: &Path) -> Result<File, Error> {
             Err(TryLockError::Error(cause)) => return Err(cause).at(dir),
         }
     }
-}
-
-/// Every change under these locks is made whole or not at all, so a panic elsewhere spoils nothing.
-pub(crate) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,4 +1,4 @@
-//! A note, kept apart from the log, of how far the log has been synced.
+//! The seal: a record, kept apart from the log, of how far the log has been synced.
 //!
 //! A log cannot say by itself whether a bad end is a write that a crash cut short or an entry that
 //! has rotted since, nor that its end has gone missing. The seal can: all up to it was once whole

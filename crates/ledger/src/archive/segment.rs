@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! segment = "TAMSINLG"  format:u32  !format:u32  link-before-the-first-entry  record*
-//! record  = log index:u64  length:u32  !length:u32  entry  link
+//! record  = log_index:u64  length:u32  !length:u32  entry  link
 //! ```
 //!
 //! Numbers are little-endian. A record's link is both its checksum and its place in the hash chain,

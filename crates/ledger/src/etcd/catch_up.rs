@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use super::store::{Mark, Relay, Survey, Want};
+use super::store::{HubStatus, Relay, RelayRequest, Survey};
 use super::{Pulled, Replica};
 use crate::Error;
 use crate::archive::Tip;
@@ -17,20 +17,20 @@ const RELAY_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
-    /// The request that this hub's mark carries, and since when.
-    asking: Option<(Want, Instant)>,
+    /// The request that this hub's status carries, and since when.
+    asking: Option<(RelayRequest, Instant)>,
     attempts: u64,
     /// How many peers have been passed over for not answering.
     silences: usize,
     /// The last request of each peer that this hub has answered.
-    answered: BTreeMap<u8, Want>,
+    answered: BTreeMap<u8, RelayRequest>,
     /// How many entries the last cut took. It doubles until the archive fits the ledger again.
     step_back: u64,
 }
 
 impl CatchUp {
-    pub fn want(&self) -> Option<Want> {
-        self.asking.map(|(want, _)| want)
+    pub fn request(&self) -> Option<RelayRequest> {
+        self.asking.map(|(request, _)| request)
     }
 
     /// Takes one step towards `target`, and says whether the archive has reached it.
@@ -55,7 +55,7 @@ impl CatchUp {
             };
             match pulled {
                 Pulled::Progress => self.asking = None,
-                Pulled::Diverged => self.back_off(replica).await?,
+                Pulled::Diverged => self.cut_further(replica).await?,
                 Pulled::Trimmed => self.fetch(replica, survey).await?,
             }
             if replica.archive.tip().length < target.length {
@@ -66,7 +66,7 @@ impl CatchUp {
         if reached {
             (self.asking, self.step_back) = (None, 0);
         } else {
-            self.back_off(replica).await?;
+            self.cut_further(replica).await?;
         }
         Ok(reached)
     }
@@ -81,23 +81,27 @@ impl CatchUp {
             replica.archive.tip().length
         };
         let mut any = false;
-        for (&hub, (mark, _)) in &survey.marks {
-            let Some(want) = mark.want.filter(|want| want.from_hub == replica.hub) else {
+        for (&hub, (status, _)) in &survey.statuses {
+            let Some(request) = status
+                .request
+                .filter(|request| request.from_hub == replica.hub)
+            else {
                 continue;
             };
-            if want.after.length >= length || self.answered.insert(hub, want) == Some(want) {
+            if request.after.length >= length || self.answered.insert(hub, request) == Some(request)
+            {
                 continue;
             }
-            let page = if replica.tip_at(want.after.length).await? == want.after {
+            let page = if replica.tip_at(request.after.length).await? == request.after {
                 Some(
                     replica
-                        .on_disk(move |archive| archive.page(want.after.length + 1, length))
+                        .on_disk(move |archive| archive.page(request.after.length + 1, length))
                         .await?,
                 )
             } else {
                 None
             };
-            replica.store.send_relay(hub, want.after, page).await?;
+            replica.store.send_relay(hub, request.after, page).await?;
             any = true;
         }
         Ok(any)
@@ -116,7 +120,7 @@ impl CatchUp {
             }
             Some(Relay { page: None, .. }) => {
                 replica.store.clear_relay(replica.hub).await?;
-                self.back_off(replica).await?;
+                self.cut_further(replica).await?;
             }
             None => match self.asking {
                 Some((_, since)) if since.elapsed() < RELAY_PATIENCE => return Ok(()),
@@ -129,30 +133,29 @@ impl CatchUp {
         }
         let after = replica.archive.tip();
         let longest = survey
-            .marks
+            .statuses
             .values()
-            .map(|(mark, _)| mark.tip)
+            .map(|(status, _)| status.tip)
             .max()
             .filter(|_| survey.head.is_none());
-        let has_more =
-            |mark: &Mark| longest.map_or(mark.safe > after.length, |longest| mark.tip == longest);
+        let has_more = |status: &HubStatus| {
+            longest.map_or(status.safe > after.length, |longest| status.tip == longest)
+        };
         let peers: Vec<u8> = peers(replica, survey, has_more).collect();
         self.attempts += 1;
         self.asking = self.silences.checked_rem(peers.len()).map(|turn| {
-            (
-                Want {
-                    from_hub: peers[turn],
-                    after,
-                    attempt: self.attempts,
-                },
-                Instant::now(),
-            )
+            let request = RelayRequest {
+                from_hub: peers[turn],
+                after,
+                attempt: self.attempts,
+            };
+            (request, Instant::now())
         });
         Ok(())
     }
 
     /// Drops entries from the end of an archive that has left the ledger's history somewhere.
-    async fn back_off(&mut self, replica: &Replica) -> Result<(), Error> {
+    async fn cut_further(&mut self, replica: &Replica) -> Result<(), Error> {
         self.step_back = self.step_back.saturating_mul(2).max(1);
         abandon(
             replica,
@@ -162,13 +165,16 @@ impl CatchUp {
     }
 }
 
-/// The other hubs whose marks pass `test`.
+/// The other hubs whose statuses pass `test`.
 fn peers(
     replica: &Replica,
     survey: &Survey,
-    test: impl Fn(&Mark) -> bool,
+    test: impl Fn(&HubStatus) -> bool,
 ) -> impl Iterator<Item = u8> {
-    let passing = survey.marks.iter().filter(move |(_, (mark, _))| test(mark));
+    let passing = survey
+        .statuses
+        .iter()
+        .filter(move |(_, (status, _))| test(status));
     passing
         .map(|(&hub, _)| hub)
         .filter(|&hub| hub != replica.hub)

@@ -15,7 +15,8 @@ use crate::archive::Anchor;
 use crate::scrub::Mender;
 use crate::{Error, blocking, nonce};
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Loans are polled, like all else in etcd: release 3.4 can lose the events of a watch.
+const POLL_EVERY: Duration = Duration::from_millis(250);
 
 impl Mender for Replica {
     async fn mend(&self, anchor: Anchor) -> Result<(), Error> {
@@ -28,13 +29,13 @@ impl Mender for Replica {
             .await?;
         let mut copies = BTreeMap::new();
         loop {
-            sleep(LOOK_EVERY).await;
+            sleep(POLL_EVERY).await;
             let Ok(offers) = self.store.lent(self.hub).await else {
                 continue;
             };
-            for (lender, parcel) in offers {
+            for (lender, payload) in offers {
                 if !copies.contains_key(&lender)
-                    && let Ok(copy) = self.store.open(parcel).await
+                    && let Ok(copy) = self.store.open(payload).await
                 {
                     copies.insert(lender, copy);
                     let (archive, copies) =
@@ -57,7 +58,7 @@ impl Mender for Replica {
 pub(super) async fn lend(replica: Arc<Replica>) {
     let mut answered = BTreeMap::new();
     loop {
-        sleep(LOOK_EVERY).await;
+        sleep(POLL_EVERY).await;
         for loan in replica.store.loans().await.unwrap_or_default() {
             if loan.borrower == replica.hub || answered.get(&loan.borrower) == Some(&loan) {
                 continue;

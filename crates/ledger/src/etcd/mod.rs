@@ -5,11 +5,12 @@
 //! is handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd.
 
 mod catch_up;
-pub(crate) mod client;
+mod client;
 mod loan;
-pub(crate) mod store;
+mod member;
+mod store;
 mod upkeep;
-pub(crate) mod wire;
+mod wire;
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
@@ -19,14 +20,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::task::JoinSet;
 
-use crate::archive::{Archive, Role, Tip, locked};
-use crate::member::{Signals, Supervisor};
+use crate::archive::{Archive, Role, Tip};
 use crate::scrub::Scrub;
 use crate::{
     Address, Error, External, Fingerprint, Integrity, Ledger, Member, Outcome, Page, Tls, blocking,
-    check_size,
+    check_size, locked,
 };
 use client::Client;
+use member::{Signals, Supervisor};
 use store::{Head, Store, Swap};
 
 pub(crate) struct Etcd {
@@ -191,7 +192,8 @@ impl Replica {
         if length > self.verified()? {
             self.pull().await?;
         }
-        // Where the archive falls short, a swap that cannot succeed still reads the true head.
+        // If the archive is too short to give that tip, a made-up one is compared instead. The swap
+        // then cannot succeed, but its reply has the true head.
         let from = self.verified_tip(length).await?.unwrap_or(Tip {
             length,
             link: [0xff; 32],
@@ -251,11 +253,11 @@ impl Replica {
         {
             return Ok(Pulled::Trimmed);
         }
-        for (to, parcel) in recent {
+        for (to, payload) in recent {
             if to.length != tip.length + 1 {
                 break;
             }
-            let entry = self.store.unwrap(parcel).await?;
+            let entry = self.store.unwrap(payload).await?;
             if tip.after(&entry) != to {
                 return Ok(Pulled::Diverged);
             }

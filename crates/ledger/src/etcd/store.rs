@@ -1,18 +1,18 @@
 //! What the ledger keeps in etcd, and the transactions that change it.
 //!
-//! | key under `tamsin/`          | value                                                    |
-//! |------------------------------|----------------------------------------------------------|
-//! | `head`                       | the log's [`Tip`]; every write compares it               |
-//! | `entry/LOG_INDEX`             | the tip after a recent entry, and the entry              |
-//! | `mark/HUB`                   | that hub's [`Mark`]                                      |
-//! | `relay/HUB/`                 | a [`Relay`] of old entries for that hub                  |
-//! | `part/LOG_INDEX/DIGEST/N`     | a piece of an entry too large for one request            |
-//! | `relay/HUB/DIGEST/N`         | the same for a relay                                     |
-//! | `loan/HUB`                   | that hub's [`Loan`], while it repairs a segment          |
-//! | `lent/HUB/copy/LENDER`       | another hub's copy of that segment                       |
-//! | `lent/HUB/part/...`          | the pieces of those copies                               |
-//! | `beat/HUB`                   | the last beat of that hub's member                       |
-//! | `compare/HUB`                | the write by which that hub last checked its member      |
+//! | key under `tamsin/`         | value                                                 |
+//! |-----------------------------|-------------------------------------------------------|
+//! | `head`                      | the log's [`Tip`]; every write compares it            |
+//! | `entry/LOG_INDEX`           | the tip after a recent entry, and the entry           |
+//! | `mark/HUB`                  | that hub's [`HubStatus`]                              |
+//! | `relay/HUB/`                | a [`Relay`] of old entries for that hub               |
+//! | `part/LOG_INDEX/DIGEST/N`   | a piece of an entry too large for one request         |
+//! | `relay/HUB/DIGEST/N`        | the same for a relay                                  |
+//! | `loan/HUB`                  | that hub's [`Loan`], while it repairs a segment       |
+//! | `lent/HUB/copy/LENDER`      | another hub's copy of that segment                    |
+//! | `lent/HUB/part/...`         | the pieces of those copies                            |
+//! | `beat/HUB`                  | the generation of that hub's member                   |
+//! | `compare/HUB`               | the write by which that hub last checked its member   |
 //!
 //! etcd's database has no checksums, so every value carries one; parts are named by their whole's.
 
@@ -44,31 +44,31 @@ pub(super) struct Head {
 
 /// What a hub tells the others about itself, several times a second.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Mark {
+pub(super) struct HubStatus {
     /// The end of its archive, which may not have been checked against etcd yet.
     pub tip: Tip,
     /// How many of those entries are both checked and synced to disk.
     pub safe: u64,
     /// Whether it has caught up and its member votes.
     pub voting: bool,
-    pub want: Option<Want>,
+    pub request: Option<RelayRequest>,
 }
 
 /// A request for entries that etcd no longer has.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Want {
+pub(super) struct RelayRequest {
     pub from_hub: u8,
     pub after: Tip,
     /// Tells a repeated request from the one already answered.
     pub attempt: u64,
 }
 
-/// The answer to a [`Want`].
+/// The answer to a [`RelayRequest`].
 #[derive(Serialize, Deserialize)]
 pub(super) struct Relay {
     pub after: Tip,
     /// A page of entries; `None` if the log never had that tip.
-    pub page: Option<Parcel>,
+    pub page: Option<Payload>,
 }
 
 /// A request to all the other hubs for their copies of a segment.
@@ -83,7 +83,7 @@ pub(super) struct Loan {
 
 /// Bytes of any size.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Parcel {
+pub(super) enum Payload {
     Inline(Bytes),
     /// In parts, which were stored beforehand under this prefix.
     Parts(String),
@@ -93,7 +93,7 @@ pub(super) enum Parcel {
 pub(super) struct Survey {
     pub head: Option<Head>,
     /// By hub, each with the revision at which it was written.
-    pub marks: BTreeMap<u8, (Mark, i64)>,
+    pub statuses: BTreeMap<u8, (HubStatus, i64)>,
     pub relay: Option<Relay>,
     pub revision: i64,
 }
@@ -112,8 +112,8 @@ impl Store {
     pub async fn swap(&self, from: Tip, to: Tip, entry: Option<Bytes>) -> Result<Swap, Error> {
         let mut success = vec![Op::put(head_key(), encode(&to))];
         if let Some(entry) = entry {
-            let parcel = self.wrap(part_key(to.length), entry).await?;
-            success.push(Op::put(entry_key(to.length), encode(&(to, parcel))));
+            let payload = self.wrap(part_key(to.length), entry).await?;
+            success.push(Op::put(entry_key(to.length), encode(&(to, payload))));
         }
         let compare = vec![Compare::equal(head_key(), encode(&from))];
         let reply = self
@@ -148,7 +148,7 @@ impl Store {
 
     /// The head and some of the entries from log index `from` on, possibly stale. Damaged ones are
     /// left out.
-    pub async fn recent(&self, from: u64) -> Result<(Option<Head>, Vec<(Tip, Parcel)>), Error> {
+    pub async fn recent(&self, from: u64) -> Result<(Option<Head>, Vec<(Tip, Payload)>), Error> {
         let entries = entry_key(from)..entry_key(from + ENTRIES_PER_READ);
         let reply = self
             .0
@@ -157,32 +157,32 @@ impl Store {
         Ok((head(reply.found(0))?, sound(reply.found(1))))
     }
 
-    /// Publishes this hub's mark and reads the rest. One transaction does both, because etcd 3.4
+    /// Publishes this hub's status and reads the rest. One transaction does both, because etcd 3.4
     /// can answer even a linearizable read from the past after a pause, but never a write.
-    pub async fn survey(&self, hub: u8, mark: Mark) -> Result<Survey, Error> {
+    pub async fn survey(&self, hub: u8, status: HubStatus) -> Result<Survey, Error> {
         let ops = [
-            Op::put(format!("tamsin/mark/{hub}"), encode(&mark)),
+            Op::put(format!("tamsin/mark/{hub}"), encode(&status)),
             Op::get(head_key()),
             Op::range(under("tamsin/mark/")),
             Op::get(relay_key(hub)),
         ];
         let reply = self.0.call(Txn::of(ops)).await?;
-        let mut marks = BTreeMap::new();
+        let mut statuses = BTreeMap::new();
         for found in reply.found(2) {
             if let Some(hub) = found
                 .key
                 .rsplit('/')
                 .next()
                 .and_then(|hub| hub.parse().ok())
-                && let Ok(mark) = decode(found)
+                && let Ok(status) = decode(found)
             {
-                marks.insert(hub, (mark, found.mod_revision));
+                statuses.insert(hub, (status, found.mod_revision));
             }
         }
         let relay = sound(reply.found(3)).pop();
         Ok(Survey {
             head: head(reply.found(1))?,
-            marks,
+            statuses,
             relay,
             revision: reply.header.revision,
         })
@@ -208,10 +208,10 @@ impl Store {
     }
 
     /// The page in a relay, or the copy in a loan.
-    pub async fn open<T: DeserializeOwned>(&self, parcel: Parcel) -> Result<T, Error> {
+    pub async fn open<T: DeserializeOwned>(&self, payload: Payload) -> Result<T, Error> {
         decode(&KeyValue {
-            key: "a parcel".into(),
-            value: self.unwrap(parcel).await?,
+            key: "a payload".into(),
+            value: self.unwrap(payload).await?,
             mod_revision: 0,
         })
     }
@@ -245,12 +245,12 @@ impl Store {
     pub async fn lend(&self, loan: Loan, lender: u8, copy: &SegmentCopy) -> Result<(), Error> {
         let lent = lent_key(loan.borrower);
         let parts = format!("{lent}part/{lender}/{}/", loan.nonce);
-        let parcel = self.wrap(parts.clone(), encode(copy)).await?;
+        let payload = self.wrap(parts.clone(), encode(copy)).await?;
         let answer = Txn {
             compare: vec![Compare::equal(loan_key(loan.borrower), encode(&loan))],
             success: vec![Op::put(
                 format!("{lent}copy/{lender}"),
-                encode(&(lender, parcel)),
+                encode(&(lender, payload)),
             )],
             failure: vec![Op::delete(under(&parts))],
         };
@@ -258,7 +258,7 @@ impl Store {
     }
 
     /// The answers so far to a hub's loan, each with its lender.
-    pub async fn lent(&self, borrower: u8) -> Result<Vec<(u8, Parcel)>, Error> {
+    pub async fn lent(&self, borrower: u8) -> Result<Vec<(u8, Payload)>, Error> {
         let copies = Op::range(under(&format!("{}copy/", lent_key(borrower))));
         Ok(sound(
             self.0.call_patiently(Txn::of([copies])).await?.found(0),
@@ -282,9 +282,9 @@ impl Store {
     }
 
     /// Parts are named by the whole's digest, so two hubs racing for a log index cannot mix theirs.
-    async fn wrap(&self, prefix: String, bytes: Bytes) -> Result<Parcel, Error> {
+    async fn wrap(&self, prefix: String, bytes: Bytes) -> Result<Payload, Error> {
         if bytes.len() <= PART_BYTES {
-            return Ok(Parcel::Inline(bytes));
+            return Ok(Payload::Inline(bytes));
         }
         let prefix = format!("{prefix}{}/", blake3::hash(&bytes));
         let mut puts = tokio::task::JoinSet::new();
@@ -299,13 +299,13 @@ impl Store {
             .await
             .into_iter()
             .try_for_each(|put| put.map(drop))?;
-        Ok(Parcel::Parts(prefix))
+        Ok(Payload::Parts(prefix))
     }
 
-    pub async fn unwrap(&self, parcel: Parcel) -> Result<Bytes, Error> {
-        let prefix = match parcel {
-            Parcel::Inline(bytes) => return Ok(bytes),
-            Parcel::Parts(prefix) => prefix,
+    pub async fn unwrap(&self, payload: Payload) -> Result<Bytes, Error> {
+        let prefix = match payload {
+            Payload::Inline(bytes) => return Ok(bytes),
+            Payload::Parts(prefix) => prefix,
         };
         let reply = self
             .0

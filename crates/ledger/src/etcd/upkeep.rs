@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use super::Replica;
 use super::catch_up::CatchUp;
-use super::store::{Mark, Survey};
+use super::store::{HubStatus, Survey};
 use crate::archive::{Archive, Tip};
 use crate::{Error, majority};
 
+/// Each round is also a write that shows the other hubs that this one is up.
 const ROUND: Duration = Duration::from_millis(250);
 /// The pace while this hub fetches old entries or serves them.
 const BUSY_ROUND: Duration = Duration::from_millis(10);
-/// A hub whose mark has not changed for this long is taken to be down.
+/// A hub whose status has not changed for this long is taken to be down.
 const SILENCE: Duration = Duration::from_secs(2);
 const TRIM_EVERY: Duration = Duration::from_secs(3);
 /// For how many trims etcd keeps what only a minority lacks, to spare a restarted hub the relay.
@@ -27,8 +28,8 @@ struct Upkeep {
     /// The archive's tip at its last sync.
     synced: Tip,
     /// Whether the archive reached the head in the last round.
-    level: bool,
-    /// The revision of each hub's mark, and when it was last seen to change while the hub was
+    at_head: bool,
+    /// The revision of each hub's status, and when it was last seen to change while the hub was
     /// voting.
     heard: BTreeMap<u8, (i64, Option<Instant>)>,
     served_at: Option<Instant>,
@@ -42,7 +43,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
         replica,
         catch_up: CatchUp::default(),
         synced: Tip::default(),
-        level: false,
+        at_head: false,
         heard: BTreeMap::new(),
         served_at: None,
         trimmed_at: Instant::now(),
@@ -52,11 +53,11 @@ pub(super) async fn run(replica: Arc<Replica>) {
     loop {
         let round = upkeep.round().await;
         upkeep.replica.view().voting = upkeep.voters().count() as u32;
-        let busy = !upkeep.level || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
+        let busy = !upkeep.at_head || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
         if let Err(error) = &round {
             // A hub that cannot write its archive is falling behind, whatever the last good round
             // found.
-            upkeep.level &= !matches!(error, Error::Io { .. });
+            upkeep.at_head &= !matches!(error, Error::Io { .. });
             if complained_at.elapsed() > COMPLAIN_EVERY {
                 tracing::warn!(%error, "cannot keep up with the ledger");
                 complained_at = Instant::now();
@@ -77,8 +78,8 @@ pub(super) async fn run(replica: Arc<Replica>) {
 impl Upkeep {
     async fn round(&mut self) -> Result<(), Error> {
         let replica = &*self.replica.clone();
-        let mark = self.mark().await?;
-        let mut survey = replica.store.survey(replica.hub, mark).await?;
+        let status = self.status().await?;
+        let mut survey = replica.store.survey(replica.hub, status).await?;
         self.listen(&survey);
         // Trouble with a peer's request must not hold up this hub's own repair.
         let served = self.catch_up.serve(replica, &survey).await;
@@ -87,21 +88,21 @@ impl Upkeep {
         }
         match survey.head {
             Some(head) => {
-                self.level = self
+                self.at_head = self
                     .catch_up
-                    .step(replica, mark.tip, head.tip, &mut survey)
+                    .step(replica, status.tip, head.tip, &mut survey)
                     .await?;
-                if self.level && replica.verify(head.tip).await? {
+                if self.at_head && replica.verify(head.tip).await? {
                     replica.view().caught_up = true;
                 }
                 self.trim(&survey).await?;
             }
-            None => self.found(mark.tip, survey).await?,
+            None => self.found(status.tip, survey).await?,
         }
         served.map(drop)
     }
 
-    async fn mark(&mut self) -> Result<Mark, Error> {
+    async fn status(&mut self) -> Result<HubStatus, Error> {
         let (replica, tip) = (&self.replica, self.replica.archive.tip());
         if tip != self.synced {
             replica.on_disk(Archive::sync).await?;
@@ -112,11 +113,11 @@ impl Upkeep {
             .as_ref()
             .is_none_or(|member| member.is_voting());
         let safe = replica.view().verified.min(tip.length);
-        Ok(Mark {
+        Ok(HubStatus {
             tip,
             safe,
-            voting: votes && self.level,
-            want: self.catch_up.want(),
+            voting: votes && self.at_head,
+            request: self.catch_up.request(),
         })
     }
 
@@ -125,38 +126,41 @@ impl Upkeep {
     /// with the most.
     async fn found(&mut self, before: Tip, mut survey: Survey) -> Result<(), Error> {
         let replica = &*self.replica.clone();
-        let marks: Vec<Mark> = self.marks(&survey).flatten().collect();
-        let longest = marks
+        let statuses: Vec<HubStatus> = self.statuses(&survey).flatten().collect();
+        let longest = statuses
             .iter()
-            .map(|mark| mark.tip)
+            .map(|status| status.tip)
             .max()
             .unwrap_or(before)
             .max(before);
-        if marks.len() < replica.hubs.into() {
-            let (here, hubs) = (marks.len(), replica.hubs);
+        if statuses.len() < replica.hubs.into() {
+            let (here, hubs) = (statuses.len(), replica.hubs);
             return Err(Error::Unavailable(format!(
                 "founding it takes all {hubs} hubs, and {here} are here"
             )));
         }
-        self.level = self
+        self.at_head = self
             .catch_up
             .step(replica, before, longest, &mut survey)
             .await?;
-        if marks.iter().all(|mark| mark.voting && mark.tip == longest) {
+        if statuses
+            .iter()
+            .all(|status| status.voting && status.tip == longest)
+        {
             tracing::info!(length = longest.length, "founding the ledger in etcd");
             replica.store.found(longest).await?;
-            self.level = false;
+            self.at_head = false;
         }
         Ok(())
     }
 
     fn listen(&mut self, survey: &Survey) {
-        for (&hub, &(mark, revision)) in &survey.marks {
+        for (&hub, &(status, revision)) in &survey.statuses {
             let heard = self.heard.entry(hub).or_insert((revision, None));
             if heard.0 != revision {
                 *heard = (
                     revision,
-                    (mark.voting && survey.head.is_some()).then(Instant::now),
+                    (status.voting && survey.head.is_some()).then(Instant::now),
                 );
             }
         }
@@ -170,8 +174,8 @@ impl Upkeep {
             .map(|(&hub, _)| hub)
     }
 
-    fn marks(&self, survey: &Survey) -> impl Iterator<Item = Option<Mark>> {
-        (1..=self.replica.hubs).map(|hub| survey.marks.get(&hub).map(|&(mark, _)| mark))
+    fn statuses(&self, survey: &Survey) -> impl Iterator<Item = Option<HubStatus>> {
+        (1..=self.replica.hubs).map(|hub| survey.statuses.get(&hub).map(|&(status, _)| status))
     }
 
     /// Deletes from etcd what every archive has, or what a majority of them has had for a while.
@@ -181,8 +185,8 @@ impl Upkeep {
         }
         self.trimmed_at = Instant::now();
         let mut safe: Vec<u64> = self
-            .marks(survey)
-            .map(|mark| mark.map_or(0, |mark| mark.safe))
+            .statuses(survey)
+            .map(|status| status.map_or(0, |status| status.safe))
             .collect();
         safe.sort_unstable();
         let (on_all, on_majority) = (safe[0], safe[safe.len() - majority(safe.len())]);

@@ -49,13 +49,16 @@ impl Snapshot {
 }
 
 /// Waits until each of the first `count` hubs has stamped its member thrice, and so has saved a new
-/// beat of each other.
-async fn beats_pass(hubs: &Hubs, count: usize) {
+/// generation of each other.
+async fn generations_pass(hubs: &Hubs, count: usize) {
     for _ in 0..3 {
         for hub in 0..count {
             let stamp = || fs::read(hubs.folder(hub).join("etcd/stamp")).unwrap();
             let before = stamp();
-            until("it beats", async || (stamp() != before).then_some(())).await;
+            until("its stamp changes", async || {
+                (stamp() != before).then_some(())
+            })
+            .await;
         }
     }
 }
@@ -68,7 +71,7 @@ async fn forgetful() -> (Hubs, Vec<Bytes>) {
     hubs.stop(1).await;
     let snapshot = Snapshot::take(&hubs.folder(1));
     hubs.start_all().await;
-    beats_pass(&hubs, 3).await;
+    generations_pass(&hubs, 3).await;
     hubs.stop(2).await;
     grow(&hubs, 0, &mut log, "on two hubs", 5).await;
     hubs.stop_all().await;
@@ -110,7 +113,7 @@ async fn a_member_whose_write_ahead_log_lost_its_end_does_not_vote() {
     grow(&hubs, 0, &mut log, "everywhere", 5).await;
     hubs.stop(2).await;
     grow(&hubs, 0, &mut log, "on two hubs", 5).await;
-    beats_pass(&hubs, 2).await;
+    generations_pass(&hubs, 2).await;
     hubs.stop_all().await;
     let wal = hubs
         .folder(1)
@@ -134,7 +137,7 @@ async fn a_member_whose_write_ahead_log_lost_its_end_does_not_vote() {
 async fn a_hub_that_only_crashed_keeps_its_member() {
     let mut hubs = Hubs::with_members(3).await;
     for stopped in [0..1, 1..3, 0..3] {
-        beats_pass(&hubs, 3).await;
+        generations_pass(&hubs, 3).await;
         for hub in stopped {
             hubs.stop(hub).await;
         }

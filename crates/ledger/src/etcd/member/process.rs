@@ -11,10 +11,9 @@ use std::sync::{Arc, Mutex};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::sync::oneshot;
 
-use crate::archive::locked;
 use crate::error::At;
 use crate::settings::url;
-use crate::{Address, Error, Member, blocking};
+use crate::{Address, Error, Member, blocking, locked};
 
 /// A follower calls an election after one to two of these without a heartbeat. Pre-vote means that
 /// it succeeds only if a majority has missed the leader too.
@@ -36,7 +35,7 @@ pub(super) struct Exit {
     /// By a signal from outside, which says nothing against its data.
     pub killed: bool,
     /// The end of its log.
-    pub last_words: String,
+    pub log_tail: String,
 }
 
 /// The installed etcd.
@@ -168,11 +167,11 @@ impl Process {
                     child: child.clone(),
                     exit,
                 })));
-                let last_words = follow(log);
+                let log_tail = follow(log);
                 let killed = locked(&child)
                     .wait()
                     .is_ok_and(|status| status.signal().is_some());
-                drop(exited.send(Exit { killed, last_words }));
+                drop(exited.send(Exit { killed, log_tail }));
             });
         thread.at(&program)?;
         start
@@ -184,7 +183,7 @@ impl Process {
     pub async fn exited(&mut self) -> Exit {
         (&mut self.exit).await.unwrap_or(Exit {
             killed: true,
-            last_words: String::new(),
+            log_tail: String::new(),
         })
     }
 }

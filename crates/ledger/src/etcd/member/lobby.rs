@@ -1,12 +1,12 @@
-//! How hubs speak while their members are not running.
+//! The lobby: how hubs speak while their members are not running.
 //!
 //! Silence cannot mean "I have no data": the hub may just be cut off. So such a hub listens on the
 //! client port that its member is not using, and completes TLS handshakes for a protocol name that
 //! etcd never offers. From a hub that has no member, the handshake is the whole message. One that
-//! is about to resume its member goes on to trade [words](Word) with the caller.
+//! is about to resume its member goes on to exchange [`Gossip`] with the caller.
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::pki_types::pem::PemObject;
@@ -15,12 +15,12 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::beats::{Beats, Word};
-use crate::archive::locked;
+use super::generations::{Generations, Gossip};
 use crate::settings::Pem;
 use crate::{Address, Error};
 
@@ -45,16 +45,19 @@ pub(super) enum Presence {
 pub(super) struct Lobby {
     server: Arc<ServerConfig>,
     connector: TlsConnector,
-    beats: Arc<Mutex<Beats>>,
+    generations: watch::Sender<Generations>,
 }
 
 impl Lobby {
-    pub fn new(pem: &Pem, beats: Arc<Mutex<Beats>>) -> Result<Self, Error> {
-        Self::configure(pem, beats)
+    pub fn new(pem: &Pem, generations: watch::Sender<Generations>) -> Result<Self, Error> {
+        Self::configure(pem, generations)
             .map_err(|error| Error::Settings(format!("cannot use the ledger's TLS files: {error}")))
     }
 
-    fn configure(pem: &Pem, beats: Arc<Mutex<Beats>>) -> Result<Self, Box<dyn std::error::Error>> {
+    fn configure(
+        pem: &Pem,
+        generations: watch::Sender<Generations>,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let chain =
             CertificateDer::pem_slice_iter(&pem.certificate).collect::<Result<Vec<_>, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(&pem.key)?;
@@ -65,7 +68,7 @@ impl Lobby {
             reason = "the provider that replaces ring needs cmake to build"
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
-        // A caller's word can make this hub give up its member, so only hubs may call.
+        // A caller's gossip can make this hub give up its member, so only hubs may call.
         let callers =
             WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone())
                 .build()?;
@@ -83,7 +86,7 @@ impl Lobby {
         Ok(Self {
             server: server.into(),
             connector: Arc::new(client).into(),
-            beats,
+            generations,
         })
     }
 
@@ -102,15 +105,16 @@ impl Lobby {
             timeout(HANDSHAKE_LIMIT, async move {
                 let stream = handshake.await?;
                 if resuming {
-                    lobby.trade(stream).await
+                    lobby.exchange(stream).await
                 } else {
                     Ok(())
                 }
             })
         };
         loop {
+            let has_room = handshakes.len() < HANDSHAKES_MAX;
             tokio::select! {
-                accepted = listener.accept(), if handshakes.len() < HANDSHAKES_MAX => match accepted {
+                accepted = listener.accept(), if has_room => match accepted {
                     Ok((stream, _)) => drop(handshakes.spawn(answer(stream))),
                     Err(_) => tokio::time::sleep(HANDSHAKE_LIMIT).await,
                 },
@@ -133,7 +137,7 @@ impl Lobby {
         seen
     }
 
-    /// Looks at one hub, and trades words with it if it is resuming.
+    /// Looks at one hub, and exchanges gossip with it if it is resuming.
     pub async fn knock(&self, address: &Address) -> Presence {
         let knock = async {
             let stream = TcpStream::connect((address.host.as_str(), address.client_port))
@@ -143,7 +147,11 @@ impl Lobby {
             let stream = self.connector.connect(name, stream).await.ok()?;
             match stream.get_ref().1.alpn_protocol() {
                 Some(WAITING) => Some(Presence::Waiting),
-                Some(RESUMING) => self.trade(stream).await.ok().map(|()| Presence::Resuming),
+                Some(RESUMING) => self
+                    .exchange(stream)
+                    .await
+                    .ok()
+                    .map(|()| Presence::Resuming),
                 _ => Some(Presence::Serving),
             }
         };
@@ -155,8 +163,8 @@ impl Lobby {
     }
 
     /// Each side speaks before it listens, so a hub that has heard another has also told it.
-    async fn trade(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        let said = postcard::to_extend(&locked(&self.beats).word(), Vec::new())
+    async fn exchange(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let said = postcard::to_extend(&self.generations.borrow().gossip(), Vec::new())
             .map_err(io::Error::other)?;
         stream
             .write_all(&[&(said.len() as u16).to_be_bytes()[..], &said].concat())
@@ -164,8 +172,8 @@ impl Lobby {
         stream.flush().await?;
         let mut heard = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut heard).await?;
-        let word: Word = postcard::from_bytes(&heard).map_err(io::Error::other)?;
-        locked(&self.beats).hear(word);
+        let gossip: Gossip = postcard::from_bytes(&heard).map_err(io::Error::other)?;
+        self.generations.send_modify(|known| known.hear(gossip));
         Ok(())
     }
 }

@@ -1,48 +1,50 @@
 //! Runs a hub's etcd member, and decides how it may take part.
 //!
-//! | this hub's member data | the other hubs                        | what happens                         |
-//! |------------------------|---------------------------------------|--------------------------------------|
-//! | its own                | have a quorum, or make one with it    | it resumes, once those in reach have had their say |
-//! | its own                | remember a later state of it          | it was rolled back, and counts as a copy |
-//! | its own                | a majority are waiting in the lobby   | no quorum can return, so it joins them |
-//! | none, a copy, or bad   | have a quorum                         | it is replaced by a learner, which votes once it has caught up |
-//! | none, a copy, or bad   | have none                             | it waits in the lobby                |
-//! | none, a copy, or bad   | are *all* waiting in the lobby        | hub 1 starts a new cluster, which the others join |
+//! If the member's data is its own, and the other hubs:
 //!
-//! The last line is both the first start and the recovery from a lost majority. They need not be
+//! - have a quorum, or make one with it: it resumes, once those in reach have said what they
+//!   remember of it (`rollback`);
+//! - remember a later state of it: it was rolled back, and counts as a copy;
+//! - have a majority waiting in the `lobby`: no quorum can return, so it waits with them.
+//!
+//! If its data is missing, a copy or damaged (`join`), and the other hubs:
+//!
+//! - have a quorum: it is replaced by a Raft learner, which votes once it has caught up;
+//! - have none: it waits in the lobby;
+//! - are *all* waiting in the lobby: hub 1 starts a new cluster, which the others join.
+//!
+//! The last case is both the first start and the recovery from a lost majority. They need not be
 //! told apart, because a new cluster takes the ledger over from the longest archive.
 
-mod beats;
 mod compare;
+mod generations;
+mod join;
 mod lobby;
 mod process;
+mod rollback;
 mod wal;
 
-use std::convert::Infallible;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::archive::locked;
-use crate::error::At;
 use crate::etcd::client::Client;
-use crate::etcd::wire::{
-    self, MemberAdd, MemberList, MemberPromote, MemberRemove, MoveLeader, Op, Status, Txn,
-};
+use crate::etcd::wire::{self, MemberList, MoveLeader, Op, Status, Txn};
 use crate::settings::Pem;
 use crate::stamp;
-use crate::{Address, Error, Member, blocking, majority, nonce};
-use beats::Beats;
+use crate::{Address, Error, Member, blocking, majority};
+use generations::Generations;
 use lobby::{Lobby, Presence};
 use process::{Bootstrap, Exit, Process, Program, listen_ip};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// etcd's status, the other hubs' ports and a port that is still taken offer no signal to wait for.
+const POLL_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// A member that stays out of a working quorum for this long is stuck, or belongs to an older
@@ -57,14 +59,14 @@ const MAJORITY_LOST: &str = "a majority of the hubs have lost theirs";
 #[derive(Default)]
 pub(crate) struct Signals {
     /// The member is a voter and has a leader.
-    voting: AtomicBool,
+    voting: watch::Sender<bool>,
     /// This hub has written since the supervisor last looked.
     pub writing: AtomicBool,
 }
 
 impl Signals {
     pub fn is_voting(&self) -> bool {
-        self.voting.load(Ordering::Relaxed)
+        *self.voting.borrow()
     }
 }
 
@@ -76,7 +78,7 @@ pub(crate) struct Supervisor {
     program: Program,
     client: Client,
     lobby: Lobby,
-    beats: Arc<Mutex<Beats>>,
+    generations: watch::Sender<Generations>,
     signals: Arc<Signals>,
 }
 
@@ -96,13 +98,14 @@ impl Supervisor {
         client: Client,
     ) -> Result<Self, Error> {
         let own = usize::from(settings.hub - 1);
-        let beats = Arc::new(Mutex::new(Beats::new(own, vec![0; settings.members.len()])));
+        let generations =
+            watch::Sender::new(Generations::new(own, vec![0; settings.members.len()]));
         let supervisor = Self {
             own,
             dir: ledger_dir.join("etcd"),
             program: Program::find(&settings.program).await?,
-            lobby: Lobby::new(pem, beats.clone())?,
-            beats,
+            lobby: Lobby::new(pem, generations.clone())?,
+            generations,
             signals: Arc::default(),
             settings,
             client,
@@ -113,7 +116,7 @@ impl Supervisor {
             if Instant::now() > deadline {
                 return Err(taken);
             }
-            sleep(LOOK_EVERY).await;
+            sleep(POLL_EVERY).await;
         }
         Ok(supervisor)
     }
@@ -133,19 +136,20 @@ impl Supervisor {
         }
     }
 
-    /// One life of the member.
+    /// Starts the member, and returns when it has ended or been given up.
     async fn run_member(&self, failures: &mut u32) -> Result<(), Error> {
         let hubs = self.settings.members.len();
         // Until it has been compared with the others, this hub's own member is the last to be
         // asked.
         self.client.prefer((self.own + 1) % hubs);
-        let stamp = stamp::read(&self.dir).filter(|stamp| stamp.beats.len() == hubs);
-        let beats = stamp
+        let stamp = stamp::read(&self.dir).filter(|stamp| stamp.generations.len() == hubs);
+        let generations = stamp
             .as_ref()
-            .map_or(vec![0; hubs], |stamp| stamp.beats.clone());
-        *locked(&self.beats) = Beats::new(self.own, beats);
+            .map_or(vec![0; hubs], |stamp| stamp.generations.clone());
+        self.generations
+            .send_replace(Generations::new(self.own, generations));
         let bootstrap = match stamp {
-            None => self.enrol().await?,
+            None => self.start_afresh().await?,
             Some(stamp) => match self.resume(stamp.raft_index).await? {
                 Ok(bootstrap) => bootstrap,
                 Err(reason) => return self.give_up(reason).await,
@@ -158,12 +162,12 @@ impl Supervisor {
             exit = process.exited() => Ok(exit),
             reason = self.watch() => Err(reason),
             never = self.promote(bootstrap.learner) => match never {},
-            reason = self.keep_beating() => Err(reason),
+            reason = self.keep_advancing() => Err(reason),
             reason = self.keep_comparing() => Err(reason),
-            never = self.spread_word() => match never {},
+            never = self.keep_gossiping() => match never {},
         };
         drop(process);
-        *failures = if self.signals.voting.swap(false, Ordering::Relaxed) {
+        *failures = if self.signals.voting.send_replace(false) {
             0
         } else {
             *failures + 1
@@ -192,7 +196,7 @@ impl Supervisor {
         let listener = self.bind(self.address().client_port).await?;
         let verdict = tokio::select! {
             never = self.lobby.announce(listener, Presence::Resuming) => match never {},
-            never = self.spread_word() => match never {},
+            never = self.keep_gossiping() => match never {},
             verdict = self.consult() => verdict,
         };
         Ok(verdict.map(|()| Bootstrap {
@@ -202,122 +206,20 @@ impl Supervisor {
         }))
     }
 
-    /// Waits in the lobby until a member without data may start.
-    async fn enrol(&self) -> Result<Bootstrap, Error> {
-        self.on_disk(stamp::revoke).await?;
-        tracing::info!(
-            "this hub has no etcd member yet: waiting for a quorum to join, or for all the hubs"
-        );
-        let listener = self.bind(self.address().client_port).await?;
-        let bootstrap = tokio::select! {
-            never = self.lobby.announce(listener, Presence::Waiting) => match never {},
-            bootstrap = self.await_admission() => bootstrap,
-        };
-        self.on_disk(set_aside).await?;
-        Ok(bootstrap)
-    }
-
-    async fn await_admission(&self) -> Bootstrap {
-        loop {
-            let seen = self.lobby.look(&self.settings.members).await;
-            if self.own == 0 && seen.iter().all(|&hub| hub == Presence::Waiting) {
-                tracing::info!("all the hubs are waiting: starting a new etcd cluster");
-                return Bootstrap {
-                    members: self.name(0),
-                    new_token: Some(nonce().to_string()),
-                    learner: None,
-                };
-            }
-            if let Some(quorum) = self.quorum(&seen).await {
-                match self.join(quorum, &seen).await {
-                    Ok(bootstrap) => return bootstrap,
-                    Err(error) => tracing::debug!(%error, "cannot join yet"),
-                }
-            }
-            sleep(LOOK_EVERY).await;
-        }
-    }
-
-    /// Replaces this hub's old member, if the cluster has one, with a learner.
-    async fn join(
-        &self,
-        Quorum { via, members }: Quorum,
-        seen: &[Presence],
-    ) -> Result<Bootstrap, Error> {
-        let peer_urls = vec![self.address().peer_url()];
-        if let Some(old) = members.iter().find(|member| member.peer_urls == peer_urls) {
-            // With one voter out, a quorum of the rest is still a majority of the hubs; with two it
-            // is not.
-            let voters = members.iter().filter(|member| !member.is_learner).count();
-            let has_turn = voters == seen.len() && !seen[..self.own].contains(&Presence::Waiting);
-            if !old.is_learner && !has_turn {
-                return Err(Error::Unavailable(
-                    "another hub is being replaced first".into(),
-                ));
-            }
-            self.client
-                .ask(via, MemberRemove { id: old.id }, ASK_LIMIT)
-                .await?;
-        }
-        let added = self
-            .client
-            .ask(
-                via,
-                MemberAdd {
-                    peer_urls,
-                    is_learner: true,
-                },
-                ASK_LIMIT,
-            )
-            .await?;
-        tracing::info!("joining the etcd cluster as a learner");
-        let listed = |index: &usize| {
-            added
-                .members
-                .iter()
-                .any(|member| member.peer_urls == [self.settings.members[*index].peer_url()])
-        };
-        let members = (0..seen.len())
-            .filter(listed)
-            .map(|index| self.name(index))
-            .collect::<Vec<_>>()
-            .join(",");
-        Ok(Bootstrap {
-            members,
-            new_token: None,
-            learner: Some(added.member.id),
-        })
-    }
-
-    /// Asks for a learner's promotion, which etcd refuses until it has caught up.
-    ///
-    /// This does not wait for the learner to answer clients. One that catches up from a snapshot
-    /// can miss its own announcement and stay mute for six seconds, in which the loss of another
-    /// hub would stop all writes.
-    async fn promote(&self, learner: Option<u64>) -> Infallible {
-        while let Some(id) = learner.filter(|_| !locked(&self.beats).is_stamped()) {
-            sleep(LOOK_EVERY).await;
-            self.ask_any_peer(MemberPromote { id }).await;
-        }
-        std::future::pending().await
-    }
-
     /// Looks after the running member. Returns only with a reason to give it up.
     async fn watch(&self) -> &'static str {
         let mut claimed_at = Instant::now();
         let mut stuck = Duration::ZERO;
         loop {
             let start = Instant::now();
-            sleep(LOOK_EVERY).await;
+            sleep(POLL_EVERY).await;
             let status = self.client.ask(self.own, Status {}, ASK_LIMIT).await;
             let status = status.ok().filter(|status| status.leader != 0);
             let voting = status.as_ref().is_some_and(|status| !status.is_learner);
             // The stamp comes before the signal: a member that the ledger counts on must be able to
             // resume.
-            let can_resume = locked(&self.beats).is_stamped();
-            self.signals
-                .voting
-                .store(voting && can_resume, Ordering::Relaxed);
+            let can_resume = self.generations.borrow().is_stamped();
+            self.signals.voting.send_replace(voting && can_resume);
             let Some(status) = status else {
                 let seen = self.lobby.look(&self.settings.members).await;
                 if self.is_majority(&seen, Presence::Waiting) {
@@ -355,17 +257,14 @@ impl Supervisor {
             tracing::warn!("this hub's etcd member was killed; starting it again");
             return None;
         }
-        tracing::warn!(
-            "this hub's etcd member stopped, saying:\n{}",
-            exit.last_words
-        );
+        tracing::warn!("this hub's etcd member stopped, saying:\n{}", exit.log_tail);
         sleep(RETRY_AFTER).await;
-        if exit.last_words.contains("no space left on device") {
+        if exit.log_tail.contains("no space left on device") {
             // Its data is sound, and may hold entries that no archive has had room for.
             *failures = 0;
             None
         } else if exit
-            .last_words
+            .log_tail
             .contains("Was the raft log corrupted, truncated, or lost?")
         {
             Some("it has forgotten entries that it acknowledged")
@@ -420,7 +319,8 @@ impl Supervisor {
         let ip = listen_ip(self.address());
         TcpListener::bind((ip, port)).await.map_err(|error| {
             Error::Settings(format!(
-                "etcd cannot listen on port {port} of {ip}: {error}. Stop whatever uses it, or change the \
+                "etcd cannot listen on port {port} of {ip}: {error}. Stop whatever uses it, or \
+                 change the \
                  ledger's members in every hub's settings"
             ))
         })
@@ -443,16 +343,4 @@ impl Supervisor {
             self.settings.members[index].peer_url()
         )
     }
-}
-
-/// Empties the member's folder, keeping what it last held for an operator to look at.
-fn set_aside(dir: &Path) -> Result<(), Error> {
-    if !dir.exists() {
-        return Ok(());
-    }
-    let aside = dir.with_extension("replaced");
-    if aside.exists() {
-        fs::remove_dir_all(&aside).at(&aside)?;
-    }
-    fs::rename(dir, aside).at(dir)
 }

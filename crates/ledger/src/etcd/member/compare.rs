@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{ASK_LIMIT, LOOK_EVERY, Supervisor};
+use super::{ASK_LIMIT, POLL_EVERY, Supervisor};
 use crate::etcd::store::{encode, head_key, is_damaged};
 use crate::etcd::wire::{Op, Txn};
 use crate::{majority, nonce};
@@ -25,7 +25,7 @@ impl Supervisor {
         loop {
             match self.compare().await {
                 Err(reason) => return reason,
-                Ok(false) => sleep(LOOK_EVERY).await,
+                Ok(false) => sleep(POLL_EVERY).await,
                 Ok(true) => {
                     self.client.prefer(self.own);
                     sleep(COMPARE_EVERY).await;
@@ -70,7 +70,7 @@ impl Supervisor {
                                 Op::range_at(head_key()..String::new(), written.mod_revision);
                             return Some(ask(head).await?.found(0) == own.found(2));
                         }
-                        _ => sleep(LOOK_EVERY).await,
+                        _ => sleep(POLL_EVERY).await,
                     }
                 }
                 None

@@ -1,0 +1,94 @@
+//! Telling, from what the other hubs remember, that this hub's disk was rolled back.
+//!
+//! A snapshot of a whole disk brings the [stamp](crate::stamp) back as it was, so nothing on this
+//! hub can tell. But a voting member raises a counter, its *generation*, once a second. It saves
+//! the new value in its stamp and only then publishes it, and every hub saves the highest
+//! generation that it has heard of every other. A hub that hears of a later generation of its own
+//! than its disk has must have forgotten something.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+const ROLLED_BACK: &str = "its disk was rolled back: another hub remembers a later state of it";
+
+/// What one hub tells another directly, when etcd cannot carry it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Gossip {
+    from: usize,
+    /// Whether the sender has a member that it could start again.
+    stamped: bool,
+    latest: Vec<u64>,
+}
+
+/// What this hub knows of every member's generation.
+pub(super) struct Generations {
+    own: usize,
+    /// The latest generation heard of each hub.
+    latest: Vec<u64>,
+    /// This hub's generation according to its disk; 0 for a member that has none yet.
+    saved: u64,
+    /// The hubs that have said what they remember, this one among them.
+    heard: BTreeSet<usize>,
+}
+
+impl Generations {
+    pub fn new(own: usize, latest: Vec<u64>) -> Self {
+        Self {
+            saved: latest[own],
+            heard: [own].into(),
+            own,
+            latest,
+        }
+    }
+
+    pub fn latest(&self) -> Vec<u64> {
+        self.latest.clone()
+    }
+
+    /// How many hubs have said what they remember.
+    pub fn heard(&self) -> usize {
+        self.heard.len()
+    }
+
+    pub fn gossip(&self) -> Gossip {
+        Gossip {
+            from: self.own,
+            stamped: self.is_stamped(),
+            latest: self.latest(),
+        }
+    }
+
+    pub fn hear(&mut self, gossip: Gossip) {
+        // A hub whose member has never voted remembers nothing, and cannot help to make a majority.
+        if gossip.stamped {
+            self.heard.insert(gossip.from);
+        }
+        for (hub, generation) in gossip.latest.into_iter().enumerate() {
+            self.note(hub, generation);
+        }
+    }
+
+    /// Whether the member has a stamp, and so could be started again.
+    pub fn is_stamped(&self) -> bool {
+        self.saved > 0
+    }
+
+    pub fn note(&mut self, hub: usize, generation: u64) {
+        if let Some(latest) = self.latest.get_mut(hub) {
+            *latest = generation.max(*latest);
+        }
+    }
+
+    /// This hub's stamp now durably has `generation`.
+    pub fn note_saved(&mut self, generation: u64) {
+        self.saved = generation;
+        self.note(self.own, generation);
+    }
+
+    /// Fails if this hub's disk is known to have been rolled back.
+    pub fn check(&self) -> Result<(), &'static str> {
+        let behind = self.is_stamped() && self.latest[self.own] > self.saved;
+        if behind { Err(ROLLED_BACK) } else { Ok(()) }
+    }
+}
