@@ -51,7 +51,7 @@ struct Label {
 }
 
 /// A labelled encounter, as its resources turn up.
-struct Draft {
+struct LabelledStay {
     label_line: usize,
     patient: PatientId,
     onset: Option<Timestamp>,
@@ -70,7 +70,7 @@ pub fn read_export(
 ) -> Result<Export, ExportError> {
     let mut reader = Reader {
         mapping,
-        drafts: read_labels(labels)?,
+        labelled: read_labels(labels)?,
         patients: HashMap::new(),
         unlabelled: 0,
         skipped: BTreeMap::new(),
@@ -87,17 +87,14 @@ pub fn read_export(
     }
 
     let mut stays = Vec::new();
-    for (
-        encounter,
-        Draft {
+    for (encounter, stay) in reader.labelled {
+        let LabelledStay {
             label_line,
             patient,
             onset,
             admitted,
             chart,
-        },
-    ) in reader.drafts
-    {
+        } = stay;
         // Counting from the first observation instead would shift every hour when an earlier one
         // turned up.
         let admitted = admitted.ok_or_else(|| {
@@ -131,7 +128,7 @@ pub fn read_export(
 
 struct Reader<'a> {
     mapping: &'a Mapping,
-    drafts: BTreeMap<String, Draft>,
+    labelled: BTreeMap<String, LabelledStay>,
     patients: HashMap<String, Patient>,
     unlabelled: u64,
     skipped: BTreeMap<String, u64>,
@@ -144,17 +141,17 @@ impl Reader<'_> {
                 .patients
                 .extend(patient.id.clone().map(|id| (id, patient))),
             Resource::Encounter(encounter) => {
-                if let Some(draft) =
-                    self.draft(encounter.id.as_deref(), encounter.subject.id_of("Patient"))?
+                if let Some(stay) =
+                    self.stay_of(encounter.id.as_deref(), encounter.subject.id_of("Patient"))?
                 {
-                    draft.admitted = encounter.start();
+                    stay.admitted = encounter.start();
                 }
             }
             Resource::Observation(observation) => {
                 let mapping = self.mapping;
-                match self.draft(observation.encounter(), observation.patient())? {
-                    Some(draft) => {
-                        for code in draft
+                match self.stay_of(observation.encounter(), observation.patient())? {
+                    Some(stay) => {
+                        for code in stay
                             .chart
                             .add(mapping, &observation)
                             .map_err(|error| error.to_string())?
@@ -172,22 +169,22 @@ impl Reader<'_> {
 
     /// Records filed under the wrong patient would outlive that patient's erasure, so a mismatch is
     /// an error.
-    fn draft(
+    fn stay_of(
         &mut self,
         encounter: Option<&str>,
         patient: Option<&str>,
-    ) -> Result<Option<&mut Draft>, String> {
-        match encounter.and_then(|id| self.drafts.get_mut(id)) {
-            Some(draft) if patient.is_some_and(|id| id != draft.patient.expose()) => {
+    ) -> Result<Option<&mut LabelledStay>, String> {
+        match encounter.and_then(|id| self.labelled.get_mut(id)) {
+            Some(stay) if patient.is_some_and(|id| id != stay.patient.expose()) => {
                 Err("the labels give this encounter to another patient".into())
             }
-            draft => Ok(draft),
+            stay => Ok(stay),
         }
     }
 }
 
-fn read_labels(path: &Path) -> Result<BTreeMap<String, Draft>, ExportError> {
-    let mut drafts = BTreeMap::new();
+fn read_labels(path: &Path) -> Result<BTreeMap<String, LabelledStay>, ExportError> {
+    let mut labelled = BTreeMap::new();
     for (label, line) in csv::Reader::from_reader(open(path)?)
         .into_deserialize::<Label>()
         .zip(2..)
@@ -203,18 +200,18 @@ fn read_labels(path: &Path) -> Result<BTreeMap<String, Draft>, ExportError> {
             .transpose();
         let onset = onset
             .map_err(|_| bad("sepsis_onset must be empty, or a time like 2026-03-01T14:00:00Z"))?;
-        let draft = Draft {
+        let stay = LabelledStay {
             label_line: line,
             patient,
             onset,
             admitted: None,
             chart: Chart::default(),
         };
-        if drafts.insert(label.encounter_id, draft).is_some() {
+        if labelled.insert(label.encounter_id, stay).is_some() {
             return Err(bad("this encounter is labelled twice"));
         }
     }
-    Ok(drafts)
+    Ok(labelled)
 }
 
 fn open(path: &Path) -> Result<BufReader<File>, ExportError> {

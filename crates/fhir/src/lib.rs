@@ -1,14 +1,16 @@
 //! Turns FHIR R4 resources into hourly records.
 //!
-//! The bedside ([`Chart`]) and the training data ([`read_export`]) go through the same code, so a
+//! Predictions ([`Chart`]) and the training data ([`read_export`]) go through the same code, so a
 //! model is served the inputs that it was trained on.
 
 mod bulk;
 mod chart;
+mod error;
 mod mapping;
 mod resources;
 
 pub use bulk::{Export, ExportError, read_export};
-pub use chart::{Chart, ChartError};
+pub use chart::Chart;
+pub use error::ChartError;
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError};
 pub use resources::{Bundle, Encounter, Observation, Patient, Resource};

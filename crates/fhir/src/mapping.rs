@@ -7,7 +7,7 @@ use std::{fs, io};
 use serde::Deserialize;
 use tamsin_records::MEASUREMENTS;
 
-use crate::chart::ChartError;
+use crate::error::ChartError;
 use crate::resources::{Concept, LOINC, Observation, Quantity};
 
 /// The mapping's name in a site's folder.

@@ -8,27 +8,10 @@ use std::sync::Arc;
 use tamsin_protocol::{Contribution, Digest, Part};
 use tamsin_records::Row;
 
-use crate::Stop;
+use crate::{Error, Stop};
 
 /// The key of a ChaCha stream.
 pub type Seed = [u8; 32];
-
-/// Why a learner could not do as asked. The text never holds a measurement.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The model spec names no known learner, or its features or settings are wrong.
-    #[error("bad model spec: {0}")]
-    ModelSpec(String),
-    /// A checkpoint, contribution or model is malformed, not finite or absurdly large.
-    #[error("malformed {0}")]
-    Malformed(String),
-    /// Training failed and may be tried again.
-    #[error("training failed: {0}")]
-    Training(String),
-    /// Whoever asked for the training has stopped it.
-    #[error("training was stopped")]
-    Stopped,
-}
 
 /// Turns slices of records into checkpoints, checkpoints into contributions, and those into a
 /// model.

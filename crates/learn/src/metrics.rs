@@ -36,11 +36,11 @@ pub fn curve(ranked: impl IntoIterator<Item = (f64, bool, f64)>) -> impl Iterato
     std::iter::from_fn(move || {
         let threshold = ranked.peek()?.0.to_bits();
         while let Some((_, label, weight)) = ranked.next_if(|next| next.0.to_bits() == threshold) {
-            *(if label {
-                &mut alerts.right
+            if label {
+                alerts.right += weight;
             } else {
-                &mut alerts.wrong
-            }) += weight;
+                alerts.wrong += weight;
+            }
         }
         Some(alerts)
     })

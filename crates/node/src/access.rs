@@ -143,9 +143,16 @@ impl Gate {
             View::read(&self.path, &self.site).unwrap_or_else(|error| {
                 // The change that cannot be read may be a revocation.
                 if old.stamp.is_some() {
-                    tracing::error!(%error, "refusing every token until the access list is repaired");
+                    tracing::error!(
+                    %error,
+                    "refusing every token until the access list is repaired"
+                    );
                 }
-                View { callers: Arc::default(), stamp: None, as_of }
+                View {
+                    callers: Arc::default(),
+                    stamp: None,
+                    as_of,
+                }
             })
         };
         self.view.store(Arc::new(view));
@@ -182,6 +189,7 @@ fn change<T>(folder: &Path, edit: impl FnOnce(&mut List) -> Result<T, Error>) ->
     let mut list = files::read_toml(&path)?;
     let outcome = edit(&mut list)?;
     files::replace(&path, &list.text())?;
+    // This is no poll: once every copy that a running site could have is stale, the change holds.
     std::thread::sleep(FRESH_FOR);
     Ok(outcome)
 }
@@ -257,25 +265,13 @@ impl List {
     }
 
     fn callers(self) -> impl Iterator<Item = (Digest, Caller)> {
-        let grants = self.tokens.into_iter();
-        grants.map(
-            |(
+        self.tokens.into_iter().map(|(name, grant)| {
+            let caller = Caller {
                 name,
-                Grant {
-                    roles,
-                    created_at,
-                    hash,
-                },
-            )| {
-                (
-                    hash,
-                    Caller {
-                        name,
-                        roles,
-                        created_at,
-                    },
-                )
-            },
-        )
+                roles: grant.roles,
+                created_at: grant.created_at,
+            };
+            (grant.hash, caller)
+        })
     }
 }

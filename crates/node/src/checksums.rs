@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_protocol::Digest;
 
 use crate::error::require_match;
-use crate::files::{self, Draft};
+use crate::files::{self, NewFolder};
 use crate::{Error, Trust};
 
 #[derive(Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct Checksums {
 
 impl Checksums {
     /// Adds to the folder of `node` the checksums of the keys and certificates in it.
-    pub fn add_to(folder: &mut Draft, trust: &Trust, node: &str) {
+    pub fn add_to(folder: &mut NewFolder, trust: &Trust, node: &str) {
         let pinned = folder
             .files()
             .filter(|(name, _)| name.ends_with(".key") || name.ends_with(".pem"));

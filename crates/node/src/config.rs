@@ -38,7 +38,8 @@ impl Node {
             HubConfig::read(folder).map(Self::Hub)
         } else {
             Err(Error::Refused(format!(
-                "{} has no site.toml or hub.toml; name one node's folder, such as DIR/site-1 after `tamsin init DIR`",
+                "{} has no site.toml or hub.toml; name one node's folder, such as DIR/site-1 \
+                 after `tamsin init DIR`",
                 folder.display()
             )))
         }

@@ -1,4 +1,4 @@
-//! A bounded number of connections, among which a newcomer always finds a place.
+//! A limit on connections that evicts an old one rather than refuse a new one.
 //!
 //! A full listener that made newcomers wait could be shut by anybody who opens connections and says
 //! nothing. So an old connection is closed instead, and strangers cannot take more than half from

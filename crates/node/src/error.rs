@@ -28,7 +28,8 @@ pub enum Error {
     },
     /// A file is well formed, but is not the one that belongs here.
     #[error(
-        "{} does not match {witness}: it was damaged or edited, or two folders were mixed up; put the original back",
+        "{} does not match {witness}: it was damaged or edited, or two folders were mixed up; put \
+         the original back",
         path.display()
     )]
     Mismatch {

@@ -42,7 +42,10 @@ pub fn read_private(path: &Path) -> Result<String, Error> {
     // Only a warning: some ways of copying a folder lose its modes, and an outage would not undo
     // that.
     if fs::metadata(path).is_ok_and(|metadata| metadata.mode() & 0o077 != 0) {
-        tracing::warn!(path = %path.display(), "other users can read this key; run chmod 600 on it");
+        tracing::warn!(
+            path = %path.display(),
+            "other users can read this key; run chmod 600 on it"
+        );
     }
     read(path)
 }
@@ -91,11 +94,11 @@ impl Stamp {
 /// A new folder's files, gathered in memory so that nothing is written until all of them could be
 /// made.
 #[derive(Default)]
-pub struct Draft {
+pub struct NewFolder {
     files: Vec<(PathBuf, String, u32)>,
 }
 
-impl Draft {
+impl NewFolder {
     pub fn public(&mut self, path: impl Into<PathBuf>, text: impl Into<String>) {
         self.files.push((path.into(), text.into(), 0o644));
     }

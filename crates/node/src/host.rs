@@ -65,7 +65,8 @@ impl FromStr for Host {
             (Ok(address), _) if !address.is_unspecified() => Ok(Self::Address(address)),
             (Err(_), Ok(_)) => Ok(Self::Name(text.trim_end_matches('.').to_ascii_lowercase())),
             _ => Err(Error::Refused(format!(
-                "{text:?} is not a host; give the DNS name or IP address by which others reach it, without a port"
+                "{text:?} is not a host; give the DNS name or IP address by which others reach \
+                 it, without a port"
             ))),
         }
     }

@@ -11,7 +11,7 @@ use tamsin_protocol::{Keep, Layout, ModelSpec};
 use crate::access::{self, Role};
 use crate::checksums::Checksums;
 use crate::error::require;
-use crate::files::{self, Draft};
+use crate::files::{self, NewFolder};
 use crate::settings;
 use crate::tls::authority::Authority;
 use crate::{Directory, Error, Host, Listing, NodeRole, PseudonymKey, Terms, Trust, keys};
@@ -19,7 +19,7 @@ use crate::{Directory, Error, Host, Listing, NodeRole, PseudonymKey, Terms, Trus
 /// HTTPS comes first. A hub has links, etcd clients and etcd peers on the other three.
 const PORTS_PER_NODE: u16 = 4;
 
-/// What to found.
+/// The federation that [`init`] is to found.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// How many hospitals.
@@ -112,7 +112,8 @@ impl Plan {
             let Some(node) = nodes.iter_mut().find(|node| node.name == *name) else {
                 let (sites, hubs) = (self.sites, self.hubs);
                 let refusal = format!(
-                    "no node is named {name:?}; there are site-1 to site-{sites} and hub-1 to hub-{hubs}"
+                    "no node is named {name:?}; there are site-1 to site-{sites} and hub-1 to \
+                     hub-{hubs}"
                 );
                 return Err(Error::Refused(refusal));
             };
@@ -155,49 +156,59 @@ impl NewNode {
     }
 
     /// The files that every node has.
-    fn draft(&self, trust: &Trust, root: &Authority) -> Result<Draft, Error> {
+    fn common_files(&self, trust: &Trust, root: &Authority) -> Result<NewFolder, Error> {
         let issuer = root.delegate(&self.name, &self.host)?;
-        let mut draft = Draft::default();
-        draft.public(files::TRUST, trust.to_json());
-        draft.private(files::IDENTITY_KEY, keys::encode(self.identity.as_bytes()));
-        draft.public(files::CA, &root.certificate);
-        draft.public(files::ISSUER, issuer.certificate);
-        draft.private(files::ISSUER_KEY, issuer.key);
-        Ok(draft)
+        let mut new_folder = NewFolder::default();
+        new_folder.public(files::TRUST, trust.to_json());
+        new_folder.private(files::IDENTITY_KEY, keys::encode(self.identity.as_bytes()));
+        new_folder.public(files::CA, &root.certificate);
+        new_folder.public(files::ISSUER, issuer.certificate);
+        new_folder.private(files::ISSUER_KEY, issuer.key);
+        Ok(new_folder)
     }
 }
 
 /// What every site of a federation starts with.
-pub(crate) struct Genesis {
+pub(crate) struct SiteTemplate {
     pub trust: Trust,
     pub pseudonym_key: PseudonymKey,
     pub hubs: Vec<String>,
     pub checkpoints: Option<Keep>,
 }
 
-impl Genesis {
-    pub fn site(&self, node: &NewNode, secret: [u8; 32], root: &Authority) -> Result<Draft, Error> {
-        let mut draft = node.draft(&self.trust, root)?;
-        draft.public(files::SITE_SETTINGS, templates::site(node, self));
-        draft.private(files::PSEUDONYM_KEY, keys::encode(&self.pseudonym_key.0));
-        draft.private(files::SITE_SECRET, keys::encode(&secret));
+impl SiteTemplate {
+    pub fn site(
+        &self,
+        node: &NewNode,
+        secret: [u8; 32],
+        root: &Authority,
+    ) -> Result<NewFolder, Error> {
+        let mut new_folder = node.common_files(&self.trust, root)?;
+        new_folder.public(files::SITE_SETTINGS, templates::site(node, self));
+        new_folder.private(files::PSEUDONYM_KEY, keys::encode(&self.pseudonym_key.0));
+        new_folder.private(files::SITE_SECRET, keys::encode(&secret));
         let mut list = access::List::new(&node.identity.verifying_key());
-        draft.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin])?);
-        draft.private(files::ACCESS, list.text());
-        Checksums::add_to(&mut draft, &self.trust, &node.name);
-        Ok(draft)
+        new_folder.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin])?);
+        new_folder.private(files::ACCESS, list.text());
+        Checksums::add_to(&mut new_folder, &self.trust, &node.name);
+        Ok(new_folder)
     }
 
     /// Adds the files for clients and auditors, which lie beside the nodes' folders, and forgets
     /// the root.
-    pub fn publish(self, draft: &mut Draft, root: Authority, nodes: Vec<Listing>) -> Directory {
+    pub fn publish(
+        self,
+        new_folder: &mut NewFolder,
+        root: Authority,
+        nodes: Vec<Listing>,
+    ) -> Directory {
         let directory = Directory {
             ca: files::CA.into(),
             nodes,
         };
-        draft.public(files::CA, root.certificate);
-        draft.public(files::TRUST, self.trust.to_json());
-        draft.public(files::DIRECTORY, directory.to_json());
+        new_folder.public(files::CA, root.certificate);
+        new_folder.public(files::TRUST, self.trust.to_json());
+        new_folder.public(files::DIRECTORY, directory.to_json());
         directory
     }
 }
@@ -221,7 +232,7 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
         &plan.spec,
         plan.layout,
     );
-    let genesis = Genesis {
+    let template = SiteTemplate {
         trust: Trust::new(public_keys(hubs), public_keys(sites), terms),
         pseudonym_key,
         hubs: hubs
@@ -237,16 +248,16 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
         Authority::root("Tamsin etcd root")?,
     );
 
-    let mut draft = Draft::default();
+    let mut new_folder = NewFolder::default();
     for site in sites {
-        draft.nest(
+        new_folder.nest(
             &site.name,
-            genesis.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?,
+            template.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?,
         );
     }
     let receipt_key = keys::encode(&keys::random());
     for hub in hubs {
-        let mut folder = hub.draft(&genesis.trust, &root)?;
+        let mut folder = hub.common_files(&template.trust, &root)?;
         folder.public(files::HUB_SETTINGS, templates::hub(hub, hubs, plan));
         folder.private(files::RECEIPT_KEY, &receipt_key);
         folder.public(files::FEATURES, &plan.spec.features);
@@ -257,15 +268,15 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
             folder.public(files::ETCD_CERTIFICATE, member.certificate);
             folder.private(files::ETCD_KEY, member.key);
         }
-        Checksums::add_to(&mut folder, &genesis.trust, &hub.name);
-        draft.nest(&hub.name, folder);
+        Checksums::add_to(&mut folder, &template.trust, &hub.name);
+        new_folder.nest(&hub.name, folder);
     }
 
     let nodes = sites.iter().map(|site| site.listing(NodeRole::Site));
     let nodes = nodes
         .chain(hubs.iter().map(|hub| hub.listing(NodeRole::Hub)))
         .collect();
-    let directory = genesis.publish(&mut draft, root, nodes);
-    draft.write(dir)?;
+    let directory = template.publish(&mut new_folder, root, nodes);
+    new_folder.write(dir)?;
     Ok(directory)
 }

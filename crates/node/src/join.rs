@@ -11,8 +11,8 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::error::require;
-use crate::files::{self, Draft};
-use crate::init::{Genesis, NewNode};
+use crate::files::{self, NewFolder};
+use crate::init::{NewNode, SiteTemplate};
 use crate::tls::authority::Authority;
 use crate::wire::{self, Inbox};
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
 
 /// Longer than a hub that has just started waits for its sites.
 const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Holds the node's key while it applies, so that a second attempt applies for the same one.
 const PENDING_KEY: &str = "pending.key";
 
@@ -88,34 +89,15 @@ pub async fn join(
     let root = Authority::root("Tamsin root")?;
     let pending = dir.join(PENDING_KEY);
     if !pending.exists() {
-        let mut draft = Draft::default();
-        draft.private(PENDING_KEY, keys::encode(&keys::random()));
-        draft.write(dir)?;
+        let mut new_folder = NewFolder::default();
+        new_folder.private(PENDING_KEY, keys::encode(&keys::random()));
+        new_folder.write(dir)?;
     }
     let identity = SigningKey::from_bytes(&keys::read(&pending)?);
     let ticket = Ticket(SigningKey::from_bytes(&invitation.ticket));
     let forget_pending = || std::fs::remove_file(&pending).map_err(Error::file(&pending));
 
-    let hubs = invitation.hubs.iter().zip(&invitation.trust.hubs);
-    let attempts = hubs.map(|(address, &hub)| {
-        let application =
-            ToHub::Apply(ticket.application(&invitation.trust.origin, &identity.verifying_key()));
-        let identity = &identity;
-        Box::pin(async move {
-            loop {
-                match apply(identity, address, hub, application.clone()).await {
-                    Ok(decision) => return decision,
-                    Err(error) => tracing::debug!(address, %error, "no decision from this hub"),
-                }
-                sleep(Duration::from_millis(250)).await;
-            }
-        })
-    });
-    let decision = timeout(PATIENCE, futures_util::future::select_all(attempts)).await;
-    let admitted = match decision
-        .map_err(|_| Error::Unreachable(invitation.hubs.join(", ")))?
-        .0
-    {
+    let admitted = match apply_at_every_hub(invitation, &ticket, &identity).await? {
         Ok(admitted) => admitted,
         // A recovered ledger may have this key as a site, and have lost only the invitation.
         Err(Denial::Unknown) => return Err(Error::Denied(Denial::Unknown)),
@@ -128,7 +110,8 @@ pub async fn join(
             .trust
             .has_pseudonym_key(pseudonym_key.check_value()),
         format_args!(
-            "the invitation led to a pseudonym key that is not the federation's; have {} removed, and ask for a new invitation",
+            "the invitation led to a pseudonym key that is not the federation's; have {} removed, \
+             and ask for a new invitation",
             admitted.site
         ),
     )?;
@@ -137,18 +120,44 @@ pub async fn join(
         identity,
         ..NewNode::new("site", admitted.site.0, host, port)
     };
-    let genesis = Genesis {
+    let template = SiteTemplate {
         trust: invitation.trust.clone(),
         pseudonym_key,
         hubs: invitation.hubs.clone(),
         checkpoints: None,
     };
-    let mut draft = Draft::default();
-    draft.nest(&node.name, genesis.site(&node, keys::random(), &root)?);
-    let directory = genesis.publish(&mut draft, root, vec![node.listing(NodeRole::Site)]);
-    draft.add_to(dir)?;
+    let mut new_folder = NewFolder::default();
+    new_folder.nest(&node.name, template.site(&node, keys::random(), &root)?);
+    let directory = template.publish(&mut new_folder, root, vec![node.listing(NodeRole::Site)]);
+    new_folder.add_to(dir)?;
     forget_pending()?;
     Ok(directory)
+}
+
+/// The first decision of any hub. Which of them leads is not known, so all are asked at once.
+async fn apply_at_every_hub(
+    invitation: &InvitationFile,
+    ticket: &Ticket,
+    identity: &SigningKey,
+) -> Result<Result<Admitted, Denial>, Error> {
+    let application =
+        &ToHub::Apply(ticket.application(&invitation.trust.origin, &identity.verifying_key()));
+    let hubs = invitation.hubs.iter().zip(&invitation.trust.hubs);
+    let attempts = hubs.map(|(address, &hub)| {
+        Box::pin(async move {
+            loop {
+                match apply(identity, address, hub, application.clone()).await {
+                    Ok(decision) => return decision,
+                    Err(error) => tracing::debug!(address, %error, "no decision from this hub"),
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        })
+    });
+    let (decision, ..) = timeout(PATIENCE, futures_util::future::select_all(attempts))
+        .await
+        .map_err(|_| Error::Unreachable(invitation.hubs.join(", ")))?;
+    Ok(decision)
 }
 
 /// Only the leading hub greets, so at any other this waits until the link ends.

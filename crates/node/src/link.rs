@@ -155,8 +155,10 @@ impl Listener {
                 },
                 accepted = self.socket.accept() => match accepted {
                     Ok((socket, _)) => {
-                        let greeting = self.crowd.enter().hold(greet(self.acceptor.clone(), socket));
-                        self.handshakes.spawn(async { greeting.await.ok_or(io::ErrorKind::TimedOut)? });
+                        let place = self.crowd.enter();
+                        let greeting = place.hold(greet(self.acceptor.clone(), socket));
+                        self.handshakes
+                            .spawn(async { greeting.await.ok_or(io::ErrorKind::TimedOut)? });
                     }
                     Err(error) => {
                         // Usually the process is out of descriptors, and trying again at once would

@@ -30,7 +30,8 @@ pub fn require_mounted(mirror: &Path, data_dir: &Path) -> Result<(), Error> {
         return require(
             is_mount_point(last),
             format_args!(
-                "the mirror's disk is not mounted at {last_text}; mount it, or take `mirror` out of \
+                "the mirror's disk is not mounted at {last_text}; mount it, or take `mirror` out \
+                 of \
                  {SITE_SETTINGS}, or delete {note} if the mirror needs no such disk any more"
             ),
         );

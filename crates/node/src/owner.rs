@@ -34,7 +34,11 @@ pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), E
     };
     // A node with a full disk must still start, since it may have patients to erase.
     if let Err(error) = write() {
-        tracing::warn!(%error, folder = %folder.display(), "cannot mark this folder as the node's own");
+        tracing::warn!(
+            %error,
+            folder = %folder.display(),
+            "cannot mark this folder as the node's own"
+        );
     }
     Ok(())
 }

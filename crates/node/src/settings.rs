@@ -190,7 +190,8 @@ pub fn check_layout(layout: Layout) -> Result<(), Error> {
     require(
         layout.is_possible(),
         format_args!(
-            "shards and slices must be at least 1, with at most {shards} shards and {slices} slices in all"
+            "shards and slices must be at least 1, with at most {shards} shards and {slices} \
+             slices in all"
         ),
     )
 }

@@ -14,7 +14,8 @@ pub enum Error {
         fault: Fault,
     },
     #[error(
-        "row {row}, column {column}: differs from row {earlier}, which has the same patient, encounter and hour"
+        "row {row}, column {column}: differs from row {earlier}, which has the same patient, \
+         encounter and hour"
     )]
     Conflict {
         row: u64,

@@ -39,8 +39,10 @@ impl Evaluation {
                     (by_group(groups, everyone))
                 }
                 footer {
-                    "Every measure counts hours. An hour is positive from six hours before the onset of sepsis. "
-                    "Utility is the score of the 2019 PhysioNet challenge: 0 for never alerting, 1 for the best alerts. "
+                    "Every measure counts hours. An hour is positive from six hours before the "
+                    "onset of sepsis. "
+                    "Utility is the score of the 2019 PhysioNet challenge: 0 for never "
+                    "alerting, 1 for the best alerts. "
                     "A dash means too few septic patients. This is not a clinical validation."
                 }
             }
@@ -56,7 +58,8 @@ impl Evaluation {
             ..
         } = &self.groups[0];
         format!(
-            "{patients} patients, {septic_patients} of them septic, in {records} hours. An hour alerts at a risk of {}. \
+            "{patients} patients, {septic_patients} of them septic, in {records} hours. An hour \
+             alerts at a risk of {}. \
              Intervals are 95%, from {} resamples of patients.",
             self.settings.threshold, self.settings.resamples
         )
@@ -131,7 +134,9 @@ fn overall(everyone: &GroupFindings) -> Markup {
         table {
             tr {
                 th {}
-                @for (index, model) in everyone.models.iter().enumerate() { th { (plot::key(index)) (model.model) } }
+                @for (index, model) in everyone.models.iter().enumerate() {
+                    th { (plot::key(index)) (model.model) }
+                }
                 @for other in others { th { (first.model) " − " (other.model) } }
             }
             @for measure in Measure::ALL {

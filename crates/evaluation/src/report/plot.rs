@@ -73,7 +73,9 @@ impl Plot<'_> {
                     text transform="rotate(-90)" x=(-SIDE / 2.0) y="-36" { (up.title) }
                     // An inner svg clips what lies outside the frame.
                     svg width=(SIDE) height=(SIDE) {
-                        @if let Some(guide) = self.guide { polyline.guide points=(points(&guide)) {} }
+                        @if let Some(guide) = self.guide {
+                            polyline.guide points=(points(&guide)) {}
+                        }
                         @for (model, line) in self.lines.iter().enumerate() {
                             polyline class={ "line model-" (model) } points=(points(line)) {}
                         }
@@ -86,7 +88,11 @@ impl Plot<'_> {
 
 /// A sample of a model's line, to put before its name.
 pub fn key(model: usize) -> Markup {
-    html! { svg.key width="22" height="8" { line class={ "line model-" (model) } x2="18" y1="4" y2="4" {} } }
+    html! {
+        svg.key width="22" height="8" {
+            line class={ "line model-" (model) } x2="18" y1="4" y2="4" {}
+        }
+    }
 }
 
 /// Each model's AUROC and its interval on a scale from 0.5 to 1, beside the overall value.
@@ -95,12 +101,16 @@ pub fn whisker(models: &[Option<Estimate>], overall: Option<Estimate>) -> Markup
     html! {
         svg width="180" height="30" aria-hidden="true" {
             @for end in ["0%", "100%"] { line.grid x1=(end) x2=(end) y2="100%" {} }
-            @if let Some(overall) = overall { line.guide x1=(x(overall.value)) x2=(x(overall.value)) y2="100%" {} }
+            @if let Some(overall) = overall {
+                line.guide x1=(x(overall.value)) x2=(x(overall.value)) y2="100%" {}
+            }
             @for (model, estimate) in models.iter().enumerate() {
                 @let y = 30 * (model + 1) / (models.len() + 1);
                 @if let Some(Estimate { value, interval }) = *estimate {
                     g class={ "model-" (model) } {
-                        @if let Some([low, high]) = interval { line.span x1=(x(low)) x2=(x(high)) y1=(y) y2=(y) {} }
+                        @if let Some([low, high]) = interval {
+                            line.span x1=(x(low)) x2=(x(high)) y1=(y) y2=(y) {}
+                        }
                         circle cx=(x(value)) cy=(y) r="2.5" {}
                     }
                 }

@@ -94,7 +94,7 @@ impl Shape {
             .zip(&*hidden)
             .zip(self.blocks_mut(gradient))
         {
-            let blame: Lanes = std::array::from_fn(|unit| {
+            let deltas: Lanes = std::array::from_fn(|unit| {
                 if hidden[unit] > 0.0 {
                     error * block[outputs][unit]
                 } else {
@@ -102,9 +102,9 @@ impl Shape {
                 }
             });
             add_scaled(&mut gradient[outputs], hidden, error);
-            add_scaled(&mut gradient[biases], &blame, 1.0);
+            add_scaled(&mut gradient[biases], &deltas, 1.0);
             for input in inputs {
-                add_scaled(&mut gradient[input.index as usize], &blame, input.value);
+                add_scaled(&mut gradient[input.index as usize], &deltas, input.value);
             }
         }
     }

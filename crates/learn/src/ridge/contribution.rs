@@ -1,4 +1,4 @@
-//! What a site tells the hubs: the sum of its checkpoints, blurred by noise and cut to 16 bits a
+//! What a site tells the hubs: the sum of its checkpoints, with noise added, cut to 16 bits a
 //! cell.
 //!
 //! The bytes are a format tag (8), the count of records (8), the cells' binary exponent (1), then
@@ -107,13 +107,13 @@ fn noise_deviation(form: &Form, rows: u64) -> f64 {
 }
 
 /// A contribution as a hub reads it.
-pub(super) struct Blurred<'a> {
+pub(super) struct NoisySum<'a> {
     rows: u64,
     exponent: u8,
     cells: &'a [[u8; 2]],
 }
 
-impl<'a> Blurred<'a> {
+impl<'a> NoisySum<'a> {
     pub fn read(form: &Form, parts: &'a [Part]) -> Result<Self, Error> {
         let [part] = parts else {
             return Err(refusal("it must have one part"));
@@ -158,15 +158,15 @@ impl<'a> Blurred<'a> {
 
 /// Refuses whatever no set of records could have made, as far as one pass over the cells can tell.
 pub(super) fn check(form: &Form, contribution: &Contribution) -> Result<(), Error> {
-    let blurred = Blurred::read(form, &contribution.parts)?;
-    if blurred.rows != contribution.manifest.rows_serving {
+    let noisy = NoisySum::read(form, &contribution.parts)?;
+    if noisy.rows != contribution.manifest.rows_serving {
         return Err(refusal("its count of records is not its manifest's"));
     }
-    let cell = |index: usize| f64::from(i16::from_le_bytes(blurred.cells[index]));
-    let step = blurred.step();
-    let noise = DRAW_REACH * noise_deviation(form, blurred.rows);
+    let cell = |index: usize| f64::from(i16::from_le_bytes(noisy.cells[index]));
+    let step = noisy.step();
+    let noise = DRAW_REACH * noise_deviation(form, noisy.rows);
     let slack = noise / step + 1.0;
-    let lightest = blurred.rows as f64 * f64::from(ONE * ONE) / step;
+    let lightest = noisy.rows as f64 * f64::from(ONE * ONE) / step;
     let heaviest = lightest * f64::from(form.settings.septic_weight);
     let largest = cell(0).min(heaviest) + slack;
     let largest = largest * f64::from(TERM_LIMIT * TERM_LIMIT / (ONE * ONE)) + slack;
@@ -176,7 +176,7 @@ pub(super) fn check(form: &Form, contribution: &Contribution) -> Result<(), Erro
         ));
     }
     // An honest site uses the upper half of the 16 bits, unless its sums need no exponent at all.
-    if blurred.exponent > 0 && largest < f64::from(i16::MAX / 4) {
+    if noisy.exponent > 0 && largest < f64::from(i16::MAX / 4) {
         return Err(refusal("it is absurdly large"));
     }
 

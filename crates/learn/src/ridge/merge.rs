@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Contribution, Digest, Part};
 
 use super::basis::{ONE, TERM_LIMIT};
-use super::contribution::Blurred;
+use super::contribution::NoisySum;
 use super::model::Fit;
 use super::{Form, triangle};
 use crate::{Error, Merger};
@@ -14,9 +14,9 @@ use crate::{Error, Merger};
 /// Noise of deviation σ moves the eigenvalues of a matrix of side n by up to 2σ√n. The ridge grows
 /// by this many times that.
 const NOISE_MARGIN: f64 = 1.3;
-/// The weight of imagined hours of each kind, so that a few records or none still give a
-/// probability.
-const IMAGINED_WEIGHT: f64 = 25.0;
+/// A prior: this much weight of septic hours and of others is added, so that a few records or none
+/// still give a probability.
+const PRIOR_WEIGHT: f64 = 25.0;
 /// Honest contributions solve at once. For others the ridge is raised until they do.
 const ATTEMPTS: u32 = 16;
 const RIDGE_STEP: f64 = 8.0;
@@ -56,7 +56,7 @@ impl Solver {
             for (sum, cell) in self
                 .sum
                 .iter_mut()
-                .zip(Blurred::read(&self.form, &[part])?.cells())
+                .zip(NoisySum::read(&self.form, &[part])?.cells())
             {
                 *sum = sum.wrapping_add(cell.wrapping_mul(times));
             }
@@ -69,7 +69,7 @@ impl Merger for Solver {
     fn merge(&mut self, contributions: &[Arc<Contribution>]) -> Result<Vec<Part>, Error> {
         let mut variance = 0.0;
         for contribution in contributions {
-            variance += Blurred::read(&self.form, &contribution.parts)?.variance(&self.form);
+            variance += NoisySum::read(&self.form, &contribution.parts)?.variance(&self.form);
         }
         self.update(contributions)?;
         Ok(vec![fit(&self.form, &self.sum, variance.sqrt())?.write()])
@@ -84,8 +84,8 @@ pub(super) fn fit(form: &Form, sum: &[i64], noise_deviation: f64) -> Result<Fit,
     let septic = |term: usize| labels[term] as f64 / f64::from(ONE * TERM_LIMIT);
     let all = |term: usize| curvature[triangle::cells(term)] as f64 / unit;
 
-    let weight = all(0).max(0.0) + 2.0 * IMAGINED_WEIGHT;
-    let base = (septic(0).min(all(0)).max(0.0) + IMAGINED_WEIGHT) / weight;
+    let weight = all(0).max(0.0) + 2.0 * PRIOR_WEIGHT;
+    let base = (septic(0).min(all(0)).max(0.0) + PRIOR_WEIGHT) / weight;
     let gradient: Vec<f64> = (0..width)
         .map(|term| septic(term) - base * all(term))
         .collect();

@@ -1,11 +1,12 @@
-//! The default learner, whose accuracy owes nothing to the layout and whose erasure is a
-//! subtraction.
+//! `ridge`, the default learner: ridge regression from sufficient statistics. Its accuracy does not
+//! depend on the layout, and it unlearns a patient by subtraction.
 //!
 //! An hour's inputs are expanded into a few hundred whole-numbered terms. The model is a weighted
 //! least-squares fit of the label on those terms, and all that such a fit needs of the records is
-//! the sum, over hours, of the product of every two columns: the loss's curvature and its gradient.
-//! So a checkpoint is that triangle of integers, a contribution is a site's sum of checkpoints with
-//! noise on top, and the merge adds up the contributions and solves one linear system.
+//! the sum, over hours, of the product of every two columns: the Gram matrix, which holds the
+//! loss's curvature and its gradient. So a checkpoint is that matrix's lower triangle, in integers.
+//! A contribution is a site's sum of checkpoints with noise on top, and the merge adds up the
+//! contributions and solves one linear system.
 
 mod basis;
 mod checkpoint;
@@ -102,6 +103,8 @@ pub(crate) struct Ridge {
 
 impl Ridge {
     pub(crate) fn new(spec: &ModelSpec) -> Result<Self, Error> {
+        // This string is hashed into the name of every checkpoint, so it keeps the name that the
+        // learner first had.
         let identity = Digest::of("tamsin curvature 1", &[&spec.name().0]);
         Ok(Self {
             identity,
@@ -126,6 +129,7 @@ impl Learner for Ridge {
         _seed: Seed,
         stop: &Stop,
     ) -> Result<Vec<u8>, Error> {
+        // The empty update refuses a malformed checkpoint even if the slice has no stays.
         stays.chunks(STAYS_BETWEEN_CHECKS).try_fold(
             self.update(checkpoint, &[], &[])?,
             |checkpoint, stays| {

@@ -5,16 +5,16 @@ use humantime::format_duration;
 use tamsin_protocol::Layout;
 use toml::Value;
 
-use super::{Genesis, NewNode, Plan};
+use super::{NewNode, Plan, SiteTemplate};
 use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
 
-pub fn site(node: &NewNode, genesis: &Genesis) -> String {
+pub fn site(node: &NewNode, template: &SiteTemplate) -> String {
     let NewNode { name, number, .. } = node;
     let (hubs, lease) = (
-        Value::from(genesis.hubs.clone()),
-        format_duration(genesis.trust.terms.lease),
+        Value::from(template.hubs.clone()),
+        format_duration(template.trust.terms.lease),
     );
-    let checkpoints = match genesis
+    let checkpoints = match template
         .checkpoints
         .and_then(|keep| Value::try_from(keep).ok())
     {
