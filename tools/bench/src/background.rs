@@ -16,16 +16,16 @@ use tokio::time::{sleep, sleep_until};
 
 use super::Bench;
 
-const EXAM_PAUSE: Duration = Duration::from_millis(100);
-const GAUGE_PAUSE: Duration = Duration::from_millis(200);
+const ACCURACY_PAUSE: Duration = Duration::from_millis(100);
+const DISK_PAUSE: Duration = Duration::from_millis(200);
 
 /// Patients whom no site has. It is always the same ones, so a change in the score is the model's.
-pub(super) struct Exam {
+pub(super) struct TestSet {
     body: Bytes,
     labels: Vec<bool>,
 }
 
-impl Exam {
+impl TestSet {
     pub(super) fn new(population: &Population, patients: u32) -> Self {
         let stays: Vec<_> = (0..patients)
             .map(|number| population.held_out(number))
@@ -90,17 +90,21 @@ impl Bench<'_> {
     }
 
     /// Scores the model again and again, each time at another site.
-    pub(super) async fn examine(&self, up: &[usize], over: &Cell<bool>) -> Result<Vec<f64>> {
+    pub(super) async fn sample_accuracy(
+        &self,
+        up: &[usize],
+        over: &Cell<bool>,
+    ) -> Result<Vec<f64>> {
         let mut scores = Vec::new();
         for &site in up.iter().rev().cycle().take_while(|_| !over.get()) {
-            scores.extend(self.exam.score(&self.sites[site]).await?);
-            sleep(EXAM_PAUSE).await;
+            scores.extend(self.test_set.score(&self.sites[site]).await?);
+            sleep(ACCURACY_PAUSE).await;
         }
         Ok(scores)
     }
 
     /// The most bytes that the sites' checkpoints were seen to take.
-    pub(super) async fn gauge(&self, up: &[usize], over: &Cell<bool>) -> Result<u64> {
+    pub(super) async fn sample_disk(&self, up: &[usize], over: &Cell<bool>) -> Result<u64> {
         let mut peak_bytes = 0;
         while !over.get() {
             let statuses = join_all(up.iter().map(|&site| self.sites[site].status())).await;
@@ -111,7 +115,7 @@ impl Bench<'_> {
                     .map(|status| status.checkpoint_bytes)
                     .sum(),
             );
-            sleep(GAUGE_PAUSE).await;
+            sleep(DISK_PAUSE).await;
         }
         Ok(peak_bytes)
     }

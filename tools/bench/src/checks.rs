@@ -1,53 +1,20 @@
 //! A fast wrong answer is worth nothing, so every run checks what it saw against the promises.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Digest;
 use tamsin_testbed::PATIENCE;
 
 use super::census::{Held, placements};
-use super::erasures::Life;
+use super::erasures::Timeline;
+use super::promises::{Promise, Violations};
 use super::traffic::Sample;
 
 const LOOKUPS_AT_ONCE: usize = 16;
-
-/// What the benchmark can check from outside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub(super) enum Promise {
-    /// One version gives one question the same probability, to the bit, at every site.
-    OneVersionOneFunction,
-    /// An acknowledged erasure is never unknown, nor in an earlier state than before.
-    StatesMoveForward,
-    /// No prediction that starts after `fenced` rests on a checkpoint that saw the patient.
-    FencedMeansUnused,
-    /// No erasure completes while a holder is down.
-    NeverCompleteEarly,
-    /// After `complete`, no site holds the patient.
-    CompleteMeansGone,
-}
-
-/// How often each promise was seen broken.
-#[derive(Default)]
-pub(super) struct Violations(RefCell<BTreeMap<Promise, u64>>);
-
-impl Violations {
-    pub(super) fn unless(&self, kept: bool, promise: Promise) {
-        if !kept {
-            *self.0.borrow_mut().entry(promise).or_default() += 1;
-        }
-    }
-
-    pub(super) fn counts(&self) -> BTreeMap<Promise, u64> {
-        self.0.borrow().clone()
-    }
-}
 
 pub(super) fn same_bits(samples: &[Sample], violations: &Violations) {
     let mut first = HashMap::new();
@@ -170,12 +137,14 @@ impl Provenance {
 
     /// A checkpoint saw the patient if it had trained their slice and was serving before they asked
     /// to be erased.
-    pub(super) fn check(&self, patient: &Held, life: &Life, violations: &Violations) {
+    pub(super) fn check(&self, patient: &Held, timeline: &Timeline, violations: &Violations) {
         for &(site, place) in &patient.places {
             for (&(slices, _), used) in self.shards.get(&(site, place.shard)).into_iter().flatten()
             {
-                let tainted = slices > place.slice && used.first_answered < life.due;
-                let used_late = life.fenced.is_some_and(|fenced| used.last_sent > fenced);
+                let tainted = slices > place.slice && used.first_answered < timeline.due;
+                let used_late = timeline
+                    .fenced
+                    .is_some_and(|fenced| used.last_sent > fenced);
                 violations.unless(!(tainted && used_late), Promise::FencedMeansUnused);
             }
         }
@@ -184,6 +153,7 @@ impl Provenance {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::time::Duration;
 
     use tamsin_client::shapes::{Placement, Prediction};
@@ -200,7 +170,7 @@ mod tests {
             id: PatientId::new("p").unwrap(),
             places: vec![(0, Placement { shard: 0, slice: 4 })],
         };
-        let life = Life {
+        let timeline = Timeline {
             id: Default::default(),
             due: at(10),
             accepted: at(11),
@@ -224,7 +194,7 @@ mod tests {
                 shards,
                 versions: 1,
             }
-            .check(&patient, &life, &violations);
+            .check(&patient, &timeline, &violations);
             assert_eq!(
                 !violations.counts().is_empty(),
                 broken,

@@ -10,7 +10,7 @@ use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 
 use super::census::Held;
-use super::checks::{Promise, Violations};
+use super::promises::{Promise, Violations};
 
 /// Between looks we rest as long as the last look took, within these bounds. It is the error in
 /// every wait.
@@ -18,7 +18,7 @@ const REST: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(50
 
 /// What we have seen of one erasure.
 #[derive(Clone, Copy)]
-pub(super) struct Life {
+pub(super) struct Timeline {
     pub id: Pseudonym,
     /// When its request was due to be sent. Retries do not move this.
     pub due: Instant,
@@ -27,7 +27,7 @@ pub(super) struct Life {
     pub complete: Option<Instant>,
 }
 
-impl Life {
+impl Timeline {
     /// Says whether `state` is at least as far as it had been seen to get.
     fn see(&mut self, state: State, now: Instant) -> bool {
         if state >= State::Fenced {
@@ -43,7 +43,7 @@ impl Life {
 /// One scenario's erasures. They are known by their index in `patients`.
 pub(super) struct Erasures<'a> {
     pub patients: &'a [Held],
-    lives: RefCell<Vec<Option<Life>>>,
+    timelines: RefCell<Vec<Option<Timeline>>>,
     violations: &'a Violations,
     patience: Duration,
 }
@@ -56,7 +56,7 @@ impl<'a> Erasures<'a> {
     ) -> Self {
         Self {
             patients,
-            lives: RefCell::new(vec![None; patients.len()]),
+            timelines: RefCell::new(vec![None; patients.len()]),
             violations,
             patience,
         }
@@ -68,11 +68,11 @@ impl<'a> Erasures<'a> {
     }
 
     /// Those that have been acknowledged, with their patients.
-    pub(super) fn lives(&self) -> Vec<(&'a Held, Life)> {
+    pub(super) fn timelines(&self) -> Vec<(&'a Held, Timeline)> {
         self.patients
             .iter()
-            .zip(self.lives.borrow().iter())
-            .filter_map(|(held, life)| Some((held, (*life)?)))
+            .zip(self.timelines.borrow().iter())
+            .filter_map(|(held, timeline)| Some((held, (*timeline)?)))
             .collect()
     }
 
@@ -96,15 +96,15 @@ impl<'a> Erasures<'a> {
             );
             let accepted = Instant::now();
             for (&index, receipt) in indices.iter().zip(receipts) {
-                let mut life = Life {
+                let mut timeline = Timeline {
                     id: receipt.id,
                     due,
                     accepted,
                     fenced: None,
                     complete: None,
                 };
-                life.see(receipt.state, accepted);
-                self.lives.borrow_mut()[index] = Some(life);
+                timeline.see(receipt.state, accepted);
+                self.timelines.borrow_mut()[index] = Some(timeline);
             }
         }
         Ok(())
@@ -118,7 +118,7 @@ impl<'a> Erasures<'a> {
             let started = Instant::now();
             self.look(site).await?;
             let is_open = |index: usize| {
-                self.lives.borrow()[index].is_none_or(|life| life.complete.is_none())
+                self.timelines.borrow()[index].is_none_or(|timeline| timeline.complete.is_none())
             };
             match self
                 .all()
@@ -137,12 +137,13 @@ impl<'a> Erasures<'a> {
     }
 
     async fn look(&self, site: &Client) -> Result<()> {
-        let open = |(index, life): (usize, &Option<Life>)| {
-            life.filter(|life| life.complete.is_none())
-                .map(|life| (index, life.id))
+        let open = |(index, timeline): (usize, &Option<Timeline>)| {
+            timeline
+                .filter(|timeline| timeline.complete.is_none())
+                .map(|timeline| (index, timeline.id))
         };
         let open: Vec<_> = self
-            .lives
+            .timelines
             .borrow()
             .iter()
             .enumerate()
@@ -151,11 +152,11 @@ impl<'a> Erasures<'a> {
         for some in open.chunks(IDS_MAX) {
             let ids: Vec<_> = some.iter().map(|&(_, id)| id).collect();
             let erasures = retry(self.patience, || site.lookup(&ids)).await?;
-            let (now, mut lives) = (Instant::now(), self.lives.borrow_mut());
+            let (now, mut timelines) = (Instant::now(), self.timelines.borrow_mut());
             for (&(index, _), erasure) in some.iter().zip(erasures) {
                 let forward = erasure
-                    .zip(lives[index].as_mut())
-                    .is_some_and(|(erasure, life)| life.see(erasure.state, now));
+                    .zip(timelines[index].as_mut())
+                    .is_some_and(|(erasure, timeline)| timeline.see(erasure.state, now));
                 self.violations.unless(forward, Promise::StatesMoveForward);
             }
         }

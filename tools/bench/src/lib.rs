@@ -10,6 +10,8 @@ mod census;
 mod checks;
 mod erasures;
 mod machines;
+mod measure;
+mod promises;
 mod report;
 mod scenario;
 mod traffic;
@@ -26,7 +28,7 @@ use tamsin_client::{Client, retry};
 use tamsin_testbed::Cluster;
 use tamsin_testbed::synth::{self, Population};
 
-use self::background::Exam;
+use self::background::TestSet;
 use self::census::Census;
 pub use self::report::Report;
 pub use self::scenario::Scenario;
@@ -82,7 +84,7 @@ struct Bench<'a> {
     sites: Vec<Client>,
     population: Arc<Population>,
     questions: Arc<Questions>,
-    exam: Exam,
+    test_set: TestSet,
 }
 
 /// Loads the federation, runs the scenarios, and then times a full retrain.
@@ -105,9 +107,9 @@ pub async fn run(
         hospitals: sites.len(),
         ..settings.population
     }));
-    let (questions, exam) = (
+    let (questions, test_set) = (
         Arc::new(Questions::new(&population)),
-        Exam::new(&population, settings.held_out),
+        TestSet::new(&population, settings.held_out),
     );
     let bench = Bench {
         settings,
@@ -116,7 +118,7 @@ pub async fn run(
         sites,
         population,
         questions,
-        exam,
+        test_set,
     };
     match cluster {
         Some(cluster) => cluster.watching(bench.run(observer)).await,
@@ -154,7 +156,7 @@ impl Bench<'_> {
             if scenario == Scenario::Serving {
                 observer.say(&serving.insert(self.serving().await?).to_string());
             } else {
-                let outcome = self.play(scenario, &mut census).await?;
+                let outcome = self.run_scenario(scenario, &mut census).await?;
                 observer.say(&format!("{scenario}: {outcome}"));
                 scenarios.insert(scenario, outcome);
             }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
-use super::checks::Promise;
+use super::promises::Promise;
 use super::traffic::{Answer, Sample};
 use super::{Bench, Scenario};
 
@@ -331,8 +331,11 @@ impl fmt::Display for Report {
                 .as_ref()
                 .map(|retrain| format!("F: {:.1} s", retrain.seconds)),
         );
-        parts.extend(self.memory.as_ref().map(|Memory { median_site_peak_mb, largest_site_peak_mb, hub_peak_mb }| {
-            format!("peak MB: median site {median_site_peak_mb}, largest {largest_site_peak_mb}, hub {hub_peak_mb}")
+        parts.extend(self.memory.as_ref().map(|memory| {
+            format!(
+                "peak MB: median site {}, largest {}, hub {}",
+                memory.median_site_peak_mb, memory.largest_site_peak_mb, memory.hub_peak_mb
+            )
         }));
         parts.push(format!(
             "checkpoints: {} MB",

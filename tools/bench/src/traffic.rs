@@ -73,12 +73,12 @@ impl Sample {
 
 /// A site, and a bound on our connections to it. Without one, a stall would set off a flood of
 /// handshakes.
-struct Door {
+struct ConnectionPool {
     site: Client,
     connections: Semaphore,
 }
 
-impl Door {
+impl ConnectionPool {
     async fn ask(self: Arc<Self>, question: usize, body: Bytes, due: Instant) -> Sample {
         let begun = Instant::now();
         let mut sent = begun;
@@ -127,16 +127,16 @@ impl Traffic {
     ) -> Result<Self> {
         let (clients, controls) = (Client::sites(dir)?, Arc::<Controls>::default());
         let weights: Vec<f32> = (1..=sites.len()).map(|rank| 1.0 / rank as f32).collect();
-        let door = |(&site, weight): (&usize, &f32)| {
+        let pool = |(&site, weight): (&usize, &f32)| {
             let connections = Semaphore::new(4 + (60.0 * weight) as usize);
-            Arc::new(Door {
+            Arc::new(ConnectionPool {
                 site: clients[site].clone(),
                 connections,
             })
         };
-        let doors = sites.iter().zip(&weights).map(door).collect();
+        let pools = sites.iter().zip(&weights).map(pool).collect();
         let pacer = Pacer {
-            doors,
+            pools,
             odds: cumulative(weights),
             questions,
             rate,
@@ -182,7 +182,7 @@ impl Drop for Traffic {
 }
 
 struct Pacer {
-    doors: Vec<Arc<Door>>,
+    pools: Vec<Arc<ConnectionPool>>,
     odds: Vec<f32>,
     questions: Arc<Questions>,
     rate: u32,
@@ -191,9 +191,9 @@ struct Pacer {
 
 impl Pacer {
     async fn connect(&self) {
-        for doors in self.doors.chunks(16) {
-            let each = doors.iter().flat_map(|door| {
-                (0..door.connections.available_permits()).map(|_| door.site.status())
+        for pools in self.pools.chunks(16) {
+            let each = pools.iter().flat_map(|pool| {
+                (0..pool.connections.available_permits()).map(|_| pool.site.status())
             });
             join_all(each).await;
         }
@@ -205,12 +205,12 @@ impl Pacer {
         let (finished, samples) = std::sync::mpsc::channel();
         while self.rate > 0 && !self.controls.stopped.load(Ordering::Relaxed) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
-            let (door, question) = (
-                self.doors[dice.weighted(&self.odds)].clone(),
+            let (pool, question) = (
+                self.pools[dice.weighted(&self.odds)].clone(),
                 dice.below(self.questions.0.len()),
             );
             let (asked, finished) = (
-                door.ask(question, self.questions.0[question].clone(), due),
+                pool.ask(question, self.questions.0[question].clone(), due),
                 finished.clone(),
             );
             runtime.spawn(async move { _ = finished.send(asked.await) });

@@ -61,7 +61,12 @@ pub struct Args {
     federation: Federation,
     /// Use the running federation that DIR/cluster.json describes. It keeps the synthetic records,
     /// and learns from them: never name one that is in clinical use
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["Federation", "sites", "tamsin"], help_heading = "Another federation")]
+    #[arg(
+        long,
+        value_name = "DIR",
+        conflicts_with_all = ["Federation", "sites", "tamsin"],
+        help_heading = "Another federation"
+    )]
     cluster: Option<PathBuf>,
     /// It has the records from an earlier run with the same flags
     #[arg(long, requires = "cluster", help_heading = "Another federation")]

@@ -41,8 +41,8 @@ mod tests {
     use clap::CommandFactory;
     use tamsin_terminal::reference::describe;
 
-    const PREFACE: &str = "# The lab's commands\n\nThis page is each command's `--help`. A test keeps it so; \
-        `UPDATE_EXPECT=1 cargo test --bin tamsin-lab` rewrites it.\n\
+    const PREFACE: &str = "# The lab's commands\n\nThis page is each command's `--help`. A test \
+        keeps it so; `UPDATE_EXPECT=1 cargo test --bin tamsin-lab` rewrites it.\n\
         `cargo build --release` makes `tamsin-lab` beside [`tamsin`](commands.md).\n";
 
     #[test]

@@ -48,7 +48,10 @@ pub fn run(args: Args) -> Result<()> {
     bar.finish_and_clear();
     if args.json {
         let failures: Vec<_> = (failures.iter())
-            .map(|failure| json!({"seed": failure.seed, "at_ms": failure.at_ms, "violation": failure.violation.to_string()}))
+            .map(|failure| {
+                let violation = failure.violation.to_string();
+                json!({"seed": failure.seed, "at_ms": failure.at_ms, "violation": violation})
+            })
             .collect();
         println!(
             "{}",

@@ -33,7 +33,10 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             _ => continue,
         };
         verdict.check(Promise::InForce, kept, || {
-            format!("{models:?} and {sites:?} were in force, but at site-{site} in {span:?}: {exchange:?}")
+            format!(
+                "{models:?} and {sites:?} were in force, but at site-{site} in {span:?}: \
+                 {exchange:?}"
+            )
         });
     }
 }

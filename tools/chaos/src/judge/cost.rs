@@ -13,7 +13,8 @@ use crate::record::*;
 /// ended.
 const AFTERMATH: Micros = 3_000_000;
 
-pub(super) const HEADINGS: &str = " times  predictions  failed  erasures   accepted ms     fenced ms   complete ms  (median/longest)";
+pub(super) const HEADINGS: &str = " times  predictions  failed  erasures   accepted \
+    ms     fenced ms   complete ms  (median/longest)";
 
 /// What the requests suffered that were sent during one kind of fault, or just after.
 #[derive(Debug, Default, Serialize)]

@@ -125,7 +125,10 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
             };
             if must_wait(id, *span) {
                 verdict.check(Promise::NeverEarly, sites.contains(&absent), || {
-                    format!("site-{site} had {id} wait only for {sites:?} in {span:?}, after {rollback:?}")
+                    format!(
+                        "site-{site} had {id} wait only for {sites:?} in {span:?}, after \
+                         {rollback:?}"
+                    )
                 });
             }
         }

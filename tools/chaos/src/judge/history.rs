@@ -242,7 +242,7 @@ impl<'a> History<'a> {
 
 /// What is undocumented about a reply, if anything is. Whether a 404 or 409 is *true* is for other
 /// rules.
-pub(super) fn oddity(exchange: &Exchange, may_deny: bool) -> Option<String> {
+pub(super) fn undocumented(exchange: &Exchange, may_deny: bool) -> Option<String> {
     fn of<T>(
         reply: &Reply<T>,
         allowed: &[u16],

@@ -122,9 +122,9 @@ pub fn judge(events: &[Event]) -> Verdict {
         costs: cost::by_fault(&history),
     };
     for (site, span, exchange) in &history.calls {
-        let oddity = history::oddity(exchange, history.may_deny(*site, *span));
-        verdict.check(Promise::Documented, oddity.is_none(), || {
-            format!("site-{site}, {span:?}: {oddity:?}")
+        let undocumented = history::undocumented(exchange, history.may_deny(*site, *span));
+        verdict.check(Promise::Documented, undocumented.is_none(), || {
+            format!("site-{site}, {span:?}: {undocumented:?}")
         });
     }
     for Damaged {

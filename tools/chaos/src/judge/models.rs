@@ -189,11 +189,11 @@ fn checkpoints_are_clean(
                 format!("{} owes to (requested, fenced, patient) {owed:?}", name())
             });
             // If it keeps the promise, we know exactly whom it saw: everyone but the first `asked`.
-            if let Some(spec) = switches_before(history, service)
+            if let Some(switches) = switches_before(history, service)
                 && service.first_reply < first_load
                 && maybe_gone.iter().all(was_fenced)
             {
-                let other = *by_records.entry((spec, asked)).or_insert(digest);
+                let other = *by_records.entry((switches, asked)).or_insert(digest);
                 verdict.check(Promise::Exact, other == digest, || {
                     format!(
                         "{} should be of the same records as {other} ({:?})",
@@ -206,8 +206,8 @@ fn checkpoints_are_clean(
     }
 }
 
-/// How many switches of the model came before a checkpoint's model spec, if its times of service
-/// tell.
+/// How many times the model had been switched when a checkpoint was trained, if the times at which
+/// it served leave no doubt.
 fn switches_before(history: &History, service: &Service) -> Option<usize> {
     let switches = history
         .changes

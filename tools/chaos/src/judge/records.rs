@@ -70,7 +70,9 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
 fn assurances(history: &History) -> HashMap<Site, Vec<Span>> {
     let mut assurances = HashMap::<_, Vec<_>>::new();
     for &(site, span, exchange) in &history.calls {
-        if matches!(exchange, Exchange::Status(Reply::Ok(status)) if status.serving && !status.records_missing)
+        if let Exchange::Status(Reply::Ok(status)) = exchange
+            && status.serving
+            && !status.records_missing
         {
             assurances.entry(site).or_default().push(span);
         }

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tamsin_client::shapes::State;
 use tamsin_protocol::Pseudonym;
+use tamsin_records::{Row, Stay};
 use tamsin_testbed::Dice;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::ehr::{Chart, Ehr};
 use super::patients::QUESTIONS;
 use super::recorder::{NEWCOMERS_MAX, Recorder};
 use super::{Settings, lock};
@@ -31,6 +31,19 @@ pub(super) struct Erased {
     pub patient: Patient,
     pub id: Pseudonym,
     pub taker: Site,
+}
+
+/// A stay that began during the run.
+#[derive(Clone)]
+pub(super) struct Chart {
+    pub patient: Patient,
+    /// Every hour and correction that the site has confirmed.
+    pub stay: Stay,
+    /// As it was first sent, if it has been corrected.
+    pub uncorrected: Option<Vec<Row>>,
+    /// How many of its rows came before the site last lost records.
+    pub exported: usize,
+    pub is_erased: bool,
 }
 
 /// What the clients remember between them.
@@ -107,9 +120,6 @@ impl Clients {
         tasks.spawn(self.clone().stream(4, 25.0, Self::poll));
         tasks.spawn(self.clone().stream(5, 30.0, Self::revisit));
         tasks.spawn(self.clone().stream(8, 15.0, Self::oversee));
-        for site in 1..=self.recorder.site_count() + NEWCOMERS_MAX {
-            tasks.spawn(self.until_given_up(Ehr::new(self.clone(), site).run()));
-        }
         tasks
     }
 
@@ -124,7 +134,10 @@ impl Clients {
         }
     }
 
-    fn until_given_up<F: Future<Output = ()>>(&self, work: F) -> impl Future<Output = ()> + use<F> {
+    pub(super) fn until_given_up<F: Future<Output = ()>>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = ()> + use<F> {
         let mut given_up = self.given_up.subscribe();
         async move {
             tokio::select! {

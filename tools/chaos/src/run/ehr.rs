@@ -7,27 +7,23 @@ use std::time::Duration;
 
 use tamsin_records::{Row, Stay};
 use tamsin_testbed::Dice;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::clients::{Clients, RETRY_AFTER};
+use super::clients::{Chart, Clients, RETRY_AFTER};
 use super::lock;
+use super::recorder::NEWCOMERS_MAX;
 use crate::record::*;
 
 const STAYS_A_REQUEST: usize = 1000;
 /// How many corrections an old export lacks.
 const STALE_MAX: usize = 3;
 
-/// A stay that began during the run.
-#[derive(Clone)]
-pub(super) struct Chart {
-    pub patient: Patient,
-    /// Every hour and correction that the site has confirmed.
-    pub stay: Stay,
-    /// As it was first sent, if it has been corrected.
-    uncorrected: Option<Vec<Row>>,
-    /// How many of its rows came before the site last lost records.
-    exported: usize,
-    is_erased: bool,
+/// Adds to `tasks` an EHR for every hospital, those that may yet join included.
+pub(super) fn start_all(clients: &Arc<Clients>, tasks: &mut JoinSet<()>) {
+    for site in 1..=clients.recorder.site_count() + NEWCOMERS_MAX {
+        tasks.spawn(clients.until_given_up(Ehr::new(clients.clone(), site).run()));
+    }
 }
 
 /// The only writer of a site's records, so that their last values are never in doubt.

@@ -3,7 +3,7 @@
 mod clients;
 mod ehr;
 mod faults;
-mod inquest;
+mod final_checks;
 mod patients;
 mod recorder;
 
@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tamsin_client::retry;
 use tamsin_client::shapes::IDS_MAX;
+use tamsin_protocol::Digest;
 use tamsin_testbed::synth::{self, Population};
 use tamsin_testbed::{Cluster, Dice, PATIENCE, Spec, load_population, settle};
 
@@ -97,26 +98,18 @@ pub async fn run(
     };
     let victims = take_census(&recorder, settings, expected).await?;
     let model = retry(PATIENCE, || sites[0].model()).await?;
-    let founding = Arrangement {
-        models: Models {
-            serving: model.serving.spec,
-            candidate: None,
-        },
-        sites: Sites {
-            members: (1..=sites.len()).collect(),
-            removed: Vec::new(),
-        },
-    };
+    let founding = founding_arrangement(model.serving.spec, sites.len());
     recorder.write(&Event::Change(Span(0, 0), founding.clone()));
 
     say("Under load.");
     let clients = Clients::new(recorder, settings, victims);
-    let tasks = clients.start();
+    let mut tasks = clients.start();
+    ehr::start_all(&clients, &mut tasks);
     let mut seed = model.serving.plan.seed;
     match subject {
         Subject::Local(cluster, faults) if !faults.is_empty() => {
             let mut operator = Operator::new(cluster, &clients, settings, founding, &say);
-            if let Err(error) = cluster.watching(operator.torment(faults)).await {
+            if let Err(error) = cluster.watching(operator.inject_all(faults)).await {
                 // Whatever the judge found after this would only be its consequences.
                 clients.recorder.write(&Event::Stuck(format!("{error:#}")));
                 clients.stop(tasks, Duration::ZERO).await;
@@ -130,36 +123,61 @@ pub async fn run(
     say("Waiting for the federation to recover.");
     clients.stop(tasks, settings.patience).await;
     // Whether it did is for the judge to say.
-    if let Err(error) = inquest::recover(&clients, settings.patience).await {
+    if let Err(error) = final_checks::recover(&clients, settings.patience).await {
         say(&format!("{error:#}"));
     }
     clients
         .recorder
         .write(&Event::Healed(clients.recorder.now()));
-    inquest::question(&clients).await;
-    inquest::trace(&clients).await;
+    final_checks::question(&clients).await;
+    final_checks::trace(&clients).await;
 
     say("Training the twin.");
     if let Subject::Local(cluster, _) = subject {
         cluster.kill_all();
     }
+    let twin = init_twin(
+        subject,
+        (program, spec),
+        clients.recorder.site_count(),
+        seed,
+    )?;
+    clients
+        .recorder
+        .write(&final_checks::train_twin(&clients, &twin, settings.patience).await?);
+    clients.recorder.flush()
+}
+
+fn founding_arrangement(serving: Digest, sites: usize) -> Arrangement {
+    Arrangement {
+        models: Models {
+            serving,
+            candidate: None,
+        },
+        sites: Sites {
+            members: (1..=sites).collect(),
+            removed: Vec::new(),
+        },
+    }
+}
+
+/// An empty federation with the subject's keys, so that the same records give the same model.
+fn init_twin(
+    subject: Subject<'_>,
+    (program, spec): (&Path, Spec),
+    sites: usize,
+    seed: u64,
+) -> Result<Cluster> {
     let flags = [
         format!("--twin-of={}", subject.dir().display()),
         format!("--seed={seed}"),
     ];
-    let twin = Cluster::init(
-        program,
-        Spec {
-            sites: clients.recorder.site_count(),
-            hubs: 1,
-            ..spec
-        }
-        .with(flags),
-    )?;
-    clients
-        .recorder
-        .write(&inquest::raise_twin(&clients, &twin, settings.patience).await?);
-    clients.recorder.flush()
+    let spec = Spec {
+        sites,
+        hubs: 1,
+        ..spec
+    };
+    Cluster::init(program, spec.with(flags))
 }
 
 /// Chooses whom the run may erase, at most half of all patients, and records where each is kept.

@@ -22,7 +22,8 @@ fn report(folder: &Path, line: &str) -> Value {
 
 #[test]
 fn the_benchmark_runs_every_scenario_and_sees_no_promise_broken() {
-    let sizes = "--sites 3 --hubs 3 --records 45k --storm 50 --singles 3 --over 200ms --rate 100 --held-out 50";
+    let sizes = "--sites 3 --hubs 3 --records 45k --storm 50 --singles 3 --over 200ms \
+        --rate 100 --held-out 50";
     let report = report(Path::new("."), &format!("bench {sizes} --lease 3s"));
     let scenarios = report["scenarios"].as_object().unwrap();
     assert_eq!(scenarios.len(), 7);
@@ -70,7 +71,8 @@ fn the_benchmark_runs_the_program_that_it_is_given() -> Result<()> {
     );
 
     std::os::unix::fs::symlink(tamsin(), folder.path().join("older"))?;
-    let line = "bench --tamsin older --sites 1 --records 10k --storm 10 --scenarios storm --rate 100 --held-out 0";
+    let line = "bench --tamsin older --sites 1 --records 10k --storm 10 \
+        --scenarios storm --rate 100 --held-out 0";
     assert_eq!(
         report(folder.path(), line)["scenarios"]["storm"]["erasures"],
         10

@@ -2,10 +2,10 @@
 
 use serde_json::Value;
 
-const OUTAGES: &str = "kill-site,pause-site,restore-site,wipe-site,damage-checkpoints,kill-leader,pause-leader,\
-    kill-leader-and-site,kill-all,wipe-hub,restore-hub,pause-quorum";
-const DAMAGE: &str = "rot-records,wipe-site,wipe-then-restore-site,damage-keys,damage-settings,damage-hub,\
-    rot-ledger,roll-back-hub,fill-disk";
+const OUTAGES: &str = "kill-site,pause-site,restore-site,wipe-site,damage-checkpoints,\
+    kill-leader,pause-leader,kill-leader-and-site,kill-all,wipe-hub,restore-hub,pause-quorum";
+const DAMAGE: &str = "rot-records,wipe-site,wipe-then-restore-site,damage-keys,\
+    damage-settings,damage-hub,rot-ledger,roll-back-hub,fill-disk";
 const CHANGES: &str = "join,remove,remove-down-site,switch,abandon";
 const RECOVERIES: &str = "wipe-ledger,restore-ledger,recover-without-site,crash-during-recovery";
 const CHANGES_THEN_RECOVERIES: &str = "join-then-recover,propose-then-recover,switch-then-recover";

@@ -9,7 +9,7 @@ use super::Operator;
 use super::operator::{HOME, name};
 use crate::record::*;
 use crate::run::recorder::NEWCOMERS_MAX;
-use crate::run::{inquest, lock};
+use crate::run::{final_checks, lock};
 
 /// One decision.
 #[derive(Clone, Copy, Debug)]
@@ -122,7 +122,7 @@ impl Operator<'_> {
         };
         self.until_sound().await?;
         // Only the site itself tells what its contributions were made of.
-        inquest::trace(self.clients).await;
+        final_checks::trace(self.clients).await;
         let began = is_down.then(|| {
             self.cluster.kill(&name(site));
             self.recorder.now()

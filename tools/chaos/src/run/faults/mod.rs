@@ -106,7 +106,7 @@ impl Fault {
 
 impl Operator<'_> {
     /// Injects the fault, records it and undoes it.
-    async fn strike(&mut self, fault: Fault) -> Result<()> {
+    async fn inject(&mut self, fault: Fault) -> Result<()> {
         match fault {
             Fault::WipeThenRestoreSite => self.wipe_then_restore().await,
             Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => {

@@ -1,4 +1,4 @@
-//! The one who deals the faults, and what all of them need.
+//! The loop that injects the faults, and the steps that they share.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -66,7 +66,7 @@ impl<'a> Operator<'a> {
     /// Deals the faults like cards, so that every kind has its turn before any has another, and the
     /// first deck is always finished. One often strikes before the federation has got over the
     /// last.
-    pub async fn torment(&mut self, faults: &[Fault]) -> Result<()> {
+    pub async fn inject_all(&mut self, faults: &[Fault]) -> Result<()> {
         let (began, mut deck) = (Instant::now(), faults.to_vec());
         // Something must have been served before the first fault, or nothing can be known to be
         // stale after it.
@@ -79,7 +79,7 @@ impl<'a> Operator<'a> {
                 }
                 (self.say)(&format!("{:>5.0?} {}", began.elapsed(), fault.name()));
                 self.fault = fault;
-                self.strike(fault)
+                self.inject(fault)
                     .await
                     .with_context(|| format!("during {}", fault.name()))?;
                 self.linger(0.2, 1.2).await;
@@ -123,7 +123,10 @@ impl<'a> Operator<'a> {
     /// before.
     pub(super) async fn erase(&mut self, holder: Site, state: State) -> Result<()> {
         let population = &self.recorder.patients.population;
-        let is_held = |patient: &Patient| matches!(*patient, Patient::Enrolled(number) if population.hospitals_of(number).contains(&(holder - 1)));
+        let is_held = |patient: &Patient| match *patient {
+            Patient::Enrolled(number) => population.hospitals_of(number).contains(&(holder - 1)),
+            _ => false,
+        };
         let patient = match self.victims.iter().position(is_held) {
             Some(index) => self.victims.swap_remove(index),
             None => {

@@ -12,7 +12,7 @@ use super::changes::Change;
 use super::operator::{HOME, name};
 use super::{Fault, Operator};
 use crate::record::*;
-use crate::run::{inquest, lock};
+use crate::run::{final_checks, lock};
 
 /// What the hubs will lose.
 pub(super) enum Loss {
@@ -80,7 +80,7 @@ impl Operator<'_> {
         self.linger(0.3, 1.0).await;
         // Now every site has seen an entry that will be lost, and so will notice.
         self.erase(HOME, State::Fenced).await?;
-        inquest::trace(self.clients).await;
+        final_checks::trace(self.clients).await;
 
         lock(&self.clients.memory).left_out = absent;
         absent

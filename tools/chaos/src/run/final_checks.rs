@@ -143,7 +143,7 @@ async fn insist<T, F: Future<Output = Option<T>>>(mut call: impl FnMut() -> F) -
 
 /// Gives a fresh federation the members and the records that should be left, and never anyone who
 /// was erased.
-pub(super) async fn raise_twin(
+pub(super) async fn train_twin(
     clients: &Arc<Clients>,
     twin: &Cluster,
     patience: Duration,
