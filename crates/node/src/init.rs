@@ -21,7 +21,7 @@ const PORTS_PER_NODE: u16 = 4;
 
 /// The federation that [`init`] is to found.
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub struct InitOptions {
     /// How many hospitals.
     pub sites: u16,
     /// How many hubs: 1, 3 or 5.
@@ -46,7 +46,7 @@ pub struct Plan {
     pub twin_of: Option<PathBuf>,
 }
 
-impl Plan {
+impl InitOptions {
     /// One hub and `sites` sites on this machine, with the usual lease and ports.
     pub fn new(sites: u16, spec: ModelSpec, layout: Layout) -> Self {
         let (hosts, etcd, lease) = (Vec::new(), Vec::new(), Duration::from_secs(5));
@@ -215,22 +215,22 @@ impl SiteTemplate {
 
 /// Makes a folder for each node in `dir`, which must be missing or empty. On failure nothing is
 /// left behind.
-pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
-    plan.check()?;
-    let nodes = plan.nodes()?;
-    let (sites, hubs) = nodes.split_at(plan.sites.into());
+pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
+    options.check()?;
+    let nodes = options.nodes()?;
+    let (sites, hubs) = nodes.split_at(options.sites.into());
     let public_keys = |nodes: &[NewNode]| {
         nodes
             .iter()
             .map(|node| node.identity.verifying_key())
             .collect()
     };
-    let pseudonym_key = PseudonymKey(plan.model_key(&sites[0], files::PSEUDONYM_KEY)?);
+    let pseudonym_key = PseudonymKey(options.model_key(&sites[0], files::PSEUDONYM_KEY)?);
     let terms = Terms::new(
         pseudonym_key.check_value(),
-        plan.lease,
-        &plan.spec,
-        plan.layout,
+        options.lease,
+        &options.spec,
+        options.layout,
     );
     let template = SiteTemplate {
         trust: Trust::new(public_keys(hubs), public_keys(sites), terms),
@@ -239,7 +239,7 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
             .iter()
             .map(|hub| hub.host.with_port(hub.port + 1))
             .collect(),
-        checkpoints: plan.checkpoints,
+        checkpoints: options.checkpoints,
     };
     // etcd admits whatever its authority signed, so that authority is not the one that sites have
     // issuers from.
@@ -252,17 +252,17 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Directory, Error> {
     for site in sites {
         new_folder.nest(
             &site.name,
-            template.site(site, plan.model_key(site, files::SITE_SECRET)?, &root)?,
+            template.site(site, options.model_key(site, files::SITE_SECRET)?, &root)?,
         );
     }
     let receipt_key = keys::encode(&keys::random());
     for hub in hubs {
         let mut folder = hub.common_files(&template.trust, &root)?;
-        folder.public(files::HUB_SETTINGS, templates::hub(hub, hubs, plan));
+        folder.public(files::HUB_SETTINGS, templates::hub(hub, hubs, options));
         folder.private(files::RECEIPT_KEY, &receipt_key);
-        folder.public(files::FEATURES, &plan.spec.features);
-        folder.public(files::LEARNER_SETTINGS, &plan.spec.settings);
-        if plan.hubs > 1 && plan.etcd.is_empty() {
+        folder.public(files::FEATURES, &options.spec.features);
+        folder.public(files::LEARNER_SETTINGS, &options.spec.settings);
+        if options.hubs > 1 && options.etcd.is_empty() {
             let member = etcd_root.member(&hub.host)?;
             folder.public(files::ETCD_CA, &etcd_root.certificate);
             folder.public(files::ETCD_CERTIFICATE, member.certificate);

@@ -28,7 +28,7 @@ pub mod wire;
 pub use config::{HubConfig, Node, SiteConfig};
 pub use error::Error;
 pub use host::Host;
-pub use init::{Plan, init};
+pub use init::{InitOptions, init};
 pub use join::{InvitationFile, join};
 pub use keys::PseudonymKey;
 pub use settings::Webhook;

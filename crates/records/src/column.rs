@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Error, Fault, MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Row};
+use crate::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Row};
 
 /// Whether rows must say how the patient fared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,32 @@ pub enum Column {
     Measurement(usize),
     /// `SepsisLabel`
     Label,
+}
+
+/// What is wrong with one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Fault {
+    #[error("must not be empty")]
+    Empty,
+    #[error("must be UTF-8 text")]
+    NotText,
+    #[error("must be at most {} bytes", crate::PatientId::BYTES_MAX)]
+    TooLong,
+    #[error("must be a number")]
+    NotNumber,
+    #[error("must be finite")]
+    Infinite,
+    #[error("must be a whole number from 0 to {}", u32::MAX)]
+    NotHour,
+    #[error("must be 0 or 1")]
+    NotLabel,
+    #[error("must be later than the hour before it")]
+    OutOfOrder,
+    #[error("appears twice")]
+    Repeated,
+    #[error("an earlier row has the same patient, encounter and hour, but other values")]
+    Contradicts,
 }
 
 impl Column {
@@ -105,37 +131,5 @@ fn narrow(number: f64) -> Result<f32, Fault> {
     } else {
         // Adding zero turns -0 into 0.
         Ok((number as f32).clamp(f32::MIN, f32::MAX) + 0.0)
-    }
-}
-
-/// The columns that identify a record.
-pub(crate) const KEY: [Column; 3] = [Column::Patient, Column::Encounter, Column::Hour];
-
-/// Resolves a header, which must have the `key` columns.
-pub(crate) fn resolve(
-    names: &[&str],
-    key: &[Column],
-    labels: Labels,
-) -> Result<Vec<Column>, Error> {
-    // Without a header, the first "unknown column" would be a patient's id.
-    if names.iter().all(|name| Column::named(name).is_none()) {
-        return Err(Error::NoHeader);
-    }
-    let mut columns = Vec::new();
-    for name in names {
-        let column = Column::named(name).ok_or_else(|| Error::unknown_column(1, name))?;
-        if columns.contains(&column) {
-            return Err(Error::RepeatedColumn(column));
-        }
-        columns.push(column);
-    }
-    let label = (labels == Labels::Required).then_some(&Column::Label);
-    match key
-        .iter()
-        .chain(label)
-        .find(|required| !columns.contains(required))
-    {
-        Some(&missing) => Err(Error::MissingColumn(missing)),
-        None => Ok(columns),
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use csv::{ByteRecord, ReaderBuilder};
 
-use crate::column::{KEY, resolve};
+use crate::header::{KEY, resolve};
 use crate::{Column, Error, Fault, Labels, Record, Row, Stay};
 
 /// PhysioNet's files hold one stay each, and do not name it.

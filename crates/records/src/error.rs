@@ -1,7 +1,7 @@
 //! Why records were refused. Errors end up in replies and logs, so they point at a cell and never
 //! quote it.
 
-use crate::Column;
+use crate::{Column, Fault};
 
 /// Why records were refused. Rows are counted from 1, and a header is not a row.
 #[derive(Debug, thiserror::Error)]
@@ -89,32 +89,6 @@ impl Error {
         };
         Self::UnknownColumn { row, name }
     }
-}
-
-/// What is wrong with one cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages are the documentation")]
-pub enum Fault {
-    #[error("must not be empty")]
-    Empty,
-    #[error("must be UTF-8 text")]
-    NotText,
-    #[error("must be at most {} bytes", crate::PatientId::BYTES_MAX)]
-    TooLong,
-    #[error("must be a number")]
-    NotNumber,
-    #[error("must be finite")]
-    Infinite,
-    #[error("must be a whole number from 0 to {}", u32::MAX)]
-    NotHour,
-    #[error("must be 0 or 1")]
-    NotLabel,
-    #[error("must be later than the hour before it")]
-    OutOfOrder,
-    #[error("appears twice")]
-    Repeated,
-    #[error("an earlier row has the same patient, encounter and hour, but other values")]
-    Contradicts,
 }
 
 impl Fault {

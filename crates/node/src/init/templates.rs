@@ -5,7 +5,7 @@ use humantime::format_duration;
 use tamsin_protocol::Layout;
 use toml::Value;
 
-use super::{NewNode, Plan, SiteTemplate};
+use super::{InitOptions, NewNode, SiteTemplate};
 use crate::files::{ETCD_CA, ETCD_CERTIFICATE, ETCD_KEY, FORMAT};
 
 pub fn site(node: &NewNode, template: &SiteTemplate) -> String {
@@ -61,12 +61,18 @@ lease = "{lease}"
     )
 }
 
-pub fn hub(node: &NewNode, hubs: &[NewNode], plan: &Plan) -> String {
+pub fn hub(node: &NewNode, hubs: &[NewNode], options: &InitOptions) -> String {
     let NewNode { name, number, .. } = node;
-    let Layout { shards, slices } = plan.layout;
-    let (learner, seed) = (Value::from(plan.spec.learner.as_str()), plan.spec.seed);
-    let (listen, lease) = (node.host.listen(node.port + 1), format_duration(plan.lease));
-    let (ledger, https) = (ledger(node, hubs, plan), https(node));
+    let Layout { shards, slices } = options.layout;
+    let (learner, seed) = (
+        Value::from(options.spec.learner.as_str()),
+        options.spec.seed,
+    );
+    let (listen, lease) = (
+        node.host.listen(node.port + 1),
+        format_duration(options.lease),
+    );
+    let (ledger, https) = (ledger(node, hubs, options), https(node));
     format!(
         r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
 format = {FORMAT}
@@ -96,12 +102,12 @@ slices = {slices}
     )
 }
 
-fn ledger(NewNode { number, .. }: &NewNode, hubs: &[NewNode], plan: &Plan) -> String {
+fn ledger(NewNode { number, .. }: &NewNode, hubs: &[NewNode], options: &InitOptions) -> String {
     let tls = format!(
         r#"tls = {{ ca = "{ETCD_CA}", certificate = "{ETCD_CERTIFICATE}", key = "{ETCD_KEY}" }}"#
     );
-    if !plan.etcd.is_empty() {
-        let (endpoints, count) = (Value::from(plan.etcd.clone()), hubs.len());
+    if !options.etcd.is_empty() {
+        let (endpoints, count) = (Value::from(options.etcd.clone()), hubs.len());
         return format!(
             r#"# The ledger is in an etcd cluster that you run.
 kind = "external"

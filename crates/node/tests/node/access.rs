@@ -4,11 +4,11 @@ use std::{fs, thread};
 
 use tamsin_node::access::{self, Role};
 
-use crate::{Founded, plan};
+use crate::{Founded, options};
 
 #[test]
 fn a_change_is_in_force_when_it_returns() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let site = founded.site(1);
     let token = access::create(&site.folder, "ehr", &[Role::Predict, Role::Load]).unwrap();
     let caller = site.access.check(&token).unwrap();
@@ -26,7 +26,7 @@ fn a_change_is_in_force_when_it_returns() {
 
 #[test]
 fn an_admin_token_opens_its_own_site_only() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let token = founded.read("site-1/admin.token");
     assert!(
         founded
@@ -42,7 +42,7 @@ fn an_admin_token_opens_its_own_site_only() {
 
 #[test]
 fn a_list_that_cannot_be_read_admits_nobody() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let (site, token, list) = (
         founded.site(1),
         founded.read("site-1/admin.token"),
@@ -56,7 +56,7 @@ fn a_list_that_cannot_be_read_admits_nobody() {
 
 #[test]
 fn concurrent_changes_are_all_kept() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let folder = &founded.path("site-1");
     thread::scope(|scope| {
         scope.spawn(|| access::revoke(folder, "admin").unwrap());

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tamsin_ledger::Backend;
-use tamsin_node::{Node, Plan};
+use tamsin_node::{InitOptions, Node};
 use tamsin_protocol::Keep;
 use tamsin_records::PatientId;
 use tempfile::TempDir;
 
-use crate::{Founded, plan};
+use crate::{Founded, options};
 
 fn host(node: &str, address: &str) -> (String, tamsin_node::Host) {
     (node.into(), address.parse().unwrap())
@@ -19,9 +19,9 @@ fn host(node: &str, address: &str) -> (String, tamsin_node::Host) {
 
 #[test]
 fn the_directory_lists_every_node() {
-    let founded = Founded::new(&Plan {
+    let founded = Founded::new(&InitOptions {
         hosts: vec![host("site-2", "ICU.example.org")],
-        ..plan()
+        ..options()
     });
     let expected = json!({"ca": "ca.pem", "nodes": [
         {"name": "site-1", "role": "site", "url": "https://127.0.0.1:7100", "token_file": "site-1/admin.token"},
@@ -38,13 +38,13 @@ fn the_directory_lists_every_node() {
 
 #[test]
 fn a_folder_moved_alone_has_all_that_was_planned() {
-    let plan = Plan {
+    let options = InitOptions {
         hubs: 3,
         checkpoints: Some(Keep::Head),
         hosts: vec![host("hub-2", "2001:db8::2")],
-        ..plan()
+        ..options()
     };
-    let (founded, elsewhere) = (Founded::new(&plan), Founded(TempDir::new().unwrap()));
+    let (founded, elsewhere) = (Founded::new(&options), Founded(TempDir::new().unwrap()));
     for node in ["site-2", "hub-2"] {
         fs::rename(founded.path(node), elsewhere.path(node)).unwrap();
     }
@@ -54,13 +54,13 @@ fn a_folder_moved_alone_has_all_that_was_planned() {
     let (site, hub) = (elsewhere.site(2), elsewhere.hub(2));
     assert_eq!(
         (site.layout, site.lease, site.checkpoints),
-        (None, plan.lease, plan.checkpoints)
+        (None, options.lease, options.checkpoints)
     );
     assert_eq!(
         site.hubs,
         ["127.0.0.1:7109", "[2001:db8::2]:7113", "127.0.0.1:7117"]
     );
-    assert_eq!((&hub.spec, &hub.trust), (&plan.spec, &site.trust));
+    assert_eq!((&hub.spec, &hub.trust), (&options.spec, &site.trust));
     assert!(matches!(hub.ledger.backend, Backend::Member(member) if member.tls.key.exists()));
     let patient = PatientId::new("p1").unwrap();
     assert_eq!(
@@ -72,7 +72,10 @@ fn a_folder_moved_alone_has_all_that_was_planned() {
 
 #[test]
 fn each_secret_is_private_and_only_where_it_belongs() {
-    let founded = Founded::new(&Plan { hubs: 3, ..plan() });
+    let founded = Founded::new(&InitOptions {
+        hubs: 3,
+        ..options()
+    });
     let mut files = Vec::new();
     for node in ["site-1", "site-2", "hub-1", "hub-2", "hub-3"] {
         for file in fs::read_dir(founded.path(node))
@@ -108,55 +111,67 @@ fn each_secret_is_private_and_only_where_it_belongs() {
 #[test]
 fn a_bad_plan_changes_nothing() {
     let parent = TempDir::new().unwrap();
-    let check = |plan: Plan, expected: &str| {
-        let error = tamsin_node::init(&parent.path().join("new"), &plan)
+    let check = |options: InitOptions, expected: &str| {
+        let error = tamsin_node::init(&parent.path().join("new"), &options)
             .unwrap_err()
             .to_string();
         assert!(error.contains(expected), "{error}");
         assert_eq!(fs::read_dir(parent.path()).unwrap().count(), 0);
     };
-    check(Plan { sites: 0, ..plan() }, "at least one site");
-    check(Plan { hubs: 2, ..plan() }, "1, 3 or 5");
     check(
-        Plan {
+        InitOptions {
+            sites: 0,
+            ..options()
+        },
+        "at least one site",
+    );
+    check(
+        InitOptions {
+            hubs: 2,
+            ..options()
+        },
+        "1, 3 or 5",
+    );
+    check(
+        InitOptions {
             base_port: 65_530,
-            ..plan()
+            ..options()
         },
         "12 ports",
     );
     check(
-        Plan {
+        InitOptions {
             lease: Duration::ZERO,
-            ..plan()
+            ..options()
         },
         "the lease must be",
     );
     check(
-        Plan {
+        InitOptions {
             hosts: vec![host("site-3", "a")],
-            ..plan()
+            ..options()
         },
         "site-1 to site-2",
     );
     check(
-        Plan {
+        InitOptions {
             hosts: vec![host("hub-1", "a"), host("hub-1", "b")],
-            ..plan()
+            ..options()
         },
         "two hosts",
     );
     check(
-        Plan {
+        InitOptions {
             etcd: vec!["etcd:2379".into()],
-            ..plan()
+            ..options()
         },
         "client URLs",
     );
 
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let trust = founded.read("trust.json");
     assert!(
-        tamsin_node::init(founded.0.path(), &plan())
+        tamsin_node::init(founded.0.path(), &options())
             .unwrap_err()
             .to_string()
             .contains("not empty")
@@ -167,7 +182,7 @@ fn a_bad_plan_changes_nothing() {
 #[test]
 fn broken_settings_are_explained() {
     let check = |file: &str, old: &str, new: &str, expected: &str| {
-        let founded = Founded::new(&plan());
+        let founded = Founded::new(&options());
         founded.edit(file, old, new);
         let error = Node::open(founded.path(file).parent().unwrap())
             .err()
@@ -207,9 +222,9 @@ fn broken_settings_are_explained() {
 
 #[test]
 fn the_examples_in_comments_are_valid() {
-    let founded = Founded::new(&Plan {
+    let founded = Founded::new(&InitOptions {
         etcd: vec!["https://etcd:2379".into()],
-        ..plan()
+        ..options()
     });
     founded.edit("hub-1/hub.toml", "# tls", "tls");
     assert!(
@@ -237,7 +252,7 @@ fn the_examples_in_comments_are_valid() {
 
 #[test]
 fn a_mirror_may_be_empty_but_its_disk_must_be_mounted() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     // A link to another file system stands in for a mount.
     let (disk, mount_point) = (
         tempfile::tempdir_in("/dev/shm").unwrap(),

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConnection};
-use tamsin_node::{Plan, SiteConfig};
+use tamsin_node::{InitOptions, SiteConfig};
 
-use crate::{Founded, eventually, plan};
+use crate::{Founded, eventually, options};
 
 /// The certificate that a client who trusts `ca` and asks for `name` accepts from `site`.
 fn handshake(site: &SiteConfig, ca: &str, name: &'static str) -> Result<Vec<u8>, rustls::Error> {
@@ -45,7 +45,7 @@ fn a_site_cannot_pose_as_another_machine() {
     let hosts = hosts
         .map(|(node, host)| (node.into(), host.parse().unwrap()))
         .into();
-    let founded = Founded::new(&Plan { hosts, ..plan() });
+    let founded = Founded::new(&InitOptions { hosts, ..options() });
     let ca = founded.read("ca.pem");
     for name in ["two.example.org", "localhost", "127.0.0.1"] {
         handshake(&founded.site(2), &ca, name).unwrap();
@@ -65,7 +65,7 @@ fn a_site_cannot_pose_as_another_machine() {
 
 #[test]
 fn a_certificate_renews_and_no_handshake_fails() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     founded.edit(
         "site-1/site.toml",
         "# certificate_lifetime = \"90days\"",
@@ -78,7 +78,7 @@ fn a_certificate_renews_and_no_handshake_fails() {
 
 #[test]
 fn a_hospitals_own_certificate_is_picked_up_once_its_key_is_there_too() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let [old, new] =
         [(); 2].map(|()| rcgen::generate_simple_self_signed(["icu.test".into()]).unwrap());
     let deliver =

@@ -4,7 +4,7 @@ use tamsin_node::SiteConfig;
 use tamsin_node::link::{self, Listener};
 use tokio::net::TcpStream;
 
-use crate::{Founded, plan};
+use crate::{Founded, options};
 
 /// Listens with `key` where site-1 will look for its hub.
 async fn listen(founded: &Founded, key: &ed25519_dalek::SigningKey) -> (SiteConfig, Listener) {
@@ -22,7 +22,7 @@ async fn listen(founded: &Founded, key: &ed25519_dalek::SigningKey) -> (SiteConf
 
 #[tokio::test]
 async fn frames_pass_although_another_handshake_hangs() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let (site, mut listener) = listen(&founded, &founded.hub(1).signing_key).await;
     let _silent = TcpStream::connect(&site.hubs[0]).await.unwrap();
     let (dialled, (peer, mut reader, _writer)) =
@@ -49,7 +49,7 @@ async fn frames_pass_although_another_handshake_hangs() {
 
 #[tokio::test]
 async fn a_site_cannot_pose_as_a_hub() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let (site, mut impostor) = listen(&founded, &founded.site(2).signing_key).await;
     tokio::select! {
         dialled = link::dial(&site, 1) => assert!(dialled.err().unwrap().to_string().contains("trust.json")),

@@ -10,18 +10,18 @@ mod tampering;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tamsin_node::{HubConfig, Node, Plan, SiteConfig};
+use tamsin_node::{HubConfig, InitOptions, Node, SiteConfig};
 use tamsin_protocol::{Layout, ModelSpec};
 use tempfile::TempDir;
 
-fn plan() -> Plan {
+fn options() -> InitOptions {
     let spec = ModelSpec {
         learner: "mlp".into(),
         seed: u64::MAX,
         features: "# f\n".into(),
         settings: "a = 1\n".into(),
     };
-    Plan::new(
+    InitOptions::new(
         2,
         spec,
         Layout {
@@ -34,9 +34,9 @@ fn plan() -> Plan {
 struct Founded(TempDir);
 
 impl Founded {
-    fn new(plan: &Plan) -> Self {
+    fn new(options: &InitOptions) -> Self {
         let dir = TempDir::new().unwrap();
-        tamsin_node::init(dir.path(), plan).unwrap();
+        tamsin_node::init(dir.path(), options).unwrap();
         Self(dir)
     }
 

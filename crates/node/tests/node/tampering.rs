@@ -4,10 +4,10 @@
 use std::fs;
 use std::path::Path;
 
-use tamsin_node::{Node, Plan};
+use tamsin_node::{InitOptions, Node};
 use tamsin_records::PatientId;
 
-use crate::{Founded, plan};
+use crate::{Founded, options};
 
 /// All that a node knows which bears on its answers. Addresses and limits do not.
 fn essence(folder: &Path) -> Result<String, String> {
@@ -72,7 +72,10 @@ fn check(founded: &Founded, node: &str, variants: impl Fn(&str, &[u8]) -> Vec<Ve
 
 #[test]
 fn no_flipped_bit_changes_a_node_unnoticed() {
-    let founded = Founded::new(&Plan { hubs: 3, ..plan() });
+    let founded = Founded::new(&InitOptions {
+        hubs: 3,
+        ..options()
+    });
     for node in ["site-2", "hub-2"] {
         check(&founded, node, |_, original| {
             let flip = |at: usize| {
@@ -87,8 +90,14 @@ fn no_flipped_bit_changes_a_node_unnoticed() {
 
 #[test]
 fn no_file_of_another_node_or_federation_changes_a_node_unnoticed() {
-    let founded = Founded::new(&Plan { hubs: 3, ..plan() });
-    let mut other = Plan { hubs: 3, ..plan() };
+    let founded = Founded::new(&InitOptions {
+        hubs: 3,
+        ..options()
+    });
+    let mut other = InitOptions {
+        hubs: 3,
+        ..options()
+    };
     (other.spec.seed, other.spec.features, other.spec.settings) = (7, "# g".into(), "a = 2".into());
     other.lease *= 2;
     let foreign = Founded::new(&other);
@@ -109,7 +118,7 @@ fn no_file_of_another_node_or_federation_changes_a_node_unnoticed() {
 
 #[test]
 fn another_sites_access_list_lets_nobody_in() {
-    let founded = Founded::new(&plan());
+    let founded = Founded::new(&options());
     let (site, own) = (founded.site(2), founded.read("site-2/admin.token"));
     fs::copy(
         founded.path("site-1/access.toml"),
@@ -127,7 +136,7 @@ fn another_sites_access_list_lets_nobody_in() {
 
 #[test]
 fn a_pseudonym_key_is_judged_by_the_federation_and_not_by_its_own_folder() {
-    let (founded, foreign) = (Founded::new(&plan()), Founded::new(&plan()));
+    let (founded, foreign) = (Founded::new(&options()), Founded::new(&options()));
     fs::copy(
         foreign.path("site-1/pseudonym.key"),
         founded.path("site-1/pseudonym.key"),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
-use crate::column::{KEY, resolve};
+use crate::header::{KEY, resolve};
 use crate::{Column, Error, Fault, Labels, ROWS_MAX, Record, Row};
 
 /// Few enough that a run's rows stay in the cache while each column in turn is spread over them.

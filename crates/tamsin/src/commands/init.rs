@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tamsin_node::{Host, Plan};
+use tamsin_node::{Host, InitOptions};
 use tamsin_protocol::Keep;
 use tamsin_protocol::{Layout, SiteId, TrainingPlan};
 use tamsin_worker::Identity;
@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
         "{} erases by replaying slices, so it needs --checkpoints every-slice",
         spec.learner
     );
-    let plan = Plan {
+    let options = InitOptions {
         sites,
         hubs,
         layout,
@@ -85,9 +85,9 @@ pub fn run(args: Args) -> Result<()> {
         etcd,
         twin_of,
     };
-    let directory = tamsin_node::init(&dir, &plan)?;
+    let directory = tamsin_node::init(&dir, &options)?;
     if let Some(worker) = &args.plan.worker {
-        let identity = Identity::in_spec(&plan.spec)?;
+        let identity = Identity::in_spec(&options.spec)?;
         (1..=sites)
             .try_for_each(|site| worker.install(&dir.join(SiteId(site).to_string()), &identity))?;
     }
@@ -102,8 +102,8 @@ pub fn run(args: Args) -> Result<()> {
         directory.nodes[0].url
     );
     println!("  hubs     {hubs}");
-    println!("  learner  {}", plan.spec.learner);
-    if plan.hosts.is_empty() {
+    println!("  learner  {}", options.spec.learner);
+    if options.hosts.is_empty() {
         println!("Start it with `tamsin up {dir}`.");
     } else {
         println!(

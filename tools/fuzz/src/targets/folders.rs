@@ -3,19 +3,19 @@
 use std::fs;
 use std::time::Duration;
 
-use tamsin_node::{InvitationFile, Node, Plan, SiteConfig};
+use tamsin_node::{InitOptions, InvitationFile, Node, SiteConfig};
 use tempfile::TempDir;
 
 use crate::Target;
 
 fn founded() -> TempDir {
     let dir = TempDir::new().unwrap();
-    let plan = Plan::new(
+    let options = InitOptions::new(
         1,
         tamsin_learn::default_spec("mlp", 1).unwrap(),
         tamsin_learn::default_layout("mlp"),
     );
-    tamsin_node::init(dir.path(), &Plan { hubs: 3, ..plan }).unwrap();
+    tamsin_node::init(dir.path(), &InitOptions { hubs: 3, ..options }).unwrap();
     dir
 }
 
