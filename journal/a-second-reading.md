@@ -21,7 +21,7 @@ changes part of it, so one wipe failed for ever, and every later purge waited be
 
 The obvious cure, to count a failed read as damage, is a trap. Damaged frames are wiped, so a cable that was loose for
 a second would cost every record read in that second. A block is therefore given up only after three failures, with a
-probe written, synced and read back after each (`unlearn/src/salvage.rs`, 4bde1ae). It is then overwritten whole, which
+probe written, synced and read back after each (`store/src/salvage.rs`, 4bde1ae). It is then overwritten whole, which
 makes a disk use a spare. This was tested on a disk in memory, not on a failing device.
 
 ## A long batch held up erasures

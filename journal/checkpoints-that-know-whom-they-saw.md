@@ -11,7 +11,7 @@ all of them *inferred* whom a checkpoint had seen from the patient's slice and f
 - *Write it down.* Each checkpoint has a label with the pseudonyms of the records that were fed to the learner. It costs 16 bytes
   for each patient of the shard so far in each file. In memory, a checkpoint shares its set with the one before (`imbl`).
 
-I built only the second. The rule is now one filter in `unlearn/src/retirement.rs`: an erasure retires the checkpoints whose
+I built only the second. The rule is now one filter in `unlearn/src/erasure/retirement.rs`: an erasure retires the checkpoints whose
 label lists the patient. The slots' history, the sets of untrained and uncontributed patients and `may_have_seen` are gone.
 The label is in the file, so a checkpoint that a restart or a restore finds out of date is named too, before it is deleted.
 

@@ -12,7 +12,7 @@ This table is for reading 0.1 and the commits that this journal cites.
 
 | then | now | | then | now |
 |---|---|---|---|---|
-| token (of a patient) | pseudonym | | the crate `lineage` | `unlearn` |
+| token (of a patient) | pseudonym | | the crate `lineage` | `store` and `unlearn` |
 | `curvature` | `ridge` | | workshop, foreman | engine, scheduler |
 | recipe | model spec | | schedule | replay queue |
 | course | training plan | | vault | checkpoint store |
@@ -29,4 +29,5 @@ This table is for reading 0.1 and the commits that this journal cites.
 
 **What went wrong.** The first pass was made with regular expressions, over code and prose together. The compiler checked the code,
 but nothing checked the prose: a revoked access token became a "revoked pseudonym", and "seat a contribution" became "slot a
-contribution". The prose had to be read again.
+contribution". It also reached three strings that separate the domains of hashes, which had to be put back. Everything
+had to be read again.
