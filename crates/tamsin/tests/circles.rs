@@ -64,7 +64,7 @@ fn definer<'a>(all: &'a Imports, name: &'a [String]) -> &'a [String] {
 
 #[test]
 fn no_sibling_modules_import_each_other() {
-    for package in ["protocol", "hub"] {
+    for package in ["protocol", "hub", "proof", "transparency", "founding"] {
         let root = format!("{}/../{package}/src/lib.rs", env!("CARGO_MANIFEST_DIR"));
         let mut all = Imports::new();
         read(root.as_ref(), &[], &mut all);
@@ -77,7 +77,7 @@ fn no_sibling_modules_import_each_other() {
                 edges.extend((from != to).then(|| (sibling(from), sibling(to))));
             }
         }
-        assert!(edges.len() > 10, "{package} was misread: {edges:?}");
+        assert!(!edges.is_empty(), "{package} was misread");
         // Only circles survive the removal of every import that leads nowhere, or from nowhere.
         for _ in 0..all.len() {
             let (sources, targets): (BTreeSet<_>, BTreeSet<_>) = edges.iter().cloned().unzip();

@@ -159,9 +159,7 @@ impl Reading {
 }
 
 impl Report {
-    fn explain(&self, site: SiteId, last: &Reading) -> Explanation {
-        let mut checked: Vec<String> = self.readings.iter().flat_map(Reading::faults).collect();
-        let favourable = checked.is_empty();
+    fn explain_retraining(&self) -> String {
         let replays = || self.readings.iter().flat_map(|reading| &reading.replays);
         let agreeing = self
             .readings
@@ -172,7 +170,7 @@ impl Report {
             Scope::Sample => "drawn at random".into(),
             Scope::Erasure(id) => format!("where the patient of erasure {id} belongs"),
         };
-        checked.push(format!(
+        format!(
             "Retrained {} ({chosen}) from nothing, on {}: {} gave the very checkpoint that the \
              ledger has.",
             counted(replays().count(), "shard"),
@@ -183,7 +181,13 @@ impl Report {
                 "record"
             ),
             agreeing.count(),
-        ));
+        )
+    }
+
+    fn explain(&self, site: SiteId, last: &Reading) -> Explanation {
+        let mut checked: Vec<String> = self.readings.iter().flat_map(Reading::faults).collect();
+        let favourable = checked.is_empty();
+        checked.push(self.explain_retraining());
         let mut trusted = vec![
             format!(
                 "The auditor ran an unchanged tamsin. It signs with {site}'s key, so take this \
@@ -207,12 +211,12 @@ impl Report {
                 ),
             ];
             for (is_checked, claim) in extras {
-                if is_checked {
+                let list = if is_checked {
                     &mut checked
                 } else {
                     &mut trusted
-                }
-                .push(claim.into());
+                };
+                list.push(claim.into());
             }
         }
         let Extract { head, time_ms, .. } = last.extract.extract;

@@ -21,7 +21,6 @@ impl Certificate {
             id,
             accepted_at,
             completed_at,
-            holders,
             recovered,
             ..
         } = summary;
@@ -31,14 +30,6 @@ impl Certificate {
             .filter(|(_, excerpt)| matches!(excerpt.word, Word::Silent(_)));
         let silent = names(silent.map(|(site, _)| site));
 
-        let held_by = match (holders.join(", "), recovered) {
-            (holders, true) if holders.is_empty() => {
-                "none of them, as far as is still known".into()
-            }
-            (holders, true) => holders + ", as far as is still known",
-            (holders, false) if holders.is_empty() => "none of them".into(),
-            (holders, false) => holders + " and no other",
-        };
         let mut checked = vec![
             format!(
                 "The request was taken by {} and accepted at {accepted_at}, in entry {} of the \
@@ -47,8 +38,9 @@ impl Certificate {
                 evidence.request.place.log_index()
             ),
             format!(
-                "By the rosters of all {}, the patient was held by {held_by}.",
-                counted(sites().count(), "hospital")
+                "By the rosters of all {}, the patient was held by {}.",
+                counted(sites().count(), "hospital"),
+                summary.held_by()
             ),
         ];
         checked.extend(evidence.holders.iter().map(Holder::explain));
@@ -129,6 +121,19 @@ impl Certificate {
             trusted.push(format!(
                 "{lapsed} did not sign by then. The hub logged that no lease let them serve."
             ));
+        }
+    }
+}
+
+impl Summary {
+    fn held_by(&self) -> String {
+        match (self.holders.join(", "), self.recovered) {
+            (holders, true) if holders.is_empty() => {
+                "none of them, as far as is still known".into()
+            }
+            (holders, true) => holders + ", as far as is still known",
+            (holders, false) if holders.is_empty() => "none of them".into(),
+            (holders, false) => holders + " and no other",
         }
     }
 }

@@ -3,8 +3,8 @@
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tamsin_protocol::ShardHead;
 
-use super::Certificate;
 use super::explain::RECOVERED;
+use super::{Certificate, Holder};
 use crate::{Explanation, Signed};
 
 /// The text of the page's one `<style>` element, for a content security policy to name by its hash.
@@ -14,14 +14,6 @@ impl Signed<Certificate> {
     /// The page, given the explanation that verifying this certificate gave.
     pub fn printable(&self, explanation: &Explanation) -> String {
         let Certificate { summary, evidence } = &self.content;
-        let retirements: Vec<_> = (evidence.holders.iter())
-            .flat_map(|holder| {
-                holder
-                    .retirements
-                    .iter()
-                    .map(|retirement| (holder.site, retirement))
-            })
-            .collect();
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -64,25 +56,7 @@ impl Signed<Certificate> {
                             @else { (summary.holders.join(", ")) }
                         }
                     }
-                    @if !retirements.is_empty() {
-                        h2 { "Checkpoints" }
-                        table {
-                            tr {
-                                th { "Hospital" }
-                                th { "Shard" }
-                                th { "Deleted" }
-                                th { "In their place" }
-                            }
-                            @for (site, retirement) in retirements {
-                                tr {
-                                    td { (site) }
-                                    td { (retirement.shard) }
-                                    td { (chain(&retirement.retired)) }
-                                    td { (chain(&retirement.replacements)) }
-                                }
-                            }
-                        }
-                    }
+                    (checkpoints(&evidence.holders))
                     @for (heading, points) in explanation.sections() {
                         h2 { (heading) }
                         ul { @for point in points { li { (point) } } }
@@ -96,6 +70,40 @@ impl Signed<Certificate> {
             }
         };
         page.into_string()
+    }
+}
+
+/// Nothing if no holder listed any.
+fn checkpoints(holders: &[Holder]) -> Markup {
+    let retirements: Vec<_> = holders
+        .iter()
+        .flat_map(|holder| {
+            holder
+                .retirements
+                .iter()
+                .map(|retirement| (holder.site, retirement))
+        })
+        .collect();
+    html! {
+        @if !retirements.is_empty() {
+            h2 { "Checkpoints" }
+            table {
+                tr {
+                    th { "Hospital" }
+                    th { "Shard" }
+                    th { "Deleted" }
+                    th { "In their place" }
+                }
+                @for (site, retirement) in retirements {
+                    tr {
+                        td { (site) }
+                        td { (retirement.shard) }
+                        td { (chain(&retirement.retired)) }
+                        td { (chain(&retirement.replacements)) }
+                    }
+                }
+            }
+        }
     }
 }
 

@@ -222,7 +222,7 @@ fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Pseudonym> {
 }
 
 #[test]
-fn a_holder_gets_its_copy_of_a_request_even_if_its_link_broke_between_the_head_and_the_erased_at() {
+fn a_holder_gets_its_copy_of_a_request_even_if_its_link_broke_between_the_head_and_the_erasure() {
     let mut script = Script::new();
     script.erase();
     assert_eq!(requests_in_welcome(&mut script, HOLDER), [PATIENT]);
