@@ -3,7 +3,7 @@
 //! The hubs and sites are the very state machines that the daemons run, and each site stores,
 //! trains and erases with the production engine. All around them is simulated: the ledger, the
 //! network, clocks, disks and the learner. Records and checkpoints show whose they are, and a model
-//! is simply the set of patients that it saw, so the [oracle](oracle) always knows what each site
+//! is simply the set of patients that it saw, so the oracle always knows what each site
 //! has and could answer from, and checks every promise after every step. When the faults end,
 //! everything must complete.
 //!
