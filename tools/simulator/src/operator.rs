@@ -5,7 +5,7 @@ use ed25519_dalek::SigningKey;
 use tamsin_protocol::site::{ClientRequest, Trouble};
 use tamsin_protocol::{
     Attestation, Attested, Call, ConfigChange, ErasureRequest, Hello, Incarnation, Millis,
-    ReceiptKey, SiteId, Ticket, ToHub, Work,
+    Pseudonym, ReceiptKey, SiteId, Ticket, ToHub, Work,
 };
 
 use crate::env::{Event, Node};
@@ -134,21 +134,7 @@ impl World<'_> {
             recovering: true,
         };
         let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
-        let mut calls = vec![
-            Call::Erase(pseudonyms.clone()),
-            Call::RestoreRequests(
-                pseudonyms
-                    .iter()
-                    .map(|&pseudonym| {
-                        ReceiptKey([0; 32]).issue(ErasureRequest {
-                            pseudonym,
-                            accepted_ms: 0,
-                        })
-                    })
-                    .collect(),
-            ),
-            Call::Reconfigure(ConfigChange::Remove(site_id(0))),
-        ];
+        let mut calls = forbidden_calls(&pseudonyms);
         // Its word on its own roster is taken, as its attestations are, so it tells no lie about
         // that.
         if self.env.oracle.witness.is_none() && ledger.knows_roster(site_id(site)) {
@@ -204,4 +190,23 @@ impl World<'_> {
             }
         }
     }
+}
+
+/// Erasing, bringing requests back with forged receipts, and removing another hospital.
+fn forbidden_calls(pseudonyms: &[Pseudonym]) -> Vec<Call> {
+    vec![
+        Call::Erase(pseudonyms.to_vec()),
+        Call::RestoreRequests(
+            pseudonyms
+                .iter()
+                .map(|&pseudonym| {
+                    ReceiptKey([0; 32]).issue(ErasureRequest {
+                        pseudonym,
+                        accepted_ms: 0,
+                    })
+                })
+                .collect(),
+        ),
+        Call::Reconfigure(ConfigChange::Remove(site_id(0))),
+    ]
 }
