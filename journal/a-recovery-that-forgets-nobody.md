@@ -60,7 +60,7 @@ Someone who wrote none of this compared every changed test with the one that it 
 
 All that is tightened, and it showed two things about removed hospitals. After a rollback one may not say that it lacks records (17 seeds of 10,000); it can take no resend, so the
 guarantees now say so. Worse, its requests passed to the members only *after* its removal, and a ledger that was lost in between dropped them with every disk sound.
-Requests are now kept as receipts that a hub has signed, and `forgive` no longer excuses that.
+Requests are now kept as receipts that a hub has signed, and the simulator no longer excuses that.
 
 ## Wrong guesses
 
