@@ -10,41 +10,33 @@ use axum::routing::get;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use sha2::{Digest, Sha256};
 
+const PAGE: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
+/// A file's name under `/console/`, its media type and its text.
+macro_rules! embed {
+    ($name:literal, $media_type:expr) => {
+        (
+            $name,
+            $media_type,
+            include_str!(concat!("../console/", $name)),
+        )
+    };
+}
+
 const FILES: [(&str, &str, &str); 12] = [
-    (
-        "",
-        "text/html; charset=utf-8",
-        include_str!("../console/index.html"),
-    ),
-    (
-        "console.css",
-        "text/css; charset=utf-8",
-        include_str!("../console/console.css"),
-    ),
-    (
-        "icon.svg",
-        "image/svg+xml",
-        include_str!("../console/icon.svg"),
-    ),
-    ("chain.js", SCRIPT, include_str!("../console/chain.js")),
-    ("dom.js", SCRIPT, include_str!("../console/dom.js")),
-    ("erase.js", SCRIPT, include_str!("../console/erase.js")),
-    ("erasure.js", SCRIPT, include_str!("../console/erasure.js")),
-    ("main.js", SCRIPT, include_str!("../console/main.js")),
-    ("network.js", SCRIPT, include_str!("../console/network.js")),
-    (
-        "registry.js",
-        SCRIPT,
-        include_str!("../console/registry.js"),
-    ),
-    (
-        "requests.js",
-        SCRIPT,
-        include_str!("../console/requests.js"),
-    ),
-    ("site.js", SCRIPT, include_str!("../console/site.js")),
+    ("", PAGE, include_str!("../console/index.html")),
+    embed!("console.css", "text/css; charset=utf-8"),
+    embed!("icon.svg", "image/svg+xml"),
+    embed!("chain.js", SCRIPT),
+    embed!("dom.js", SCRIPT),
+    embed!("erase.js", SCRIPT),
+    embed!("erasure.js", SCRIPT),
+    embed!("main.js", SCRIPT),
+    embed!("network.js", SCRIPT),
+    embed!("registry.js", SCRIPT),
+    embed!("requests.js", SCRIPT),
+    embed!("site.js", SCRIPT),
 ];
 
 /// Nothing from elsewhere, no framing, and nothing inline but the style of the printable

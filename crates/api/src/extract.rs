@@ -16,7 +16,8 @@ use tamsin_client::shapes::{BODY_BYTES_MAX, IDS_MAX, PatientIds};
 use tamsin_node::access::Caller;
 use tamsin_records::{Batch, Format, Labels, PatientId, ROWS_MAX, parse_within};
 
-use crate::lane::{Pass, Room, SMALL_BODY_BYTES};
+use crate::admission::Pass;
+use crate::lane::{Room, SMALL_BODY_BYTES};
 use crate::pace::Pace;
 use crate::problem::{Refusal, Result};
 use crate::{parquet_sandbox, pools};

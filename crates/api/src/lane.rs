@@ -9,21 +9,15 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use axum::Router;
-use axum::extract::{Request, State};
-use axum::http::header::AUTHORIZATION;
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
 use futures_util::poll;
 use tamsin_client::shapes::BODY_BYTES_MAX;
-use tamsin_node::access::{Caller, Gate, Role};
-use tamsin_node::crowd::Standing;
+use tamsin_node::access::{Caller, Role};
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 
+use crate::pools;
 use crate::problem::{Refusal, Result};
-use crate::{pace, pools};
 
 /// Bodies up to this size are bounded by their number alone.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
@@ -50,13 +44,6 @@ pub struct Lane {
     reserve: Arc<Semaphore>,
     /// How many requests wait for a place or for room.
     waiting: watch::Sender<usize>,
-}
-
-/// What a handler knows of a request that its lane admitted.
-#[derive(Clone)]
-pub struct Pass {
-    pub caller: Arc<Caller>,
-    pub lane: Arc<Lane>,
 }
 
 /// A share of a lane's memory, given back on drop. Every request starts with enough for a small
@@ -105,13 +92,15 @@ impl Lane {
         }
     }
 
-    /// Lets requests reach `routes` only through this lane.
-    pub fn guard<S: Clone + Send + Sync + 'static>(
-        self,
-        gate: Arc<Gate>,
-        routes: Router<S>,
-    ) -> Router<S> {
-        routes.route_layer(from_fn_with_state((gate, Arc::new(self)), admit))
+    /// Whether `caller` has one of the lane's roles.
+    pub fn is_open_to(&self, caller: &Caller) -> bool {
+        self.roles.iter().any(|role| caller.may(*role))
+    }
+
+    /// Takes one of the lane's places, until the permit is dropped.
+    pub async fn enter(&self) -> Result<OwnedSemaphorePermit> {
+        let place = self.requests.clone().acquire_owned();
+        self.wait(PLACE_PATIENCE, place).await
     }
 
     /// Waits its turn for `room` to grow to `bytes`, or to the size of the largest body.
@@ -120,16 +109,16 @@ impl Lane {
         if lacking == 0 {
             return Ok(());
         }
+        let shared = self.shared.clone().acquire_many_owned(lacking as u32);
+        let reserve = (self.reserve.clone()).acquire_many_owned(BODY_BYTES_MAX as u32);
         let grow = async {
             tokio::select! {
                 biased;
-                more = self.shared.clone().acquire_many_owned(lacking as u32), if bytes <= SHARE_BYTES_MAX => {
-                    more.map(|mut share| {
-                        room.0.take().into_iter().for_each(|earlier| share.merge(earlier));
-                        share
-                    })
-                }
-                all = self.reserve.clone().acquire_many_owned(BODY_BYTES_MAX as u32) => all,
+                more = shared, if bytes <= SHARE_BYTES_MAX => more.map(|mut share| {
+                    room.0.take().into_iter().for_each(|earlier| share.merge(earlier));
+                    share
+                }),
+                all = reserve => all,
             }
         };
         room.0 = Some(self.wait(ROOM_PATIENCE, grow).await?);
@@ -183,39 +172,4 @@ impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         self.0.send_modify(|count| *count -= 1);
     }
-}
-
-async fn admit(
-    State((gate, lane)): State<(Arc<Gate>, Arc<Lane>)>,
-    mut request: Request,
-    next: Next,
-) -> Result<Response> {
-    let caller = bearer(&request).and_then(|token| gate.check(token));
-    let caller = caller.ok_or(Refusal::Unauthenticated)?;
-    if !lane.roles.iter().any(|role| caller.may(*role)) {
-        return Err(Refusal::Forbidden(lane.role_names()));
-    }
-    if let Some(connection) = request.extensions().get::<Arc<Standing>>() {
-        connection.vouch();
-    }
-    let place = lane
-        .wait(PLACE_PATIENCE, lane.requests.clone().acquire_owned())
-        .await?;
-    request.extensions_mut().insert(Pass {
-        caller,
-        lane: lane.clone(),
-    });
-    Ok(pace::deliver(next.run(request).await, lane, place))
-}
-
-fn bearer(request: &Request) -> Option<&str> {
-    let (scheme, token) = request
-        .headers()
-        .get(AUTHORIZATION)?
-        .to_str()
-        .ok()?
-        .split_once(' ')?;
-    scheme
-        .eq_ignore_ascii_case("bearer")
-        .then_some(token.trim())
 }

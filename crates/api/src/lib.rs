@@ -1,10 +1,13 @@
 //! A node's HTTP interface: routes, console, metrics and webhooks.
 //!
-//! A request passes the `server` (TLS, connections), its `lane` (token, role, room), `extract` (a
-//! bounded, checked body) and one of the `routes`, which asks the [`Site`]. Any of them may answer
-//! with a `problem`.
+//! A request passes the `server` (TLS, connections), `admission` (token, role, a place in its
+//! `lane`), `extract` (a bounded, checked body) and one of the `routes`, which asks the [`Site`].
+//! Any of them may answer with a `problem`.
 
+mod admission;
+mod app;
 mod console;
+mod error;
 mod extract;
 mod hub;
 mod lane;
@@ -15,54 +18,29 @@ mod parquet_sandbox;
 mod pools;
 mod problem;
 mod routes;
+mod schemas;
 mod server;
 mod webhook;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
+use app::AppState;
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
+pub use error::Error;
 pub use hub::serve_hub;
 pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
-use tamsin_fhir::{Mapping, MappingError};
+use tamsin_fhir::Mapping;
 use tamsin_site::Site;
 use tokio::net::TcpListener;
-
-/// Why a node cannot serve HTTP.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// Its port is taken.
-    #[error(
-        "cannot listen on {0}: {1}; stop what uses that port, or change `listen` under [https]"
-    )]
-    Listen(SocketAddr, std::io::Error),
-    /// Its `fhir.toml` is wrong.
-    #[error(transparent)]
-    Mapping(#[from] MappingError),
-    /// Its `[webhook]` settings are wrong.
-    #[error("cannot use the webhook: {0}")]
-    Webhook(String),
-}
-
-/// What every route of a site can reach.
-type App = Arc<Parts>;
-
-struct Parts {
-    site: Site,
-    mapping: Mapping,
-    requests: metrics::Requests,
-    webhook_failing: Arc<AtomicBool>,
-}
 
 /// Serves a site's clients and delivers its webhooks. Returns only if it cannot start.
 pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     let mapping = Mapping::of_site(&site.config().folder)?;
-    let app = Arc::new(Parts {
+    let app = Arc::new(AppState {
         site,
         mapping,
         requests: Default::default(),
@@ -70,12 +48,12 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     });
     let config = app.site.config();
     if let Some(settings) = &config.webhook {
-        tokio::spawn(webhook::Courier::new(&app.site, settings)?.run(app.webhook_failing.clone()));
+        tokio::spawn(webhook::Notifier::new(&app.site, settings)?.run(app.webhook_failing.clone()));
     }
 
     let mut router = Router::from(routes::public());
     for (lane, routes) in routes::lanes() {
-        router = router.merge(lane.guard(config.access.clone(), routes.into()));
+        router = router.merge(admission::guard(lane, config.access.clone(), routes.into()));
     }
     let document = bytes::Bytes::from(openapi::document());
     let router = router

@@ -1,14 +1,10 @@
 //! What the OpenAPI document says of all routes alike. Each route describes the rest itself.
 
 use tamsin_client::shapes::{Notice, Problem};
-use tamsin_records::{MEASUREMENTS, PatientId};
+use utoipa::ToSchema;
 use utoipa::openapi::path::Operation;
-use utoipa::openapi::schema::{
-    AdditionalProperties, ArrayBuilder, ObjectBuilder, Schema, SchemaType, Type,
-};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
-use utoipa::{PartialSchema, ToSchema};
 
 use crate::{problem, routes};
 
@@ -18,7 +14,8 @@ const SCHEME: &str = "token";
 #[openapi(
     info(
         title = "Tamsin",
-        description = "One hospital's site in a federation that predicts sepsis and erases patients exactly.",
+        description = "One hospital's site in a federation that predicts sepsis and \
+                       erases patients exactly.",
         license(name = "Apache-2.0", identifier = "Apache-2.0"),
     ),
     components(schemas(Problem, Notice))
@@ -108,72 +105,6 @@ fn may_refuse(operation: &mut Operation, status: u16, when: &str) {
         .responses
         .entry(status.to_string())
         .or_insert(response.into());
-}
-
-/// Stands in the document for what [`tamsin_records::parse_question`] reads.
-pub struct Question;
-
-impl ToSchema for Question {}
-
-impl PartialSchema for Question {
-    fn schema() -> RefOr<Schema> {
-        let number = |kind: SchemaType| ObjectBuilder::new().schema_type(kind);
-        let mut hour = ObjectBuilder::new()
-            .description(Some(
-                "One hour. A measurement that is absent or null is missing.",
-            ))
-            .property(
-                "hour",
-                number(Type::Integer.into())
-                    .minimum(Some(0))
-                    .maximum(Some(u32::MAX)),
-            )
-            .required("hour")
-            .additional_properties(Some(AdditionalProperties::FreeForm(false)));
-        for name in MEASUREMENTS {
-            hour = hour.property(
-                name,
-                number([Type::Number, Type::Null].into_iter().collect()),
-            );
-        }
-        for name in ["patient_id", "encounter_id", "SepsisLabel"] {
-            hour = hour.property(
-                name,
-                number(SchemaType::AnyValue).description(Some("Ignored.")),
-            );
-        }
-        let hours = ArrayBuilder::new()
-            .items(hour)
-            .min_items(Some(1))
-            .description(Some("Oldest first."));
-        ObjectBuilder::new()
-            .description(Some("One stay so far."))
-            .property("hours", hours)
-            .required("hours")
-            .property("explain", bool::schema())
-            .examples([serde_json::json!({"hours": [{"hour": 1, "HR": 92.0, "Temp": 38.4}, {"hour": 2, "HR": 104.0}]})])
-            .into()
-    }
-}
-
-/// Stands in the document for what [`tamsin_records::parse`] reads.
-pub struct Table;
-
-impl ToSchema for Table {}
-
-impl PartialSchema for Table {
-    fn schema() -> RefOr<Schema> {
-        let description = format!(
-            "Records with the columns patient_id (1 to {} bytes), encounter_id, hour, SepsisLabel, and any of {}.",
-            PatientId::BYTES_MAX,
-            MEASUREMENTS.join(", ")
-        );
-        ObjectBuilder::new()
-            .schema_type(Type::String)
-            .description(Some(description))
-            .examples(["patient_id,encounter_id,hour,HR,SepsisLabel\nMRN-0012345,1,1,92,0\n"])
-            .into()
-    }
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
-//! Has another process try a Parquet body first.
+//! Decodes a Parquet body in a sandbox process before the site itself does.
 //!
 //! A few bytes can make the Parquet library ask for gigabytes or recurse off its stack. Either ends
-//! the process, and neither can be caught. Decoding is deterministic, so what the Parquet sandbox
+//! the process, and neither can be caught. Decoding is deterministic, so what the sandbox
 //! survives within tight limits, the site survives too.
 
 use std::io::{self, Read, Write};
@@ -13,7 +13,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use crate::problem::{Refusal, Result};
 
 /// The hidden subcommand that runs [`parquet_sandbox`].
-const TASTE_COMMAND: &str = "parquet-sandbox";
+const SUBCOMMAND: &str = "parquet-sandbox";
 
 const MEMORY_BYTES: u64 = 512 << 20;
 const PROCESSOR_SECONDS: u64 = 60;
@@ -24,17 +24,14 @@ const STACK_BYTES: usize = 512 << 10;
 pub(crate) fn check(body: &[u8]) -> Result<()> {
     let try_parsing = || {
         let mut command = Command::new(this_program()?);
-        let mut parquet_sandbox = command
-            .arg(TASTE_COMMAND)
+        let mut sandbox = command
+            .arg(SUBCOMMAND)
             .stdin(Stdio::piped())
             .stderr(Stdio::null())
             .spawn()?;
-        // Writing fails only if the Parquet sandbox has ended, and then its status tells.
-        _ = parquet_sandbox
-            .stdin
-            .take()
-            .map(|mut input| input.write_all(body));
-        parquet_sandbox.wait()
+        // Writing fails only if the sandbox has ended, and then its status tells.
+        _ = sandbox.stdin.take().map(|mut input| input.write_all(body));
+        sandbox.wait()
     };
     match try_parsing() {
         Ok(status) if status.success() => Ok(()),
@@ -58,7 +55,7 @@ fn this_program() -> io::Result<PathBuf> {
     }
 }
 
-/// The Parquet sandbox's side: limits this process for good, and decodes its standard input.
+/// The sandbox's side: limits this process for good, and decodes its standard input.
 pub fn parquet_sandbox() -> io::Result<()> {
     for (resource, most) in [
         (Resource::Data, MEMORY_BYTES),

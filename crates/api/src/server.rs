@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
-use crate::Error;
+use crate::error::Error;
 use crate::problem::Refusal;
 
 const CONNECTIONS_MAX: usize = 16_384;

@@ -22,7 +22,7 @@ use tamsin_protocol::overview::{Bookmark, Feed};
 use tamsin_protocol::{Answer, Digest, Query};
 use tamsin_site::Site;
 
-use crate::Error;
+use crate::error::Error;
 use crate::routes::erasures::shown;
 
 const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
@@ -31,7 +31,9 @@ const FORMAT: u32 = 1;
 const SECRET_BYTES_MIN: usize = 24;
 const ERASURES_PER_NOTICE: u32 = 500;
 const REPLY_LIMIT: Duration = Duration::from_secs(15);
-const POLL: Duration = Duration::from_secs(1);
+/// How often the hub is asked for news. An erasure comes to be at risk by the mere passing of time,
+/// and one notice a second gathers a storm into few requests.
+const PERIOD: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_secs(60);
 
 /// How far each list has been delivered.
@@ -42,7 +44,7 @@ struct Bookmarks {
     at_risk: Option<Bookmark>,
 }
 
-pub struct Courier {
+pub struct Notifier {
     site: Site,
     client: reqwest::Client,
     url: Url,
@@ -52,7 +54,7 @@ pub struct Courier {
     path: PathBuf,
 }
 
-impl Courier {
+impl Notifier {
     pub fn new(site: &Site, settings: &Webhook) -> Result<Self, Error> {
         let (folder, path) = (
             &site.config().folder,
@@ -93,7 +95,7 @@ impl Courier {
 
     /// Delivers for ever, and keeps `failing` true while the receiver does not take what is due.
     pub async fn run(mut self, failing: Arc<AtomicBool>) {
-        let mut pause = POLL;
+        let mut pause = PERIOD;
         loop {
             let rounds = [
                 self.deliver(Happening::AtRisk).await,
@@ -104,10 +106,10 @@ impl Courier {
             pause = match failure {
                 Some(error) => {
                     tracing::warn!(%error, "a webhook was not taken, and will be sent again");
-                    (2 * pause).clamp(POLL, BACKOFF_MAX)
+                    (2 * pause).clamp(PERIOD, BACKOFF_MAX)
                 }
                 None if rounds.contains(&Ok(ERASURES_PER_NOTICE)) => Duration::ZERO,
-                None => POLL,
+                None => PERIOD,
             };
             tokio::time::sleep(pause).await;
         }
@@ -139,11 +141,11 @@ impl Courier {
         *self.bookmark(kind) = Some(reached);
 
         // Unsynced on purpose: losing this write only repeats a notice.
-        let (text, draft) = (json(&self.bookmarks), self.path.with_extension("new"));
+        let (text, temporary) = (json(&self.bookmarks), self.path.with_extension("new"));
         let saving = async {
-            tokio::fs::write(&draft, text)
+            tokio::fs::write(&temporary, text)
                 .await
-                .and(tokio::fs::rename(&draft, &self.path).await)
+                .and(tokio::fs::rename(&temporary, &self.path).await)
         };
         if let Err(error) = saving.await {
             tracing::warn!(%error, "cannot note which webhooks were sent, so a restart will repeat some");
@@ -159,8 +161,8 @@ impl Courier {
     }
 
     async fn post(&self, notice: &Notice) -> Result<(), String> {
-        // A retry may name more erasures than the first try did. It then has another id, lest it be
-        // dropped as seen.
+        // A retry may name more erasures than the first try did. It then has another id, so that
+        // the receiver does not drop it as a duplicate.
         let ids: Vec<u8> = notice
             .erasures
             .iter()

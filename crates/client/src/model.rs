@@ -99,7 +99,7 @@ pub struct Straggler {
     pub reason: String,
 }
 
-/// An order to serve the candidate.
+/// A request to serve the candidate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Switch {
     /// The name of the candidate that you mean.
@@ -128,7 +128,7 @@ impl Client {
     }
 
     /// `POST /v1/model/switch`
-    pub async fn switch(&self, order: Switch) -> Result<Model, Error> {
-        self.post("/v1/model/switch", &order).await
+    pub async fn switch(&self, switch: Switch) -> Result<Model, Error> {
+        self.post("/v1/model/switch", &switch).await
     }
 }

@@ -1,5 +1,5 @@
-//! A site's small part in its own audit: it passes on the hub's extract, and keeps its files still
-//! for a moment.
+//! A site's small part in its own audit: it passes on the hub's extract, and holds back loads
+//! while the auditor reads its files.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +7,12 @@ use std::time::Duration;
 use tamsin_proof::audit::{Challenge, Statement};
 use tamsin_protocol::{Digest, Wanted};
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{Error, Site};
 
 /// How long the site is given to train and publish the loads that came before the pause.
 const SETTLING: Duration = Duration::from_secs(2);
-const POLL: Duration = Duration::from_millis(10);
 /// Loads go on after this long, whatever has become of the auditor.
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 
@@ -44,12 +43,12 @@ impl Site {
             Some((_, closed)) => closed,
             None => Arc::clone(&self.loads.lock).write_owned().await,
         };
-        let deadline = Instant::now() + SETTLING;
-        let mut before = self.status().await?;
-        while pause_loads && !before.settled && Instant::now() < deadline {
-            sleep(POLL).await;
-            before = self.status().await?;
-        }
+        let patience = if pause_loads {
+            SETTLING
+        } else {
+            Duration::ZERO
+        };
+        let before = self.status_once_settled(patience).await?;
         let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
         let after = self.status().await?;
         let layout = after

@@ -9,46 +9,22 @@ use std::time::Duration;
 
 use tamsin_learn::Learner;
 use tamsin_node::clock;
-use tamsin_protocol::site::{ClientRequest, Disk, Note, Outcome, Output, Site, Trouble};
+use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
-    CallId, Digest, Holding, Layout, LogIndex, Pseudonym, Receipt, Reply, SignedHead, ToHub,
-    ToSite, TrainingPlan, TrainingPlans,
+    CallId, Digest, Holding, Layout, Pseudonym, ToHub, TrainingPlan, TrainingPlans,
 };
 use tamsin_unlearn::{Engine, Report};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::links::LinkId;
+use crate::input::{Input, LinkId, Waiter};
+use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
-use crate::serving::Installer;
+use crate::serving::{Installed, Installer, Serving};
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(50);
 const BATCH_INPUTS: usize = 1_024;
-
-type Waiter = oneshot::Sender<Outcome>;
-
-pub(crate) enum Input {
-    Greeted(LinkId, u8, mpsc::Sender<ToHub>),
-    Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
-    Disconnected(LinkId),
-    ClientRequest(ClientRequest, Waiter),
-    Recalled(LinkId, Vec<Receipt>),
-    Report(Report),
-    Released(LogIndex),
-    Layout(Option<Layout>),
-    With(Box<dyn FnOnce(&mut Site) + Send>),
-}
-
-/// For the recovery log's thread, which takes them in order.
-enum LogTask {
-    Save {
-        head: Box<SignedHead>,
-        notes: Vec<Note>,
-        then: Option<(Waiter, Outcome)>,
-    },
-    Recall(LinkId),
-}
 
 /// What the rules read from the disk.
 struct SiteDisk {
@@ -69,11 +45,14 @@ pub(crate) struct Driver {
     rules: Site,
     disk: SiteDisk,
     installer: Installer,
+    serving: Arc<Serving>,
     log_tasks: std::sync::mpsc::Sender<LogTask>,
     data_dir: PathBuf,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
     last_leader: Arc<AtomicU8>,
     waiters: HashMap<CallId, Waiter>,
+    /// Those who wait for the site to settle.
+    settling: Vec<oneshot::Sender<()>>,
     /// The site's own choice, which overrules that of any training plan.
     layout: Option<Layout>,
     plans: Option<TrainingPlans>,
@@ -92,18 +71,19 @@ impl Driver {
         recovery_log: RecoveryLog,
         inbox: mpsc::UnboundedReceiver<Input>,
     ) -> io::Result<()> {
-        let (log_tasks, queue) = std::sync::mpsc::channel();
         let driver = Self {
             rules,
             disk: SiteDisk {
                 engine: Arc::clone(&site.engine),
             },
             installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
-            log_tasks,
+            serving: Arc::clone(&site.serving),
+            log_tasks: log_writer::start(recovery_log, site.inputs.clone())?,
             data_dir: site.config.data_dir.clone(),
             leader: None,
             last_leader: Arc::clone(&site.last_leader),
             waiters: HashMap::new(),
+            settling: Vec::new(),
             layout: site.config.layout,
             plans: None,
             learners: HashMap::new(),
@@ -111,10 +91,6 @@ impl Driver {
             folder: site.config.folder.clone(),
             logged_trouble: None,
         };
-        let inputs = site.inputs.clone();
-        std::thread::Builder::new()
-            .name("recovery_log".into())
-            .spawn(move || keep_recovery_log(recovery_log, &queue, &inputs))?;
         let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new()
             .name("driver".into())
@@ -132,11 +108,30 @@ impl Driver {
             }
             self.rules.advance(clock::now(), &self.disk);
             self.carry_out();
-            if self.logged_trouble.as_ref() != self.rules.trouble() {
-                self.logged_trouble = self.rules.trouble().cloned();
-                self.logged_trouble
-                    .iter()
-                    .for_each(|trouble| tracing::error!("{trouble}"));
+            self.signal_if_settled();
+            self.log_new_trouble();
+        }
+    }
+
+    fn signal_if_settled(&mut self) {
+        self.settling.retain(|signal| !signal.is_closed());
+        if self.settling.is_empty() {
+            return;
+        }
+        let is_final = |installed: Installed| installed.is_final(&self.rules);
+        let engine_is_idle = self.disk.engine.status().idle;
+        if engine_is_idle && self.serving.installed().is_some_and(is_final) {
+            self.settling
+                .drain(..)
+                .for_each(|signal| _ = signal.send(()));
+        }
+    }
+
+    fn log_new_trouble(&mut self) {
+        if self.logged_trouble.as_ref() != self.rules.trouble() {
+            self.logged_trouble = self.rules.trouble().cloned();
+            if let Some(trouble) = &self.logged_trouble {
+                tracing::error!("{trouble}");
             }
         }
     }
@@ -174,6 +169,7 @@ impl Driver {
                 self.layout = layout;
                 self.follow();
             }
+            Input::WhenSettled(signal) => self.settling.push(signal),
             Input::With(work) => work(&mut self.rules),
         }
     }
@@ -182,6 +178,8 @@ impl Driver {
         for output in self.rules.take_outputs() {
             match output {
                 Output::Send(message) => {
+                    // A hub that has stopped reading must not stall the driver. The next session
+                    // makes up for whatever was dropped.
                     if self
                         .leader
                         .as_ref()
@@ -237,7 +235,8 @@ impl Driver {
     /// changed something.
     fn remember(&self, name: &str, value: &impl serde::Serialize) {
         if let Err(error) = recovery_log::write_whole(&self.data_dir, name, value) {
-            tracing::error!(%error, "cannot save the recovery log's {name}; restart the site to try again");
+            tracing::error!(%error, "cannot save the recovery log's {name}; \
+                restart the site to try again");
         }
     }
 
@@ -293,47 +292,5 @@ impl Driver {
             learner,
             layout: self.layout.unwrap_or(layout),
         })
-    }
-}
-
-/// Saves all that is waiting with one write, and only then lets the clients hear.
-fn keep_recovery_log(
-    mut recovery_log: RecoveryLog,
-    queue: &std::sync::mpsc::Receiver<LogTask>,
-    inputs: &mpsc::UnboundedSender<Input>,
-) {
-    while let Ok(first) = queue.recv() {
-        let (mut newest, mut batch, mut waiters, mut recall) = (None, Vec::new(), Vec::new(), None);
-        for task in [first].into_iter().chain(queue.try_iter()) {
-            match task {
-                LogTask::Save { head, notes, then } => {
-                    newest = Some(*head);
-                    batch.extend(notes);
-                    waiters.extend(then);
-                }
-                LogTask::Recall(link) => recall = Some(link),
-            }
-        }
-        let saved = newest.map_or(Ok(()), |head| {
-            recovery_log.save(head, &batch, !waiters.is_empty())
-        });
-        let failure = saved
-            .err()
-            .map(|error| format!("this site cannot write its recovery log: {error}"));
-        failure
-            .iter()
-            .for_each(|failure| tracing::error!("{failure}"));
-        for (waiter, outcome) in waiters {
-            _ = waiter.send(failure.clone().map_or(outcome, |failure| {
-                Outcome::Reply(Reply::Unavailable(failure))
-            }));
-        }
-        if let Some(link) = recall {
-            // To go on would be to vouch for a ledger that may lack them.
-            let requests = recovery_log
-                .requests()
-                .expect("a site that cannot read its recovery log must stop");
-            _ = inputs.send(Input::Recalled(link, requests));
-        }
     }
 }

@@ -7,12 +7,12 @@ use std::time::Duration;
 use tamsin_node::SiteConfig;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::driver::Input;
+use crate::input::Input;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
-/// Tells the driver of each new layout. A reading counts once it has been made twice running, lest
-/// a file that is half saved set off a retrain.
+/// Tells the driver of each new layout. A reading counts once it has been made twice in a row, so
+/// that a half-saved file cannot set off a retrain.
 pub(crate) fn watch(config: &Arc<SiteConfig>, inputs: &UnboundedSender<Input>) {
     let (config, inputs) = (Arc::clone(config), inputs.clone());
     tokio::spawn(async move {

@@ -8,8 +8,10 @@ mod audit;
 mod changeover;
 mod driver;
 mod error;
+mod input;
 mod layout;
 mod links;
+mod log_writer;
 mod proofs;
 mod records;
 mod recovery_log;
@@ -20,12 +22,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
-use driver::{Driver, Input};
+use driver::Driver;
 pub use error::{Error, StartError};
+use input::Input;
 pub use records::LoadCounts;
 use recovery_log::RecoveryLog;
 use serving::Serving;
-pub use serving::{Impatience, Served};
+pub use serving::{MustGiveWay, Served};
 pub use status::Status;
 use tamsin_learn::Model;
 use tamsin_node::SiteConfig;
@@ -111,7 +114,7 @@ impl Site {
     /// an erasure is waiting return nothing. It is then run again, on the newer model.
     pub fn predict_batch<T>(
         &self,
-        ask: impl Fn(&dyn Model, Impatience) -> Option<T>,
+        ask: impl Fn(&dyn Model, MustGiveWay) -> Option<T>,
     ) -> Result<Served<T>, Error> {
         self.serving.predict_batch(ask)
     }
@@ -173,7 +176,7 @@ impl Site {
         }
     }
 
-    /// Gives an operator's order to the whole federation.
+    /// Changes the configuration of the whole federation: its members or its model.
     pub async fn reconfigure(&self, change: ConfigChange) -> Result<(), Error> {
         self.done(ClientRequest::Reconfigure(change)).await
     }
@@ -197,7 +200,7 @@ impl Site {
             .ok_or_else(|| Error::unavailable("this site is still catching up with the ledger"))
     }
 
-    /// Uses the site's rules between two of their steps. Be quick.
+    /// Uses the site's rules between two of their steps. All else waits, so `work` must be quick.
     pub async fn with_rules<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut rules::Site) -> T + Send + 'static,

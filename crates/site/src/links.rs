@@ -13,16 +13,13 @@ use tamsin_protocol::{ToHub, ToSite};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
-use crate::driver::Input;
+use crate::input::{Input, LinkId};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 /// Well within a lease, so that a site is back before a restarted hub gives up on it.
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A hub's messages beyond this many wait on the link until the driver has caught up.
 const MESSAGES_MAX: usize = 256;
-
-/// Names one connection to one hub.
-pub(crate) type LinkId = u64;
 
 pub(crate) fn start(config: &Arc<SiteConfig>, inputs: &mpsc::UnboundedSender<Input>) {
     for hub in 1..=config.hubs.len() as u8 {

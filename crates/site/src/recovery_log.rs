@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::{Memory, Note};
 use tamsin_protocol::{Receipt, SignedHead, encoded_bytes};
 
-use crate::StartError;
+use crate::error::StartError;
 
+/// Under the site's data folder.
+const FOLDER: &str = "recovery-log";
 /// The first byte of every record.
 const FORMAT: u8 = 2;
 pub(crate) const CONFIGURATION: &str = "configuration";
@@ -61,7 +63,7 @@ pub(crate) struct RecoveryLog {
 
 impl RecoveryLog {
     pub(crate) fn open(data_dir: &Path) -> Result<(Self, Memory), StartError> {
-        let dir = data_dir.join("recovery_log");
+        let dir = data_dir.join(FOLDER);
         Self::open_in(&dir).map_err(|error| StartError::RecoveryLog(dir, error))
     }
 
@@ -214,13 +216,13 @@ fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<
 
 /// Durably replaces [`CONFIGURATION`] or [`LOSSES`].
 pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    let path = data_dir.join("recovery_log").join(name);
-    let mut draft = File::create(path.with_extension("new"))?;
-    draft.write_all(&encode(
+    let path = data_dir.join(FOLDER).join(name);
+    let mut temporary = File::create(path.with_extension("new"))?;
+    temporary.write_all(&encode(
         value,
         encoded_bytes(&(FORMAT, value)) + CHECKSUM_BYTES,
     ))?;
-    draft.sync_all()?;
+    temporary.sync_all()?;
     fs::rename(path.with_extension("new"), &path)?;
     File::open(path.with_file_name(""))?.sync_all()
 }
@@ -304,7 +306,7 @@ mod tests {
         }
         assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(3)));
         flip(
-            &dir.path().join("recovery_log/heads"),
+            &dir.path().join(FOLDER).join("heads"),
             LAZY_SLOT as usize * SLOT_BYTES + 5,
         );
         assert_eq!(RecoveryLog::open(dir.path()).unwrap().1.head, Some(head(9)));
@@ -335,7 +337,7 @@ mod tests {
         let open = || RecoveryLog::open(dir.path()).unwrap().0;
         // This file takes every write and fails every sync.
         let null = || File::options().write(true).open("/dev/null").unwrap();
-        let journals = [
+        let logs = [
             (
                 "notes",
                 RecoveryLog {
@@ -351,7 +353,7 @@ mod tests {
                 },
             ),
         ];
-        for (file, mut recovery_log) in journals {
+        for (file, mut recovery_log) in logs {
             recovery_log.save(head(1), &[request(1)], false).unwrap();
             assert!(
                 recovery_log.save(head(2), &[], true).is_err(),

@@ -11,11 +11,12 @@ use std::sync::{Arc, Weak, mpsc};
 use arc_swap::ArcSwapOption;
 use tamsin_learn::{Learner, Model};
 use tamsin_node::clock;
+use tamsin_protocol::site::Site as Rules;
 use tamsin_protocol::{Digest, LogIndex, Millis, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::Error;
-use crate::driver::Input;
+use crate::error::Error;
+use crate::input::Input;
 
 /// A batch may hold up a fence until it has run for this long.
 const BRIEF_MS: Millis = 200;
@@ -24,7 +25,7 @@ const BRIEF_MS: Millis = 200;
 const PATIENCE_MS: Millis = 10_000;
 
 /// Tells a batch whether an erasure is waiting for it to give up.
-pub type Impatience<'a> = &'a (dyn Fn() -> bool + Sync);
+pub type MustGiveWay<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// A prediction, with the version that made it.
 #[derive(Clone, Debug)]
@@ -74,6 +75,13 @@ pub(crate) struct Installed {
     pub(crate) leased: bool,
 }
 
+impl Installed {
+    /// Whether it is leased, and the rules have nothing left to purge or publish after it.
+    pub(crate) fn is_final(&self, rules: &Rules) -> bool {
+        self.leased && rules.settled_at() == Some(self.log_index)
+    }
+}
+
 pub(crate) struct Serving {
     current: ArcSwapOption<Leased>,
     /// The low watermark that came with `current`, stored after it.
@@ -96,28 +104,23 @@ impl Serving {
 
     pub(crate) fn predict_batch<T>(
         &self,
-        ask: impl Fn(&dyn Model, Impatience) -> Option<T>,
+        ask: impl Fn(&dyn Model, MustGiveWay) -> Option<T>,
     ) -> Result<Served<T>, Error> {
         let began = clock::now();
         loop {
-            let Served {
-                value,
-                version,
-                shards_serving,
-                shards_total,
-            } = self.answer(|model, log_index| {
+            let served = self.answer(|model, log_index| {
                 let is_waited_for = || log_index < self.watermark.load(Ordering::SeqCst);
                 let (since, may_give_way) = (clock::now(), clock::now() < began + PATIENCE_MS);
                 ask(model, &|| {
                     may_give_way && is_waited_for() && clock::now() >= since + BRIEF_MS
                 })
             })?;
-            if let Some(value) = value {
+            if let Some(value) = served.value {
                 return Ok(Served {
                     value,
-                    version,
-                    shards_serving,
-                    shards_total,
+                    version: served.version,
+                    shards_serving: served.shards_serving,
+                    shards_total: served.shards_total,
                 });
             }
         }
@@ -138,6 +141,7 @@ impl Serving {
                 &**current.model.as_ref().map_err(Error::clone)?,
                 current.version.log_index,
             );
+            // Checked again, because the process may have been paused past a fence meanwhile.
             if current.lease.is_live() {
                 let Version {
                     name,
@@ -165,6 +169,18 @@ impl Serving {
             name: current.version.name,
             leased: current.lease.is_live(),
         })
+    }
+
+    /// The version before lives on until its last prediction ends.
+    fn replace(&self, delivery: Option<Delivery>) {
+        let watermark = delivery.as_ref().map_or(0, |delivery| delivery.watermark);
+        let leased = delivery.map(|delivery| Leased {
+            model: self.read_model(&delivery.version, delivery.learner.as_deref()),
+            version: delivery.version,
+            lease: delivery.lease,
+        });
+        self.current.store(leased.map(Arc::new));
+        self.watermark.store(watermark, Ordering::SeqCst);
     }
 
     fn read_model(
@@ -217,23 +233,7 @@ impl Installer {
             .name("installer".into())
             .spawn(move || {
                 while let Ok(first) = queue.recv() {
-                    let newest = queue.try_iter().fold(first, |_, later| later);
-                    let watermark = newest.as_ref().map_or(0, |delivery| delivery.watermark);
-                    serving.current.store(newest.map(
-                        |Delivery {
-                             version,
-                             learner,
-                             lease,
-                             ..
-                         }| {
-                            Arc::new(Leased {
-                                model: serving.read_model(&version, learner.as_deref()),
-                                version,
-                                lease,
-                            })
-                        },
-                    ));
-                    serving.watermark.store(watermark, Ordering::SeqCst);
+                    serving.replace(queue.try_iter().fold(first, |_, later| later));
                 }
             })?;
         Ok(Self {
@@ -256,6 +256,7 @@ impl Installer {
             until: until.into(),
             inputs: self.inputs.clone(),
         });
+        // Only tidying: the rules hear of a release from `Lease::drop`.
         self.leases.retain(|(_, lease)| lease.strong_count() > 0);
         self.leases.push((log_index, Arc::downgrade(&lease)));
         _ = self.deliveries.send(Some(Delivery {

@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tamsin_protocol::Digest;
 use tamsin_protocol::site::Trouble;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 
+use crate::input::Input;
 use crate::{Error, Site};
 
 /// A site's state at one moment.
@@ -39,13 +43,11 @@ impl Site {
         let (serving, leader) = (Arc::clone(&self.serving), Arc::clone(&self.last_leader));
         self.with_rules(move |rules| {
             let installed = serving.installed();
-            let settled_at = installed
-                .filter(|installed| installed.leased && engine.idle)
-                .map(|installed| installed.log_index);
             Status {
                 refusal: serving.predict(|_| ()).err(),
                 version: installed.map(|installed| installed.name),
-                settled: settled_at.is_some() && settled_at == rules.settled_at(),
+                settled: engine.idle
+                    && installed.is_some_and(|installed| installed.is_final(rules)),
                 leader: rules.is_connected().then(|| leader.load(Ordering::Relaxed)),
                 records_missing: rules.records_missing(),
                 hubs_voting: rules.hubs_voting(),
@@ -54,5 +56,20 @@ impl Site {
             }
         })
         .await
+    }
+
+    /// The status once the site has settled, or else when `patience` has run out.
+    pub(crate) async fn status_once_settled(&self, patience: Duration) -> Result<Status, Error> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let status = self.status().await?;
+            if status.settled || Instant::now() >= deadline {
+                return Ok(status);
+            }
+            // The signal can come early, ahead of the engine's last report, so the status decides.
+            let (signal, settled) = oneshot::channel();
+            _ = self.inputs.send(Input::WhenSettled(signal));
+            _ = timeout_at(deadline, settled).await;
+        }
     }
 }

@@ -49,13 +49,13 @@ impl Launch {
         let path = site_folder.join(FILE);
         let mut launches = read(&path)?;
         launches.by_label.insert(identity.label(), self.clone());
-        let draft = path.with_extension("new");
+        let temporary = path.with_extension("new");
         fs::write(
-            &draft,
+            &temporary,
             PREAMBLE.to_owned() + &toml::to_string(&launches).map_err(io::Error::other)?,
         )?;
-        fs::File::open(&draft)?.sync_all()?;
-        fs::rename(draft, path)
+        fs::File::open(&temporary)?.sync_all()?;
+        fs::rename(temporary, path)
     }
 }
 

@@ -1,9 +1,7 @@
 //! A CDS Hooks 2.0 service: an EHR sends the open chart's observations, and shows the card that
 //! comes back.
 
-use std::fmt::Write;
-
-use std::fmt;
+use std::fmt::{self, Write};
 use std::marker::PhantomData;
 
 use axum::Json;
@@ -18,7 +16,7 @@ use tamsin_records::Row;
 use utoipa::ToSchema;
 
 use super::predict::assess;
-use crate::App;
+use crate::app::App;
 use crate::extract::Object;
 use crate::problem::{Refusal, Result};
 

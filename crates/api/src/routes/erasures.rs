@@ -16,9 +16,10 @@ use tamsin_protocol::{Answer, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
 use super::records;
+use crate::app::App;
 use crate::extract::{Named, Object, Params, Patients, Who, limit_ids};
+use crate::pools;
 use crate::problem::{Refusal, Result};
-use crate::{App, pools};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
 

@@ -15,7 +15,7 @@ use tamsin_site::Error;
 use utoipa::{IntoParams, ToSchema};
 
 use super::erasures::shown;
-use crate::App;
+use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
 

@@ -7,9 +7,10 @@ use tamsin_client::shapes::{
 };
 use tamsin_protocol::{Answer, Digest, Query};
 
+use crate::app::App;
 use crate::extract::Named;
+use crate::pools;
 use crate::problem::{Refusal, Result};
-use crate::{App, pools};
 
 /// List the contributions in any version ever served
 #[utoipa::path(

@@ -9,7 +9,7 @@ use tamsin_client::shapes::InvitationRequest;
 use tamsin_node::InvitationFile;
 use tamsin_protocol::{ConfigChange, SiteId};
 
-use crate::App;
+use crate::app::App;
 use crate::extract::{Named, Object, Who};
 use crate::problem::{Refusal, Result};
 

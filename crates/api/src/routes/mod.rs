@@ -16,7 +16,7 @@ use tamsin_node::access::Role::{Admin, Audit, Erase, Load, Predict};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::App;
+use crate::app::App;
 use crate::lane::Lane;
 
 /// Any valid token.

@@ -1,13 +1,14 @@
-//! Changing the learner, features or seed of a live federation. Each order is safe to repeat.
+//! Changing the learner, features or seed of a live federation. Each request is safe to repeat.
 
 use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{Model, NamedPlan, Straggler, Switch, TrainingPlan};
 use tamsin_protocol::{Answer, ConfigChange, Progress, Query, SiteId};
 
+use crate::app::App;
 use crate::extract::{Object, Who};
+use crate::pools;
 use crate::problem::{Refusal, Result};
-use crate::{App, pools};
 
 /// A model spec goes into the ledger, and to every site each time that it connects.
 const SPEC_BYTES_MAX: usize = 256 << 10;
@@ -83,21 +84,21 @@ pub async fn abandon(State(app): State<App>, Who(caller): Who) -> Result<Json<Mo
 pub async fn switch(
     State(app): State<App>,
     Who(caller): Who,
-    Object(order, _room): Object<Switch>,
+    Object(switch, _room): Object<Switch>,
 ) -> Result<Json<Model>> {
     let now = current(&app).await?;
-    if now.serving.spec == order.spec {
+    if now.serving.spec == switch.spec {
         return Ok(Json(now));
     }
     if now
         .candidate
-        .is_none_or(|candidate| candidate.spec != order.spec)
+        .is_none_or(|candidate| candidate.spec != switch.spec)
     {
         return Err(Refusal::Invalid(
             "that model spec is not the candidate".into(),
         ));
     }
-    if !now.waiting_for.is_empty() && !order.force {
+    if !now.waiting_for.is_empty() && !switch.force {
         let sites: Vec<_> = now
             .waiting_for
             .into_iter()
@@ -108,7 +109,7 @@ pub async fn switch(
             sites.join(", ")
         )));
     }
-    tracing::info!(by = caller.name, spec = %order.spec, "switching to the candidate");
+    tracing::info!(by = caller.name, spec = %switch.spec, "switching to the candidate");
     app.site.reconfigure(ConfigChange::Switch).await?;
     model(State(app)).await
 }

@@ -9,10 +9,11 @@ use tamsin_client::shapes::{BatchPrediction, Driver, Prediction};
 use tamsin_records::{Labels, Row, parse_question};
 use utoipa::IntoParams;
 
+use crate::app::App;
 use crate::extract::{Params, Upload, table};
-use crate::openapi::{Question, Table};
+use crate::pools;
 use crate::problem::Result;
-use crate::{App, pools};
+use crate::schemas::{Question, Table};
 
 /// A stay of more hours than this takes the model long enough to be moved off the serving threads.
 const LONG_STAY_HOURS: usize = 1000;

@@ -10,9 +10,10 @@ use tamsin_proof::{Certificate, Explanation, Signed};
 use tamsin_protocol::{LogIndex, Pseudonym, Wanted};
 use utoipa::IntoParams;
 
+use crate::app::App;
 use crate::extract::{self, Named, Params, Who};
+use crate::pools;
 use crate::problem::Result;
-use crate::{App, pools};
 
 /// Get the certificate of a complete erasure
 ///

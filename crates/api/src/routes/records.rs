@@ -7,10 +7,11 @@ use tamsin_client::shapes::{
 };
 use tamsin_records::Labels;
 
+use crate::app::App;
 use crate::extract::{Object, Patients, Who, check_ids, table};
-use crate::openapi::Table;
+use crate::pools;
 use crate::problem::{Refusal, Result};
-use crate::{App, pools};
+use crate::schemas::Table;
 
 /// Load records
 ///

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use tamsin_client::shapes::Recovery;
 
-use crate::App;
+use crate::app::App;
 use crate::extract::{Object, Who};
 use crate::problem::{Refusal, Result};
 

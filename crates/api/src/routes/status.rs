@@ -11,7 +11,7 @@ use tamsin_client::shapes::{
 use tamsin_protocol::overview::{Period, Standing};
 use tamsin_protocol::{Answer, Query};
 
-use crate::App;
+use crate::app::App;
 use crate::extract::Who;
 use crate::metrics::{self, Scrape};
 use crate::problem::Result;

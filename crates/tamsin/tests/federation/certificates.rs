@@ -56,9 +56,9 @@ pub async fn text(site: &Client, path: &str) -> Result<String> {
     Ok(String::from_utf8(body.into())?)
 }
 
-/// A roll waits only a second for each site, which a busy machine can outlast.
+/// A roster snapshot waits only a second for each site, which a busy machine can outlast.
 async fn unanimous(cluster: &Cluster, id: Pseudonym) -> Result<Value> {
-    tamsin_testbed::eventually("every site to answer a roll", PATIENCE, || async {
+    tamsin_testbed::eventually("every site to sign a roster snapshot", PATIENCE, || async {
         let certificate = certificate(cluster.site(2), id).await?;
         anyhow::ensure!(!certificate.to_string().contains("silent"));
         Ok(certificate)

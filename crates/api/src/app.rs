@@ -1,0 +1,20 @@
+//! The state that a site's routes share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use tamsin_fhir::Mapping;
+use tamsin_site::Site;
+
+use crate::metrics::Requests;
+
+/// What every route of a site can reach.
+pub type App = Arc<AppState>;
+
+pub struct AppState {
+    pub site: Site,
+    /// Which FHIR codes are which measurements, at this hospital.
+    pub mapping: Mapping,
+    pub requests: Requests,
+    pub webhook_failing: Arc<AtomicBool>,
+}

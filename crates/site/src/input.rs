@@ -1,0 +1,32 @@
+//! All that the rest of the site can tell the driver.
+
+use tamsin_protocol::site::{ClientRequest, Outcome, Site};
+use tamsin_protocol::{Layout, LogIndex, Receipt, ToHub, ToSite};
+use tamsin_unlearn::Report;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+
+/// Names one connection to one hub.
+pub(crate) type LinkId = u64;
+
+/// Where the outcome of a client's request goes.
+pub(crate) type Waiter = oneshot::Sender<Outcome>;
+
+pub(crate) enum Input {
+    /// The hub of this number says that it leads, and takes messages here.
+    Greeted(LinkId, u8, mpsc::Sender<ToHub>),
+    /// The permit is held until the message is handled, so that a hub cannot flood the queue.
+    Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
+    Disconnected(LinkId),
+    ClientRequest(ClientRequest, Waiter),
+    /// The erasure requests in the recovery log, as read for the session on this link.
+    Recalled(LinkId, Vec<Receipt>),
+    Report(Report),
+    /// The last prediction from the version at this log index has ended.
+    Released(LogIndex),
+    /// The layout in the settings file has changed.
+    Layout(Option<Layout>),
+    /// Asks for a signal when the site next looks settled.
+    WhenSettled(oneshot::Sender<()>),
+    /// Runs between two steps of the rules.
+    With(Box<dyn FnOnce(&mut Site) + Send>),
+}
