@@ -36,7 +36,8 @@ pub(crate) fn check(body: &[u8]) -> Result<()> {
     match try_parsing() {
         Ok(status) if status.success() => Ok(()),
         Ok(_) => Err(Refusal::Invalid(
-            "the Parquet file is damaged, or takes too much memory to read; write it with smaller pages"
+            "the Parquet file is damaged, or takes too much memory to read; write it with \
+             smaller pages"
                 .into(),
         )),
         Err(error) => {

@@ -38,7 +38,8 @@ pub enum Refusal {
     #[error(transparent)]
     Records(#[from] tamsin_records::Error),
     #[error(
-        "this site has too many requests of this kind in hand; nothing was done, so try again shortly"
+        "this site has too many requests of this kind in hand; nothing was done, so try again \
+         shortly"
     )]
     Overloaded,
     #[error(transparent)]

@@ -268,6 +268,27 @@ impl Client {
         self.get("/v1/status").await
     }
 
+    /// What the federation trains, and whether a candidate is ready.
+    pub async fn model(&self) -> Result<Model, Error> {
+        self.get("/v1/model").await
+    }
+
+    /// Starts to train a candidate beside the model that serves.
+    pub async fn propose(&self, plan: &TrainingPlan) -> Result<Model, Error> {
+        self.post("/v1/model/candidate", plan).await
+    }
+
+    /// Drops the candidate and its checkpoints.
+    pub async fn abandon(&self) -> Result<Model, Error> {
+        self.json(self.request(Method::DELETE, "/v1/model/candidate"))
+            .await
+    }
+
+    /// Serves the candidate.
+    pub async fn switch(&self, switch: Switch) -> Result<Model, Error> {
+        self.post("/v1/model/switch", &switch).await
+    }
+
     /// Removes a hospital from the federation, for good.
     pub async fn remove(&self, site: SiteId) -> Result<(), Error> {
         self.send(self.request(Method::DELETE, &format!("/v1/sites/{site}")))

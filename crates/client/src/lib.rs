@@ -3,11 +3,7 @@
 mod client;
 mod error;
 mod eventually;
-mod export;
-mod model;
-mod overview;
 pub mod shapes;
-mod timestamp;
 
 pub use client::Client;
 pub use error::{Error, retry};

@@ -178,6 +178,10 @@ impl Driver {
         for output in self.rules.take_outputs() {
             match output {
                 Output::Send(message) => {
+                    assert!(
+                        self.rules.is_caught_up() || !matches!(message, ToHub::Ask { .. }),
+                        "invariant 7: a site catches up before it asks for a lease"
+                    );
                     // A hub that has stopped reading must not stall the driver. The next session
                     // makes up for whatever was dropped.
                     if self

@@ -251,6 +251,10 @@ impl Installer {
         until: Millis,
     ) {
         let log_index = version.log_index;
+        assert!(
+            log_index >= watermark,
+            "invariant 6: a version below the low watermark is never served"
+        );
         let lease = Arc::new(Lease {
             log_index,
             until: until.into(),

@@ -3,7 +3,6 @@
 mod commands;
 mod ids;
 mod target;
-mod training_plan;
 
 use std::process::ExitCode;
 

@@ -5,11 +5,12 @@ use tamsin_learn::Error;
 use tamsin_learn::features::Features;
 use tamsin_records::Row;
 
+use crate::identity::Identity;
+use crate::launch::Launch;
 use crate::process::{Audience, Origin, Trained, Worker};
 use crate::sample::Sample;
 use crate::serving::read_network;
 use crate::slice::Slice;
-use crate::{Identity, Launch};
 
 const SLICES: usize = 3;
 

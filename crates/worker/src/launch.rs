@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Identity;
+use crate::identity::Identity;
 
 const FILE: &str = "workers.toml";
 const FORMAT: u32 = 1;

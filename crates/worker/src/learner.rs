@@ -8,11 +8,12 @@ use tamsin_learn::{Error, Learner, Merger, Model, Seed, Stop, Tally, ensemble};
 use tamsin_protocol::{Contribution, Digest, ModelSpec, Part};
 use tamsin_records::Row;
 
+use crate::identity::Identity;
+use crate::launch::Launch;
 use crate::process::{Audience, Origin, Trained, Worker};
 use crate::sample::Sample;
 use crate::serving::{Networks, read_network};
 use crate::slice::Slice;
-use crate::{Identity, Launch};
 
 const CODE_VERSION: &str = "tamsin worker 1";
 const FORMAT: &[u8; 4] = b"wrk1";

@@ -16,7 +16,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_learn::{Error, Seed, Stop};
 
-use crate::{Identity, Launch};
+use crate::identity::Identity;
+use crate::launch::Launch;
 
 const PROTOCOL: u32 = 1;
 const FIELD_BYTES_MAX: u64 = 1 << 30;

@@ -12,9 +12,6 @@ use tamsin_records::Row;
 use crate::process::{Origin, Trained, Worker};
 use crate::slice::Slice;
 
-/// The sample's item in a fingerprint.
-pub const ITEM: &str = "sample model";
-
 /// It is trained after every real slice, so it has to be small.
 const STAYS: u32 = 8;
 const HOURS: u32 = 8;

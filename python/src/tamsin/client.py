@@ -160,6 +160,10 @@ class Client:
         found = self._in_batches("/v1/placements", "patient_ids", patient_ids, reply="placements")
         return [(places[0]["shard"], places[0]["slice"]) if places else None for places in found]
 
+    def missing(self, patient_ids: Sequence[str]) -> list[bool]:
+        """Whether the site has lost records of each patient, so that they must be loaded again."""
+        return self._in_batches("/v1/records/missing", "patient_ids", patient_ids, reply="missing")
+
     def status(self) -> dict[str, Any]:
         """The site's state. `trouble` says why a learner is failing."""
         return dict(self._call("GET", "/v1/status").json())

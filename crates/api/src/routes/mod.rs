@@ -22,87 +22,37 @@ use crate::lane::Lane;
 /// Any valid token.
 const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Erase, Audit];
 
+/// A lane for these roles that takes so many requests at a time, and its routes.
+macro_rules! lane {
+    ($roles:expr, $max_requests:literal => $($module:ident::$handler:ident),+) => {(
+        Lane::new($roles, $max_requests),
+        OpenApiRouter::new()$(.routes(routes!($module::$handler)))+,
+    )};
+}
+
 /// The lanes, and the routes in each. An admin may call them all.
 pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
-    let group = OpenApiRouter::new;
     vec![
-        (
-            Lane::new(&[Predict], 2048),
-            group()
-                .routes(routes!(predict::predict))
-                .routes(routes!(cds::sepsis_risk)),
-        ),
-        (
-            Lane::new(&[Predict], 64),
-            group().routes(routes!(predict::predict_batch)),
-        ),
-        (
-            Lane::new(&[Load], 256),
-            group().routes(routes!(records::load)),
-        ),
+        lane!(&[Predict], 2048 => predict::predict, cds::sepsis_risk),
+        lane!(&[Predict], 64 => predict::predict_batch),
+        lane!(&[Load], 256 => records::load),
         // A storm may come as thousands of single requests, each waiting to be complete.
-        (
-            Lane::new(&[Erase], 8192),
-            group().routes(routes!(erasures::erase)),
+        lane!(&[Erase], 8192 => erasures::erase),
+        lane!(&[Erase, Audit], 2048 =>
+            erasures::list, erasures::erasure, erasures::lookup, erasures::preview,
+            records::placements, records::missing,
+            lineage::version, lineage::contribution, lineage::shards, lineage::chain,
+            model::model, status::network
         ),
-        (
-            Lane::new(&[Erase, Audit], 2048),
-            group()
-                .routes(routes!(erasures::list))
-                .routes(routes!(erasures::erasure))
-                .routes(routes!(erasures::lookup))
-                .routes(routes!(erasures::preview))
-                .routes(routes!(records::placements))
-                .routes(routes!(records::missing))
-                .routes(routes!(model::model))
-                .routes(routes!(lineage::version))
-                .routes(routes!(lineage::contribution))
-                .routes(routes!(lineage::shards))
-                .routes(routes!(lineage::chain))
-                .routes(routes!(status::network)),
+        lane!(&[Admin], 16 => members::invite, members::remove),
+        lane!(&[Erase, Audit], 256 =>
+            proof::certificate, proof::printable, proof::head, proof::entry, proof::keys
         ),
-        (
-            Lane::new(&[Admin], 16),
-            group()
-                .routes(routes!(members::invite))
-                .routes(routes!(members::remove)),
-        ),
-        (
-            Lane::new(&[Erase, Audit], 256),
-            group()
-                .routes(routes!(proof::certificate))
-                .routes(routes!(proof::printable))
-                .routes(routes!(proof::head))
-                .routes(routes!(proof::entry))
-                .routes(routes!(proof::keys)),
-        ),
-        (
-            Lane::new(&[Admin], 16),
-            group()
-                .routes(routes!(recovery::consent))
-                .routes(routes!(records::write_off)),
-        ),
-        (
-            Lane::new(&[Admin], 4),
-            group()
-                .routes(routes!(model::propose, model::abandon))
-                .routes(routes!(model::switch)),
-        ),
-        (
-            Lane::new(&[Erase, Audit], 4),
-            group().routes(routes!(export::export)),
-        ),
-        (
-            Lane::new(&[Audit], 4),
-            group().routes(routes!(proof::audit)),
-        ),
-        (
-            Lane::new(ANYONE, 256),
-            group()
-                .routes(routes!(status::status))
-                .routes(routes!(status::identity))
-                .routes(routes!(status::scrape)),
-        ),
+        lane!(&[Admin], 16 => recovery::consent, records::write_off),
+        lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
+        lane!(&[Erase, Audit], 4 => export::export),
+        lane!(&[Audit], 4 => proof::audit),
+        lane!(ANYONE, 256 => status::status, status::identity, status::scrape),
     ]
 }
 

@@ -121,6 +121,9 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// The erasures, once all have reached `wanted` or the time is up.
+///
+/// It polls, because only the request itself takes `?wait=`. That wait cannot show progress or end
+/// at `timeout`, and each repeat would be logged as another request to erase.
 async fn watch(
     site: &Client,
     ids: &[Pseudonym],

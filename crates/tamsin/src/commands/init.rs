@@ -10,7 +10,7 @@ use tamsin_protocol::Keep;
 use tamsin_protocol::{Layout, SiteId, TrainingPlan};
 use tamsin_worker::Identity;
 
-use crate::training_plan::PlanArgs;
+use super::training_plan::PlanArgs;
 
 /// Found a federation: make a folder of settings and keys for each node
 ///

@@ -1,6 +1,6 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is the command's help, and a
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their
-//! work.
+//! work. `training_plan` alone is no command: it has the flags that `init` and `model` share.
 
 mod audit;
 mod completions;
@@ -11,7 +11,7 @@ mod export;
 mod init;
 mod invite;
 mod join;
-pub mod learner;
+mod learner;
 mod load;
 mod missing;
 mod model;
@@ -24,6 +24,7 @@ mod run;
 mod status;
 mod synth;
 mod token;
+mod training_plan;
 mod up;
 mod verify;
 

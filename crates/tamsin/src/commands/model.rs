@@ -8,10 +8,10 @@ use tamsin_client::{Client, retry};
 use tamsin_protocol::TrainingPlan;
 use tamsin_worker::Identity;
 
+use super::training_plan::PlanArgs;
 use crate::exit::Exit;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
-use crate::training_plan::PlanArgs;
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
 

@@ -312,7 +312,7 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
         };
         assert!(
             offer(lie).await?.hear(verdict).await.context(fault)?,
-            "a contribution was included that is {fault}"
+            "a contribution that is {fault} got into a version"
         );
     }
     assert_eq!(

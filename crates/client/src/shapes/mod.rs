@@ -1,6 +1,11 @@
 //! The JSON that a site takes and gives. The server, the client and the OpenAPI document all come
 //! from here.
 
+mod export;
+mod model;
+mod overview;
+mod timestamp;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -8,10 +13,10 @@ pub use tamsin_protocol::overview::DEADLINE_MS;
 use tamsin_protocol::{Digest, Pseudonym, Stage};
 use utoipa::ToSchema;
 
-pub use crate::export::*;
-pub use crate::model::*;
-pub use crate::overview::*;
-pub use crate::timestamp::Timestamp;
+pub use self::export::*;
+pub use self::model::*;
+pub use self::overview::*;
+pub use self::timestamp::Timestamp;
 
 /// The largest request body.
 pub const BODY_BYTES_MAX: usize = 64 << 20;
@@ -109,7 +114,7 @@ pub enum State {
     Complete,
 }
 
-// On the wire a `Stage` is called a state. Inside, that word is taken by the ledger's.
+// On the wire a `Stage` is called a state. In `protocol`, `State` is the ledger's.
 impl From<Stage> for State {
     fn from(stage: Stage) -> Self {
         match stage {

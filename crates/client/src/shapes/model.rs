@@ -1,10 +1,8 @@
-//! Changing the learner, features or seed: the JSON, and the calls.
+//! Changing the learner, features or seed.
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Layout, ModelSpec};
 use utoipa::ToSchema;
-
-use crate::{Client, Error, Method};
 
 /// What sites train.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -108,27 +106,4 @@ pub struct Switch {
     /// Switch even if some sites are not ready. Each then serves what it has trained so far.
     #[serde(default)]
     pub force: bool,
-}
-
-impl Client {
-    /// `GET /v1/model`
-    pub async fn model(&self) -> Result<Model, Error> {
-        self.get("/v1/model").await
-    }
-
-    /// `POST /v1/model/candidate`
-    pub async fn propose(&self, plan: &TrainingPlan) -> Result<Model, Error> {
-        self.post("/v1/model/candidate", plan).await
-    }
-
-    /// `DELETE /v1/model/candidate`
-    pub async fn abandon(&self) -> Result<Model, Error> {
-        self.json(self.request(Method::DELETE, "/v1/model/candidate"))
-            .await
-    }
-
-    /// `POST /v1/model/switch`
-    pub async fn switch(&self, switch: Switch) -> Result<Model, Error> {
-        self.post("/v1/model/switch", &switch).await
-    }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Pseudonym};
 use utoipa::ToSchema;
 
-use crate::shapes::{Erasure, Placement, Timestamp};
+use super::{Erasure, Placement, Timestamp};
 
 /// The bearer of a token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tamsin_protocol::{Layout, TrainingPlan};
 use tamsin_worker::Launch;
 
-use crate::commands::learner;
+use super::learner;
 
 const DEFAULT_SEED: u64 = 1;
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::shapes::{Erasure, Timestamp};
+use super::{Erasure, Timestamp};
 
 /// What became of the requests that were received in one period, across the network.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
