@@ -64,7 +64,19 @@ fn definer<'a>(all: &'a Imports, name: &'a [String]) -> &'a [String] {
 
 #[test]
 fn no_sibling_modules_import_each_other() {
-    for package in ["protocol", "hub", "proof", "transparency", "founding"] {
+    for package in [
+        "protocol",
+        "hub",
+        "proof",
+        "transparency",
+        "founding",
+        "api",
+        "site",
+        "client",
+        "worker",
+        "launcher",
+        "terminal",
+    ] {
         let root = format!("{}/../{package}/src/lib.rs", env!("CARGO_MANIFEST_DIR"));
         let mut all = Imports::new();
         read(root.as_ref(), &[], &mut all);
