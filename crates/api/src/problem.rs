@@ -80,6 +80,9 @@ impl Refusal {
             Self::Invalid(_) | Self::Records(_) | Self::Site(Site::Invalid(_)) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "invalid")
             }
+            Self::Site(Site::Identifier { .. }) => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "bad-identifier")
+            }
             Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
             Self::Site(Site::Unavailable { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
@@ -93,6 +96,7 @@ impl IntoResponse for Refusal {
         let (status, kind) = self.classify();
         let (row, column) = match &self {
             Self::Records(error) => (error.row(), error.column().map(String::from)),
+            Self::Site(tamsin_site::Error::Identifier { row, .. }) => (Some(*row as u64 + 1), None),
             _ => (None, None),
         };
         let problem = Problem {

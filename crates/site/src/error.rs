@@ -23,6 +23,14 @@ pub enum Error {
     /// The site has no say in the federation any more.
     #[error("this hospital was removed from the federation")]
     Removed,
+    /// An id names an unknown system, or breaks the form of its system.
+    #[error("row {}: {rule}", row + 1)]
+    Identifier {
+        /// Its index in the list of ids, from 0. The message counts from 1.
+        row: usize,
+        /// The rule that it breaks.
+        rule: String,
+    },
     /// It is against the rules.
     #[error("{0}")]
     Invalid(String),

@@ -8,6 +8,7 @@ mod audit;
 mod changeover;
 mod driver;
 mod error;
+mod identifiers;
 mod input;
 mod layout;
 mod links;
