@@ -58,6 +58,7 @@ impl From<tamsin_protocol::Answer> for Refusal {
 impl Refusal {
     /// The status, and the last part of the problem's type.
     fn classify(&self) -> (StatusCode, &'static str) {
+        use tamsin_protocol::LinkRefusal;
         use tamsin_records::Error as Records;
         use tamsin_site::Error as Site;
         match self {
@@ -72,6 +73,10 @@ impl Refusal {
             Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "wrong-method"),
             Self::TooSlow => (StatusCode::REQUEST_TIMEOUT, "too-slow"),
             Self::Site(Site::NotComplete) => (StatusCode::CONFLICT, "not-complete"),
+            Self::Site(Site::Link { refusal, .. }) => match refusal {
+                LinkRefusal::Erased => (StatusCode::CONFLICT, "erased"),
+                LinkRefusal::TooMany => (StatusCode::UNPROCESSABLE_ENTITY, "too-many-identifiers"),
+            },
             Self::NotPrefetched(_) => (StatusCode::PRECONDITION_FAILED, "not-prefetched"),
             Self::TooLarge | Self::Records(Records::TooLarge) => {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too-large")

@@ -133,10 +133,7 @@ fn life(genesis: &Genesis, patients: std::ops::Range<u64>, log_index: LogIndex) 
                 .or_default()
                 .push(pseudonym);
         }
-        requests.push(ErasureRequest {
-            pseudonym,
-            accepted_ms: clock::wall_ms(),
-        });
+        requests.push(ErasureRequest::new(pseudonym, clock::wall_ms()));
     }
     let (erased_at, published_at) = (log_index + 2, log_index + 3);
     let (root, signature, version) = (

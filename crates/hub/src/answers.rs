@@ -3,7 +3,7 @@
 
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
-use tamsin_protocol::hub::Hub;
+use tamsin_protocol::hub::{CALL_PATIENTS_MAX, Hub};
 use tamsin_protocol::{Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State};
 
 use crate::changeover::Reports;
@@ -34,11 +34,12 @@ impl Question {
 
     /// About how much memory it takes.
     pub(crate) fn bytes(&self) -> usize {
-        let pseudonyms = if let Query::Erasures { pseudonyms, .. } = &self.query {
-            size_of_val(&pseudonyms[..])
-        } else {
-            0
-        };
+        let pseudonyms =
+            if let Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms) = &self.query {
+                size_of_val(&pseudonyms[..])
+            } else {
+                0
+            };
         size_of::<Self>() + pseudonyms
     }
 
@@ -54,8 +55,8 @@ impl Question {
         let has_reached = |pseudonym: &&_| {
             state
                 .erasures()
-                .get(**pseudonym)
-                .is_none_or(|erasure| erasure.stage() >= *stage)
+                .stage(**pseudonym)
+                .is_none_or(|reached| reached >= *stage)
         };
         self.reached += pseudonyms[self.reached..]
             .iter()
@@ -74,6 +75,15 @@ impl Question {
                     .map(|&pseudonym| state.status(pseudonym))
                     .collect(),
             ))),
+            Query::Preview(pseudonyms) => Ok(Some(Answer::Preview(
+                pseudonyms.iter().map(|&id| state.preview(id)).collect(),
+                state.erasures().unknown_rosters().iter().copied().collect(),
+            ))),
+            Query::LateLinks => {
+                let mut drafts = state.late_links(self.site);
+                drafts.truncate(CALL_PATIENTS_MAX);
+                Ok(Some(Answer::LateLinks(drafts)))
+            }
             Query::Proof(_) => unreachable!("the prover's queue takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),

@@ -19,7 +19,7 @@ use tamsin_ledger::{Fingerprint, Ledger};
 use tamsin_protocol::State;
 
 /// To be raised with any change to what [`State`] holds.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// A snapshot is due when replaying the entries since the last would take this long.
 const REPLAY_MAX: Duration = Duration::from_secs(1);
 /// After a snapshot, the next waits this many times as long as that one took.
@@ -240,10 +240,7 @@ mod tests {
             lease_ms: 1,
         });
         for patient in first..=last {
-            let requests = vec![ErasureRequest {
-                pseudonym: Pseudonym([patient; 16]),
-                accepted_ms: 1,
-            }];
+            let requests = vec![ErasureRequest::new(Pseudonym([patient; 16]), 1)];
             let entry = Entry {
                 time_ms: 1,
                 events: vec![Event::Erase {

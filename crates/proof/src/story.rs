@@ -120,10 +120,9 @@ impl Story {
 
     pub fn request(&mut self, patients: impl IntoIterator<Item = u32>) {
         let accepted_ms = self.entries.last().unwrap().time_ms + 1_000;
-        let requests = patients.into_iter().map(|number| ErasureRequest {
-            pseudonym: patient(number),
-            accepted_ms,
-        });
+        let requests = patients
+            .into_iter()
+            .map(|number| ErasureRequest::new(patient(number), accepted_ms));
         self.write([Event::Erase {
             site: SiteId(2),
             requests: requests.collect(),

@@ -7,11 +7,11 @@ use tamsin_transparency::{Hash, Tree, leaf_hash};
 use crate::encoding::encode;
 use crate::{
     Admission, Attestation, Commitment, Configuration, Digest, Invitation, LogIndex, Manifest,
-    Millis, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Millis, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// One write to the ledger: all that the leading hub decided since its last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +69,7 @@ impl Entry {
                         restored,
                     }));
                 }
+                Event::Person(identifiers) => facts.push(Fact::Person(identifiers.clone())),
                 Event::Publish(publication) => {
                     facts.push(Fact::Version {
                         name: publication.name,
@@ -166,6 +167,11 @@ pub enum Event {
         requests: Vec<ErasureRequest>,
         restored: bool,
     },
+    /// These erased identifiers are one person. Those of their erasures that had no person yet now
+    /// wait for all the others.
+    Person(Vec<Pseudonym>),
+    /// Links are made or withdrawn.
+    Link(Vec<PatientLink>),
     /// What the next version will have of `site`. A version's manifests may be too large for one
     /// entry.
     Describe { site: SiteId, manifest: Manifest },
@@ -222,13 +228,29 @@ pub struct Incarnation {
     pub run: u64,
 }
 
-/// A request to erase one patient.
+/// A request to erase one identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErasureRequest {
-    /// The patient.
+    /// The identifier.
     pub pseudonym: Pseudonym,
     /// When it was first accepted, since 1970.
     pub accepted_ms: u64,
+    /// Whether somebody asked for this identifier, and not only for another of the same person.
+    pub asked: bool,
+    /// Whether the person has other identifiers, which an [`Event::Person`] lists.
+    pub linked: bool,
+}
+
+impl ErasureRequest {
+    /// What somebody asked for a patient who has one identifier.
+    pub fn new(pseudonym: Pseudonym, accepted_ms: u64) -> Self {
+        Self {
+            pseudonym,
+            accepted_ms,
+            asked: true,
+            linked: false,
+        }
+    }
 }
 
 /// A version, as the difference from the one before.
@@ -335,6 +357,7 @@ pub enum Fact {
         signature: Signature,
     },
     Other(Digest),
+    Person(Vec<Pseudonym>),
 }
 
 impl Fact {

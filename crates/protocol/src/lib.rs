@@ -11,6 +11,7 @@ mod encoding;
 mod entry;
 pub mod holding;
 pub mod hub;
+mod identity;
 mod message;
 mod model;
 mod names;
@@ -31,6 +32,10 @@ pub use entry::{
     Publication, SlotChange, UnreadableEntry,
 };
 pub use holding::{Holding, Seal};
+pub use identity::{
+    LateLink, LinkChange, LinkRefusal, LinkState, Linked, PERSON_IDENTIFIERS_MAX, PatientLink,
+    Preview,
+};
 pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Version, Welcome};
 pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Purge, Retirement, ShardHead,
@@ -38,8 +43,8 @@ pub use model::{
 };
 pub use names::{Digest, LogIndex, MalformedName, MalformedSite, Millis, Pseudonym, SiteId};
 pub use query::{Answer, Changeover, Progress, Query, Wanted};
-pub use receipt::{Receipt, ReceiptKey};
+pub use receipt::{Receipt, ReceiptKey, ReceiptTag, Subject};
 pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{Attestation, Attested, Commitment, RosterSignature, SignedHead, Signer, Work};
-pub use status::{ErasureStatus, RosterStatus, Stage};
+pub use status::{ErasureStatus, Finding, RosterStatus, Stage};

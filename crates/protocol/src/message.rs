@@ -8,8 +8,9 @@ use tamsin_transparency::Hash;
 
 use crate::{
     Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Contribution, Denial,
-    Digest, ErasureStatus, Incarnation, LogIndex, Millis, Part, Pseudonym, Query, Receipt,
-    RosterSignature, RosterStatus, Seal, SignedConfiguration, SignedHead, SiteId,
+    Digest, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis, Part,
+    Pseudonym, Query, Receipt, RosterSignature, RosterStatus, Seal, SignedConfiguration,
+    SignedHead, SiteId,
 };
 
 /// Matches a reply to its call.
@@ -100,6 +101,8 @@ impl Hello {
 pub enum Call {
     /// Accepts requests.
     Erase(Vec<Pseudonym>),
+    /// Makes or withdraws links.
+    Link(LinkChange),
     /// Adds all of `pseudonyms` to the roster, whose root then is the committed one, or adds none.
     Enrol {
         pseudonyms: Vec<Pseudonym>,
@@ -111,7 +114,7 @@ pub enum Call {
     Query(Query),
     /// Changes the federation's configuration.
     Reconfigure(ConfigChange),
-    /// Puts back requests that the ledger may have lost.
+    /// Puts back requests and links that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them
     /// wait for it anew.
@@ -131,6 +134,10 @@ pub enum Reply {
     Done,
     /// The requests are in the ledger, in the order asked.
     Accepted(Vec<ErasureStatus>),
+    /// The links are in the ledger.
+    Linked(Linked),
+    /// No link has changed, because of the list at this place, counted from zero.
+    LinkRefused(usize, LinkRefusal),
     /// Nothing was enrolled, because these patients are erased.
     Erased(Vec<Pseudonym>),
     /// The answer to a query.
@@ -166,9 +173,9 @@ pub enum ToSite {
         log_index: LogIndex,
         requests: Vec<Receipt>,
     },
-    /// Requests for the site to keep: those that it has just asked for; those of a hospital that
-    /// was just removed, which may be switched off for good; or, ahead of a welcome, those that it
-    /// may have missed or forgotten.
+    /// Requests and links for the site to keep: those that it has just sent; those of its patients;
+    /// those of a hospital that was just removed, which may be switched off for good; or, ahead of
+    /// a welcome, those that it may have missed or forgotten.
     Receipts(Vec<Receipt>),
     /// The ledger has the site's attestation for these.
     Attested(Vec<Pseudonym>),

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
 use crate::{
-    Digest, ErasureStatus, LogIndex, Manifest, Millis, Pseudonym, SiteId, Stage, TrainingPlans,
+    Digest, ErasureStatus, LateLink, LogIndex, Manifest, Millis, Preview, Pseudonym, SiteId, Stage,
+    TrainingPlans,
 };
 
 /// How far a site has come with a candidate.
@@ -40,6 +41,10 @@ pub enum Query {
         /// Holds the answer until all have reached this stage, or for this long.
         wait: Option<(Stage, Millis)>,
     },
+    /// What erasing these identifiers would find.
+    Preview(Vec<Pseudonym>),
+    /// The drafts that late links have left for the asking site.
+    LateLinks,
     /// The contributions in a version.
     Version(Digest),
     /// The manifest of one of the asking site's contributions.
@@ -98,6 +103,10 @@ pub enum Wanted {
 pub enum Answer {
     /// In the order asked; nothing for a pseudonym that nobody asked to erase.
     Erasures(Vec<Option<ErasureStatus>>),
+    /// In the order asked; and the sites whose rosters are unknown, which may hold anyone.
+    Preview(Vec<Preview>, Vec<SiteId>),
+    /// Oldest first.
+    LateLinks(Vec<LateLink>),
     /// In order of site.
     Version(Vec<(SiteId, Digest)>),
     /// What the contribution was made from.

@@ -1,19 +1,73 @@
-//! A hub's word that it accepted a request, which any hub can check after the ledger is lost.
+//! A hub's word that it accepted a request or a link, which any hub can check after the ledger is
+//! lost.
 //!
 //! A removed hospital may hold the last copy of a request, and may not erase anyone on its own say.
 //! A signature would let it prove the request too, but a storm needs tens of thousands at once, and
 //! only hubs ever check them.
 
+use std::cmp::Reverse;
+
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::ErasureRequest;
+use crate::encoding::encode;
+use crate::{ErasureRequest, LinkState, PatientLink};
 
-/// A request as a site keeps it.
+/// What a receipt is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// A request to erase.
+    Request(ErasureRequest),
+    /// A link, or its withdrawal.
+    Link(PatientLink),
+}
+
+/// Tells receipts apart.
+pub type ReceiptTag = [u8; 12];
+
+/// A request or a link, as a site keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// What was accepted.
-    pub request: ErasureRequest,
-    tag: [u8; 12],
+    pub subject: Subject,
+    tag: ReceiptTag,
+}
+
+impl Receipt {
+    /// The request, if it is for one.
+    pub fn request(&self) -> Option<ErasureRequest> {
+        match self.subject {
+            Subject::Request(request) => Some(request),
+            Subject::Link(_) => None,
+        }
+    }
+
+    /// Its tag, if it is for a link.
+    pub fn link_tag(&self) -> Option<ReceiptTag> {
+        self.link().map(|_| self.tag)
+    }
+
+    fn link(&self) -> Option<PatientLink> {
+        match self.subject {
+            Subject::Request(_) => None,
+            Subject::Link(link) => Some(link),
+        }
+    }
+
+    /// The order in which to give receipts back, in as many calls as it takes. The ledger may act
+    /// between two calls, so it must never see a link without its withdrawal, nor a request before
+    /// the links. Requests keep their order.
+    pub(crate) fn in_restoring_order(receipts: Vec<Self>) -> Vec<Self> {
+        let links = receipts
+            .iter()
+            .filter_map(|receipt| Some((receipt.link()?, receipt)))
+            .sorted_by_key(|(link, _)| Reverse(link.revision))
+            .unique_by(|(link, _)| link.ends)
+            .sorted_by_key(|(link, _)| link.state != LinkState::Withdrawn);
+        let requests = receipts.iter().filter(|receipt| receipt.link().is_none());
+        let links = links.map(|(_, receipt)| receipt);
+        links.chain(requests).copied().collect()
+    }
 }
 
 /// The key that all hubs share, and no site has.
@@ -21,36 +75,28 @@ pub struct Receipt {
 pub struct ReceiptKey(pub [u8; 32]);
 
 impl ReceiptKey {
-    /// The receipt for `request`.
-    pub fn issue(&self, request: ErasureRequest) -> Receipt {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        let mut tag = [0; 12];
-        hasher
-            .update(&request.pseudonym.0)
-            .update(&request.accepted_ms.to_le_bytes())
-            .finalize_xof()
-            .fill(&mut tag);
-        Receipt { request, tag }
+    /// The receipt for `subject`.
+    pub fn issue(&self, subject: impl Into<Subject>) -> Receipt {
+        let subject = subject.into();
+        let hash = blake3::keyed_hash(&self.0, &encode(&subject));
+        let tag = *(hash.as_bytes().first_chunk()).expect("a hash is longer than a tag");
+        Receipt { subject, tag }
     }
 
-    pub(crate) fn issue_all(
-        &self,
-        requests: impl IntoIterator<Item = ErasureRequest>,
-    ) -> Vec<Receipt> {
-        requests
-            .into_iter()
-            .map(|request| self.issue(request))
-            .collect()
-    }
-
-    /// The request, if a hub accepted it.
-    pub(crate) fn redeem(&self, receipt: Receipt) -> Option<ErasureRequest> {
+    /// The subject, if a hub accepted it.
+    pub(crate) fn redeem(&self, receipt: Receipt) -> Option<Subject> {
         let differences = self
-            .issue(receipt.request)
+            .issue(receipt.subject)
             .tag
             .into_iter()
             .zip(receipt.tag)
             .fold(0, |all, (a, b)| all | (a ^ b));
-        (differences == 0).then_some(receipt.request)
+        (differences == 0).then_some(receipt.subject)
+    }
+}
+
+impl From<ErasureRequest> for Subject {
+    fn from(request: ErasureRequest) -> Self {
+        Self::Request(request)
     }
 }

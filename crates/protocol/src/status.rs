@@ -15,13 +15,27 @@ pub enum Stage {
     Complete,
 }
 
-/// What a client is told of an erasure. Times are since 1970.
+/// What a complete erasure found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finding {
+    /// Some hospital held the person, and has erased them.
+    Erased,
+    /// Nobody held any of the person's identifiers. They are suppressed all the same.
+    NotFound,
+}
+
+/// What a client is told of an erasure. It covers the whole person. Times are since 1970.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErasureStatus {
-    /// The patient, and the erasure's id.
+    /// The identifier, and the erasure's id.
     pub pseudonym: Pseudonym,
     /// How far it has come.
     pub stage: Stage,
+    /// What it found, once it is complete.
+    pub outcome: Option<Finding>,
+    /// How many identifiers it covers.
+    pub identifiers: u32,
     /// The sites that may hold the patient, and have not attested.
     pub waiting_for: Vec<SiteId>,
     /// Those of them that have been removed from the federation.
@@ -32,6 +46,8 @@ pub struct ErasureStatus {
     pub accepted_ms: u64,
     /// When it was fenced.
     pub fenced_ms: Option<u64>,
+    /// When the last holder attested.
+    pub purged_ms: Option<u64>,
     /// When it was complete.
     pub completed_ms: Option<u64>,
 }

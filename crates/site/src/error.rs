@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tamsin_protocol::{Answer, Reply};
+use tamsin_protocol::{Answer, LinkRefusal, Reply};
 
 /// Why a request was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,6 +31,14 @@ pub enum Error {
         /// The rule that it breaks.
         rule: String,
     },
+    /// A list of identifiers cannot be linked, or unlinked.
+    #[error("list {}: {refusal}", row + 1)]
+    Link {
+        /// Which list, counted from zero.
+        row: usize,
+        /// Why not.
+        refusal: LinkRefusal,
+    },
     /// It is against the rules.
     #[error("{0}")]
     Invalid(String),
@@ -54,6 +62,7 @@ impl From<Reply> for Error {
     fn from(reply: Reply) -> Self {
         match reply {
             Reply::Unavailable(reason) => Self::Unavailable { reason },
+            Reply::LinkRefused(row, refusal) => Self::Link { row, refusal },
             Reply::Removed => Self::Removed,
             Reply::Forbidden(reason) => Self::Invalid(reason),
             _ => Self::unavailable("the hub's reply does not fit the request"),

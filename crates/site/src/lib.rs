@@ -13,6 +13,7 @@ mod input;
 mod layout;
 mod links;
 mod log_writer;
+mod persons;
 mod proofs;
 mod records;
 mod recovery_log;
@@ -127,7 +128,15 @@ impl Site {
         ids: &[PatientId],
         wait: Option<(Stage, Duration)>,
     ) -> Result<Vec<ErasureStatus>, Error> {
-        let pseudonyms = self.pseudonyms(ids);
+        self.erase_pseudonyms(self.pseudonyms(ids), wait).await
+    }
+
+    /// The same, for patients who are known only by their pseudonyms.
+    pub async fn erase_pseudonyms(
+        &self,
+        pseudonyms: Vec<Pseudonym>,
+        wait: Option<(Stage, Duration)>,
+    ) -> Result<Vec<ErasureStatus>, Error> {
         let accepted = match self.call(ClientRequest::Erase(pseudonyms.clone())).await? {
             Reply::Accepted(statuses)
                 if statuses

@@ -1,5 +1,5 @@
 //! The site's own memory of the ledger: its newest head and configuration, and notes of the erasure
-//! requests that it has seen and the patients whom it has enrolled.
+//! requests and links that it has seen and the patients whom it has enrolled.
 //!
 //! The head exposes a ledger that was rolled back; the rest is what such a ledger is recovered
 //! from. The files are arrays of fixed-size, checksummed records, so damage costs only the record
@@ -22,11 +22,11 @@ use crate::error::StartError;
 /// Under the site's data folder.
 const FOLDER: &str = "recovery-log";
 /// The first byte of every record.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
 const CHECKSUM_BYTES: usize = 8;
-const NOTE_BYTES: usize = 48;
+const NOTE_BYTES: usize = 96;
 /// Notes that nobody waits for are synced once there are this many bytes of them.
 const UNSYNCED_BYTES_MAX: usize = 64 << 10;
 /// A block each, so that a torn write of one slot cannot touch another.
@@ -111,19 +111,13 @@ impl RecoveryLog {
             notes,
             notes_path,
         };
-        let roster = recovery_log.notes()?.filter_map(|note| {
-            if let Note::Enrolled(pseudonym) = note {
-                Some(pseudonym)
-            } else {
-                None
-            }
-        });
-        let memory = Memory {
+        let mut memory = Memory {
             head,
             configuration: read_whole(dir, CONFIGURATION)?,
             losses: read_whole(dir, LOSSES)?.unwrap_or_default(),
-            roster: roster.collect(),
+            ..Memory::default()
         };
+        recovery_log.notes()?.for_each(|note| memory.recall(note));
         recovery_log.top_up_reserve();
         Ok((recovery_log, memory))
     }
@@ -186,7 +180,7 @@ impl RecoveryLog {
     /// Every intact request that was handed to [`Self::save`], even if that failed.
     pub(crate) fn requests(&self) -> io::Result<Vec<Receipt>> {
         let request = |note| {
-            if let Note::ErasureRequest(request) = note {
+            if let Note::Receipt(request) = note {
                 Some(request)
             } else {
                 None
@@ -274,10 +268,9 @@ mod tests {
     }
 
     fn request(number: u8) -> Note {
-        Note::ErasureRequest(ReceiptKey([0; 32]).issue(ErasureRequest {
-            pseudonym: Pseudonym([number; 16]),
-            accepted_ms: u64::MAX,
-        }))
+        Note::Receipt(
+            ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym([number; 16]), u64::MAX)),
+        )
     }
 
     fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {
@@ -286,7 +279,7 @@ mod tests {
             .0
             .requests()?
             .into_iter()
-            .map(Note::ErasureRequest)
+            .map(Note::Receipt)
             .collect())
     }
 

@@ -199,12 +199,7 @@ fn forbidden_calls(pseudonyms: &[Pseudonym]) -> Vec<Call> {
         Call::RestoreRequests(
             pseudonyms
                 .iter()
-                .map(|&pseudonym| {
-                    ReceiptKey([0; 32]).issue(ErasureRequest {
-                        pseudonym,
-                        accepted_ms: 0,
-                    })
-                })
+                .map(|&pseudonym| ReceiptKey([0; 32]).issue(ErasureRequest::new(pseudonym, 0)))
                 .collect(),
         ),
         Call::Reconfigure(ConfigChange::Remove(site_id(0))),

@@ -168,13 +168,9 @@ impl Oracle {
     }
 
     pub fn in_ledger(&self) -> Told {
-        Told::of(
-            self.ledger
-                .erasures()
-                .all()
-                .iter()
-                .map(|&(pseudonym, erasure)| (pseudonym, erasure.stage())),
-        )
+        let erasures = self.ledger.erasures();
+        let pseudonyms = erasures.all().iter().map(|&(pseudonym, _)| pseudonym);
+        Told::of(pseudonyms.filter_map(|id| Some((id, erasures.stage(id)?))))
     }
 
     pub fn committed(&mut self, entry: &Entry, counts: &mut Counts) {

@@ -14,11 +14,12 @@ pub(crate) struct RecoveryLog {
 impl RecoveryLog {
     pub fn save(&mut self, head: SignedHead, notes: &[Note]) {
         self.memory.head = Some(head);
-        for note in notes {
-            match *note {
-                Note::ErasureRequest(request) if self.requests.contains(&request) => {}
-                Note::ErasureRequest(request) => self.requests.push(request),
-                Note::Enrolled(pseudonym) => _ = self.memory.roster.insert(pseudonym),
+        for &note in notes {
+            self.memory.recall(note);
+            if let Note::Receipt(receipt) = note
+                && !self.requests.contains(&receipt)
+            {
+                self.requests.push(receipt);
             }
         }
     }
@@ -26,7 +27,7 @@ impl RecoveryLog {
     pub fn requested(&self) -> Patients {
         self.requests
             .iter()
-            .map(|receipt| receipt.request.pseudonym)
+            .filter_map(|receipt| Some(receipt.request()?.pseudonym))
             .collect()
     }
 

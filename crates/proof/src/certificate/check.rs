@@ -49,6 +49,8 @@ impl Evidence {
         let request = ErasureRequest {
             pseudonym: self.id,
             accepted_ms: self.request.accepted_ms,
+            asked: self.request.asked,
+            linked: self.request.linked,
         };
         self.find(
             "the request",

@@ -1,7 +1,7 @@
 //! Cuts one erasure's evidence from the ledger.
 
 use tamsin_protocol::hub::RosterSnapshot;
-use tamsin_protocol::{Attestation, Fact, Header, Pseudonym, SiteId, Stage, State, Work};
+use tamsin_protocol::{Attestation, Fact, Header, Pseudonym, SiteId, State, Work};
 
 use super::{
     Attested, CleanSlot, Clearing, ErasureRequest, Evidence, Holder, Included, Place,
@@ -26,7 +26,7 @@ impl ErasureEntries {
         let erasure = state
             .erasures()
             .get(pseudonym)
-            .filter(|erasure| erasure.stage() == Stage::Complete)?;
+            .filter(|erasure| erasure.completed != 0)?;
         let stub = |log_index| Stub::new(state, log_index);
         let holders = state
             .erasures()
@@ -60,7 +60,7 @@ impl ErasureEntries {
         roster_snapshot: &RosterSnapshot,
     ) -> Result<Evidence, Unprovable> {
         let id = self.pseudonym;
-        let ((taken_by, accepted_ms, restored), place) =
+        let ((taken_by, request, restored), place) =
             archive
                 .open(self.accepted)?
                 .find(roster_snapshot, |fact| match *fact {
@@ -68,7 +68,7 @@ impl ErasureEntries {
                         site,
                         request,
                         restored,
-                    } if request.pseudonym == id => Some((site, request.accepted_ms, restored)),
+                    } if request.pseudonym == id => Some((site, request, restored)),
                     _ => None,
                 })?;
         let holders = self.holders.iter().map(|&(site, attested, included)| {
@@ -89,7 +89,9 @@ impl ErasureEntries {
             last_entry: included(roster_snapshot, roster_snapshot.header),
             request: ErasureRequest {
                 taken_by,
-                accepted_ms,
+                accepted_ms: request.accepted_ms,
+                asked: request.asked,
+                linked: request.linked,
                 restored,
                 place,
             },

@@ -103,6 +103,8 @@ pub struct Place {
 pub struct ErasureRequest {
     taken_by: SiteId,
     accepted_ms: u64,
+    asked: bool,
+    linked: bool,
     /// Whether a site put it back after the ledger had lost it.
     restored: bool,
     place: Place,

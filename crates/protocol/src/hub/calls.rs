@@ -2,25 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use super::entry_builder::{DeferredReply, EntryBuilder};
+use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use crate::{
-    Call, CallId, Commitment, ConfigChange, ErasureRequest, Event, Pseudonym, Query, Reply, SiteId,
-    encoded_bytes,
+    Call, CallId, Commitment, ConfigChange, Event, LinkChange, Pseudonym, Query, Receipt, Reply,
+    SiteId, Subject, encoded_bytes,
 };
 
-/// The most patients in one call.
+/// The most patients, or links, in one call.
 pub const CALL_PATIENTS_MAX: usize = 50_000;
 /// Every hello carries two training plans, so neither may be large.
 const PLAN_BYTES_MAX: usize = 256 << 10;
-
-type Outcome = Result<(), Reply>;
-
-fn over_quota() -> Reply {
-    let reason = "this site has used up its quota of the ledger; wait, or raise \
-                  `site_quota_mib` in each hub.toml";
-    Reply::Unavailable(reason.into())
-}
 
 impl EntryBuilder<'_> {
     pub(super) fn call(
@@ -35,22 +27,15 @@ impl EntryBuilder<'_> {
         }
         let outcome = match call {
             Call::Query(query) => return DeferredReply::Answer(id, query),
-            Call::Erase(pseudonyms) => {
-                let requests = pseudonyms.iter().map(|&pseudonym| ErasureRequest {
-                    pseudonym,
-                    accepted_ms: self.wall_ms,
-                });
-                match self.erase(quotas, site, requests.collect(), false) {
-                    Ok(()) => return DeferredReply::Statuses(id, pseudonyms),
-                    refused => refused,
-                }
-            }
-            Call::RestoreRequests(receipts) => {
-                let genuine = receipts
-                    .into_iter()
-                    .filter_map(|receipt| self.receipt_key.redeem(receipt));
-                self.erase(quotas, site, genuine.collect(), true)
-            }
+            Call::Erase(pseudonyms) => match self.erase(quotas, site, &pseudonyms) {
+                Ok(()) => return DeferredReply::Statuses(id, pseudonyms),
+                refused => refused,
+            },
+            Call::Link(change) => match self.change_links(quotas, site, &change) {
+                Ok(reply) => return DeferredReply::Linked(id, reply),
+                Err(refusal) => Err(refusal),
+            },
+            Call::RestoreRequests(receipts) => self.restore(quotas, site, receipts),
             Call::Enrol {
                 pseudonyms,
                 commitment,
@@ -108,52 +93,22 @@ impl EntryBuilder<'_> {
         }
     }
 
-    fn charge(
-        &mut self,
-        quotas: &mut Quotas,
-        site: SiteId,
-        event: Event,
-        priority: Priority,
-    ) -> Outcome {
-        self.add(quotas, site, event, priority)
-            .then_some(())
-            .ok_or_else(over_quota)
-    }
-
-    fn erase(
-        &mut self,
-        quotas: &mut Quotas,
-        site: SiteId,
-        mut requests: Vec<ErasureRequest>,
-        restored: bool,
-    ) -> Outcome {
-        let mut new = BTreeSet::new();
-        requests.retain(|&ErasureRequest { pseudonym, .. }| {
-            self.state.erasures().get(pseudonym).is_none()
-                && !self.erasing.contains(&pseudonym)
-                && new.insert(pseudonym)
-        });
-        if !requests.is_empty() {
-            self.charge(
-                quotas,
-                site,
-                Event::Erase {
-                    site,
-                    requests,
-                    restored,
-                },
-                Priority::Vital,
-            )?;
-            self.erasing.extend(new);
+    fn restore(&mut self, quotas: &mut Quotas, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
+        let (mut requests, mut links) = (Vec::new(), Vec::new());
+        for receipt in receipts {
+            match self.receipt_key.redeem(receipt) {
+                Some(Subject::Request(request)) => requests.push(request),
+                Some(Subject::Link(link)) => links.push(link),
+                None => {}
+            }
         }
-        Ok(())
+        self.restore_links(quotas, site, links)?;
+        self.restore_requests(quotas, site, requests)
     }
 
     fn refuse_the_erased(&self, pseudonyms: &[Pseudonym]) -> Outcome {
-        let is_erased = |pseudonym: &Pseudonym| {
-            self.state.erasures().get(*pseudonym).is_some() || self.erasing.contains(pseudonym)
-        };
-        let erased: Vec<Pseudonym> = pseudonyms.iter().copied().filter(is_erased).collect();
+        let erased = pseudonyms.iter().filter(|&&id| self.is_erased(id));
+        let erased: Vec<Pseudonym> = erased.copied().collect();
         if !erased.is_empty() {
             return Err(Reply::Erased(erased));
         }
@@ -255,12 +210,17 @@ impl EntryBuilder<'_> {
 }
 
 impl Call {
-    fn pseudonyms(&self) -> usize {
+    pub(super) fn pseudonyms(&self) -> usize {
         match self {
             Self::Erase(pseudonyms)
             | Self::Enrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }
-            | Self::Query(Query::Erasures { pseudonyms, .. }) => pseudonyms.len(),
+            | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms)) => {
+                pseudonyms.len()
+            }
+            Self::Link(change) => (change.persons().iter())
+                .map(|person| LinkChange::links_in(person).max(1))
+                .sum(),
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
             Self::Vouch { excused } => excused.len(),

@@ -1,8 +1,9 @@
 //! An entry in the making, and the replies that wait for it to be written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use crate::state::Graph;
 use crate::{
     Admission, CallId, Denial, Event, Hello, Incarnation, Millis, Pseudonym, Query, ReceiptKey,
     Reply, SiteId, State, encoded_bytes,
@@ -12,6 +13,26 @@ use crate::{
 /// out another.
 pub(super) const SHARE_BYTES: usize = 2 << 20;
 
+/// Why a call adds nothing, or nothing more, to the entry.
+pub(super) type Outcome = Result<(), Reply>;
+
+pub(super) fn over_quota() -> Reply {
+    let reason = "this site has used up its quota of the ledger; wait, or raise \
+                  `site_quota_mib` in each hub.toml";
+    Reply::Unavailable(reason.into())
+}
+
+/// What a site hears of a change to links.
+#[derive(Default)]
+pub(super) struct LinkReply {
+    /// The links that it named, and the erased identifiers among their ends. It keeps receipts.
+    pub(super) links: Vec<[Pseudonym; 2]>,
+    pub(super) erased: Vec<Pseudonym>,
+    pub(super) opened: Vec<Pseudonym>,
+    pub(super) drafts: Vec<Pseudonym>,
+    pub(super) still_linked: Vec<usize>,
+}
+
 /// What a session is owed once the write in flight succeeds.
 pub(super) enum DeferredReply {
     Greet,
@@ -19,6 +40,7 @@ pub(super) enum DeferredReply {
     Grant(Incarnation, Millis),
     Reply(CallId, Reply),
     Statuses(CallId, Vec<Pseudonym>),
+    Linked(CallId, LinkReply),
     Answer(CallId, Query),
     Decision(Result<Box<Admission>, Denial>),
 }
@@ -30,7 +52,9 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) now: Millis,
     pub(super) wall_ms: u64,
     pub(super) events: Vec<Event>,
-    pub(super) erasing: BTreeSet<Pseudonym>,
+    /// The identifiers that it erases, and whether each was asked for.
+    pub(super) erasing: BTreeMap<Pseudonym, bool>,
+    pub(super) links: Graph<'a>,
     pub(super) enrolling: BTreeSet<SiteId>,
     pub(super) vouching: BTreeSet<SiteId>,
     /// Set by an event that changes the rules, after which nothing more can be judged.
@@ -50,7 +74,8 @@ impl<'a> EntryBuilder<'a> {
             now,
             wall_ms,
             events: Vec::new(),
-            erasing: BTreeSet::new(),
+            erasing: BTreeMap::new(),
+            links: state.links().graph(),
             enrolling: BTreeSet::new(),
             vouching: BTreeSet::new(),
             sealed: false,
@@ -79,11 +104,25 @@ impl<'a> EntryBuilder<'a> {
         let patients = match &event {
             Event::Erase { requests, .. } => requests.len(),
             Event::Enrol { pseudonyms, .. } => pseudonyms.len(),
+            Event::Link(links) => links.len(),
             _ => 0,
         };
         let bytes = encoded_bytes(&event) + (1 + patients) * OVERHEAD_BYTES;
         let affordable = quotas.spend(self.now, site, bytes, priority);
         self.events.extend(affordable.then_some(event));
         affordable
+    }
+
+    /// The same, for an event that a call cannot do without.
+    pub(super) fn charge(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        event: Event,
+        priority: Priority,
+    ) -> Outcome {
+        self.add(quotas, site, event, priority)
+            .then_some(())
+            .ok_or_else(over_quota)
     }
 }

@@ -10,8 +10,10 @@
 
 mod calls;
 mod entry_builder;
+mod erasing;
 mod leader;
 mod leases;
+mod linking;
 mod output;
 mod quota;
 mod recovery;

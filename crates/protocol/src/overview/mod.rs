@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -123,6 +124,8 @@ pub struct Overview<'a> {
     state: &'a State,
     wall_ms: u64,
     sites: Vec<Standing>,
+    /// For each site that is away or removed, the erasures that wait for it.
+    blocked_by_site: Vec<Cow<'a, BTreeSet<usize>>>,
 }
 
 impl<'a> Overview<'a> {
@@ -131,21 +134,25 @@ impl<'a> Overview<'a> {
         wall_ms: u64,
         silence_ms: impl Fn(SiteId) -> Millis,
     ) -> Self {
-        let sites = state.members().map(|(site, member)| Standing {
-            site,
-            removed: member.removed,
-            away: silence_ms(site) >= state.lease_ms(),
-            silent_ms: silence_ms(site),
-            slot: member.slot,
-            owed: state
-                .erasures()
-                .owed_indexes(site)
-                .map_or(0, |owed| owed.len() as u64),
-        });
+        let (mut sites, mut blocked_by_site) = (Vec::new(), Vec::new());
+        for (site, member) in state.members() {
+            let owed = state.erasures().owed_indexes(site);
+            let away = silence_ms(site) >= state.lease_ms();
+            sites.push(Standing {
+                site,
+                removed: member.removed,
+                away,
+                silent_ms: silence_ms(site),
+                slot: member.slot,
+                owed: owed.len() as u64,
+            });
+            blocked_by_site.extend((away || member.removed).then_some(owed));
+        }
         Self {
             state,
             wall_ms,
-            sites: sites.collect(),
+            sites,
+            blocked_by_site,
         }
     }
 
@@ -209,7 +216,7 @@ impl<'a> Overview<'a> {
             .chain(finished)
             .take(limit.min(PAGE_MAX) as usize)
             .map(|index| self.status(index));
-        (page.collect(), self.state.erasures().all().len() as u64)
+        (page.collect(), (open.len() + completed.len()) as u64)
     }
 
     /// The next erasures of a feed, and the bookmark of the last. A bookmark that does not fit
@@ -258,9 +265,10 @@ impl<'a> Overview<'a> {
     pub fn received(&self, accepted_ms: &Range<u64>, start: usize) -> Received {
         let total = self.state.erasures().all().len();
         let mut searched = start..total.min(start.saturating_add(SEARCHED_MAX));
-        let inside = searched
-            .by_ref()
-            .filter(|&index| accepted_ms.contains(&self.at(index).1.accepted_ms));
+        let inside = searched.by_ref().filter(|&index| {
+            let (_, erasure) = self.at(index);
+            erasure.asked && accepted_ms.contains(&erasure.accepted_ms)
+        });
         let erasures = inside
             .take(SEARCHED_MAX / 20)
             .map(|index| self.status(index))
@@ -281,12 +289,8 @@ impl<'a> Overview<'a> {
     }
 
     fn blocked(&self, start: usize) -> impl Iterator<Item = usize> {
-        let absent = self
-            .sites
-            .iter()
-            .filter(|standing| standing.away || standing.removed);
-        let owed = absent.filter_map(|standing| self.state.erasures().owed_indexes(standing.site));
-        owed.map(|owed: &BTreeSet<usize>| owed.range(start..).copied())
+        let owed = self.blocked_by_site.iter();
+        owed.map(|owed| owed.range(start..).copied())
             .kmerge()
             .dedup()
     }

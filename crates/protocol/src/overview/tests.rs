@@ -53,10 +53,7 @@ fn state(requests: &[(u64, &[u16])]) -> State {
         });
         let erase = Event::Erase {
             site: SiteId(1),
-            requests: vec![ErasureRequest {
-                pseudonym,
-                accepted_ms,
-            }],
+            requests: vec![ErasureRequest::new(pseudonym, accepted_ms)],
             restored: false,
         };
         state.apply(&Entry {

@@ -7,7 +7,8 @@ use super::interface::{ClientRequest, Outcome, Output, Settings, Trouble};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
 use crate::{
-    CallId, Millis, Pseudonym, Query, Reply, SignedConfiguration, SignedHead, SiteId, ToHub,
+    CallId, Millis, Pseudonym, Query, Receipt, Reply, SignedConfiguration, SignedHead, SiteId,
+    ToHub,
 };
 
 /// How long a client request waits for a quorum.
@@ -70,6 +71,23 @@ impl Core {
             .filter(|&pseudonym| self.memory.roster.insert(pseudonym))
             .map(Note::Enrolled)
             .collect()
+    }
+
+    /// What must be saved of `receipts`.
+    pub(super) fn keep(&mut self, receipts: Vec<Receipt>) -> Vec<Note> {
+        let is_new = |receipt: &Receipt| {
+            (receipt.link_tag()).is_none_or(|tag| self.memory.links.insert(tag))
+        };
+        receipts
+            .into_iter()
+            .filter(is_new)
+            .map(Note::Receipt)
+            .collect()
+    }
+
+    pub(super) fn save_receipts(&mut self, receipts: Vec<Receipt>) {
+        let notes = self.keep(receipts);
+        self.save(notes);
     }
 
     pub(super) fn save(&mut self, notes: Vec<Note>) {

@@ -6,7 +6,6 @@ use tamsin_transparency::{Hash, verify_consistency};
 
 use super::core::Core;
 use super::interface::{Trouble, Verdict};
-use super::memory::Note;
 use crate::{Receipt, SignedHead, Welcome};
 
 /// The ledger as one session shows it.
@@ -42,7 +41,7 @@ impl History {
         history.accept(core, welcome.head);
         core.configure(Arc::clone(&welcome.configuration));
         let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
-        notes.extend(receipts.into_iter().map(Note::ErasureRequest));
+        notes.extend(core.keep(receipts));
         core.save(notes);
         Ok(history)
     }

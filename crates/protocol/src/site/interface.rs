@@ -8,8 +8,8 @@ use super::{Memory, Site};
 #[cfg(doc)]
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
-    CallId, ConfigChange, Holding, Incarnation, LogIndex, Millis, Pseudonym, Query, Reply, Seal,
-    SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans, Version,
+    CallId, ConfigChange, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Query,
+    Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans, Version,
 };
 
 /// What a site is told when it starts.
@@ -43,6 +43,8 @@ pub enum ClientRequest {
     Confirm(Vec<(Pseudonym, Holding)>),
     /// Erases patients.
     Erase(Vec<Pseudonym>),
+    /// Makes or withdraws links.
+    Link(LinkChange),
     /// Asks a question.
     Query(Query),
     /// Changes the federation's configuration.
@@ -80,7 +82,7 @@ pub enum Output {
     Remember(Arc<SignedConfiguration>),
     /// Likewise for [`Memory::losses`].
     RememberLosses(Vec<(Pseudonym, Seal)>),
-    /// Hands [`Site::recalled`] the requests of every earlier [`Output::Save`], unless the link
+    /// Hands [`Site::recalled`] the receipts of every earlier [`Output::Save`], unless the link
     /// changes first.
     Recall,
     /// Trains by these plans.

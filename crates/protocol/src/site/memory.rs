@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Pseudonym, Receipt, Seal, SignedConfiguration, SignedHead};
+use crate::{Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration, SignedHead};
 
 /// All that exposes a ledger which has lost entries, and, with the saved requests, all that
 /// recovers it.
@@ -18,16 +18,28 @@ pub struct Memory {
     /// Everyone whom it has ever enrolled. Records alone would not tell of patients who are erased,
     /// or who are only in a backup.
     pub roster: BTreeSet<Pseudonym>,
+    /// The links that it has receipts for. A master patient index may send them all every night.
+    pub links: BTreeSet<ReceiptTag>,
     /// What was confirmed of the patients whose records it lacks. Otherwise only the ledger would
     /// know.
     pub losses: Vec<(Pseudonym, Seal)>,
 }
 
+impl Memory {
+    /// Takes in a note that an earlier run saved.
+    pub fn recall(&mut self, note: Note) {
+        match note {
+            Note::Receipt(receipt) => self.links.extend(receipt.link_tag()),
+            Note::Enrolled(pseudonym) => _ = self.roster.insert(pseudonym),
+        }
+    }
+}
+
 /// Something to keep for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
-    /// A request that the site took, or that names it.
-    ErasureRequest(Receipt),
+    /// A request or a link that the site sent, or that concerns one of its patients.
+    Receipt(Receipt),
     /// A patient on its roster.
     Enrolled(Pseudonym),
 }

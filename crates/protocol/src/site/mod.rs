@@ -122,7 +122,8 @@ impl Site {
     }
 
     /// Answers [`Output::Recall`].
-    pub fn recalled(&mut self, requests: Vec<Receipt>) {
+    pub fn recalled(&mut self, receipts: Vec<Receipt>) {
+        let requests = Receipt::in_restoring_order(receipts);
         match &mut self.link {
             Link::Recovering(recovery) => recovery.recalled(&mut self.core, requests),
             Link::Open(session) => session.restore(&mut self.core, requests),

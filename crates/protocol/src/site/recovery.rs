@@ -9,7 +9,6 @@ use tamsin_transparency::Roster;
 use super::core::Core;
 use super::history::History;
 use super::interface::{Output, Trouble, Verdict};
-use super::memory::Note;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{Call, CallId, Commitment, Pseudonym, Receipt, Reply, ToHub, ToSite, Welcome};
 
@@ -76,7 +75,7 @@ impl Recovery {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
             (ToSite::Configured(signed), _) => core.configure(signed),
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
-                core.save(requests.into_iter().map(Note::ErasureRequest).collect())
+                core.save_receipts(requests)
             }
             (ToSite::Reply(id, Reply::Done), &Step::Restoring(call)) if id == call => {
                 self.call_next(core)

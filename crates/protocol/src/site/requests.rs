@@ -22,6 +22,7 @@ impl Session {
                     (id, Call::Confirm(self.holdings.confirm(holdings)))
                 }
                 ClientRequest::Erase(pseudonyms) => (id, Call::Erase(pseudonyms.clone())),
+                ClientRequest::Link(change) => (id, Call::Link(change.clone())),
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
             });
@@ -90,6 +91,7 @@ impl Session {
             // It may rest on holdings that were refused. The next session sends it again.
             (Some(ClientRequest::Confirm(_)), _) if self.ends_at.is_some() => return,
             (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
+            | (Some(ClientRequest::Link(_)), Reply::Linked(_))
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done) => {}
             (Some(ClientRequest::Confirm(_)) | None, Reply::Unavailable(_)) => {
                 self.ends_at.get_or_insert(now + LINGER_MS);

@@ -9,7 +9,6 @@ use super::core::Core;
 use super::history::History;
 use super::holdings::Holdings;
 use super::interface::{Disk, Output, Trouble, Verdict};
-use super::memory::Note;
 use super::recovery::take_some;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
@@ -154,9 +153,7 @@ impl Session {
                 log_index,
                 requests,
             } => self.erase(core, log_index, requests),
-            ToSite::Receipts(requests) => {
-                core.save(requests.into_iter().map(Note::ErasureRequest).collect())
-            }
+            ToSite::Receipts(requests) => core.save_receipts(requests),
             ToSite::Attested(pseudonyms) => {
                 pseudonyms
                     .iter()
@@ -198,14 +195,14 @@ impl Session {
     fn erase(&mut self, core: &mut Core, log_index: LogIndex, requests: Vec<Receipt>) {
         let pseudonyms: Vec<Pseudonym> = requests
             .iter()
-            .map(|receipt| receipt.request.pseudonym)
+            .filter_map(|receipt| Some(receipt.request()?.pseudonym))
             .collect();
         pseudonyms
             .iter()
             .for_each(|&pseudonym| self.holdings.owe(pseudonym));
         self.batch(core, log_index, pseudonyms);
         // A second copy, in case the site that took the requests loses its own.
-        core.save(requests.into_iter().map(Note::ErasureRequest).collect());
+        core.save_receipts(requests);
     }
 
     /// Returns whether the site may ask for a lease.

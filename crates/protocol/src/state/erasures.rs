@@ -2,21 +2,26 @@
 //!
 //! Every step costs time in proportion to the erasures that take it, never to those that wait.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
+use super::persons::Persons;
 use crate::{ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, Stage};
 
-/// The log indexes at which an erasure took each step; zero for a step not yet taken.
+/// The erasure of one identifier, with the log index at which it took each step; zero for a step
+/// not yet taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Erasure {
     /// The site that took the request.
     pub taken_at: SiteId,
     /// When it was first accepted, since 1970.
     pub accepted_ms: u64,
+    /// Whether somebody asked for this identifier. Lists and counts leave out the others.
+    pub asked: bool,
     /// The request.
     pub accepted: LogIndex,
     /// The first version that owes nothing to the patient. With no holder, no version ever did,
@@ -24,19 +29,8 @@ pub struct Erasure {
     pub cleared: LogIndex,
     /// Every site has left the versions before that one.
     pub fenced: LogIndex,
-    /// It is fenced, and every holder has attested.
+    /// Every identifier of the person is fenced, and every holder has attested.
     pub completed: LogIndex,
-}
-
-impl Erasure {
-    /// How far it has come.
-    pub fn stage(&self) -> Stage {
-        match (self.fenced, self.completed) {
-            (0, _) => Stage::Accepted,
-            (_, 0) => Stage::Fenced,
-            _ => Stage::Complete,
-        }
-    }
 }
 
 /// The erasures that name one site.
@@ -58,10 +52,13 @@ pub struct Erasures {
     indexes: Map<Pseudonym, u32>,
     /// How many of `all` have been assigned to their holders.
     assigned: usize,
-    /// The indexes in `all` of those not complete.
+    /// The indexes in `all` of those that were asked for, and are not complete.
     open: BTreeSet<usize>,
-    /// The indexes of the others, in order of completion.
+    /// The same for those that were not asked for.
+    open_linked: BTreeSet<usize>,
+    /// The indexes of those that were asked for and are complete, in order of completion.
     completed: Vector<u32>,
+    persons: Persons,
     /// Who may hold whom, and what they last confirmed. Only an attestation removes a holder.
     holders: Map<(Pseudonym, SiteId), Option<Seal>>,
     /// Where each holder attested. The erasure's index takes far less room than its pseudonym.
@@ -80,7 +77,7 @@ impl Erasures {
     /// Only a site that restores its roster can enrol patients who are erased. Their erasures gain
     /// a holder, and are open again if they were complete.
     pub(super) fn enrol(&mut self, log_index: LogIndex, site: SiteId, pseudonyms: &[Pseudonym]) {
-        let mut reopened = false;
+        let mut reopened = Vec::new();
         for &pseudonym in pseudonyms {
             if self.holders.get((pseudonym, site)).is_some() || self.has_attested(site, pseudonym) {
                 continue;
@@ -89,16 +86,46 @@ impl Erasures {
             if self.is_assigned(pseudonym) {
                 let index = self.index_of(pseudonym);
                 self.add_pending(log_index, site, index);
-                self.all[index].1.completed = 0;
-                reopened |= self.open.insert(index);
+                reopened.extend(self.persons.dependents(index));
             }
         }
-        if reopened {
-            let completed = std::mem::take(&mut self.completed);
-            let kept = completed
-                .into_iter()
-                .filter(|&index| !self.open.contains(&(index as usize)));
-            kept.for_each(|index| self.completed.push_back(index));
+        self.reopen(&reopened);
+    }
+
+    /// These identifiers have gained links, so those that are erased may have more to wait for.
+    pub(super) fn doubt_persons(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
+        let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
+        let doubted: Vec<usize> = erased
+            .flat_map(|index| self.persons.dependents(index as usize))
+            .collect();
+        doubted.iter().for_each(|&index| self.persons.doubt(index));
+        self.reopen(&doubted);
+    }
+
+    pub(super) fn resolve(&mut self, log_index: LogIndex, identifiers: &[Pseudonym]) {
+        let members: Vec<usize> = identifiers.iter().map(|&id| self.index_of(id)).collect();
+        self.persons.resolve(log_index, &members);
+        members
+            .into_iter()
+            .for_each(|index| self.complete_if_done(log_index, index));
+    }
+
+    fn reopen(&mut self, indexes: &[usize]) {
+        let mut any_was_complete = false;
+        for &index in indexes {
+            self.all[index].1.completed = 0;
+            any_was_complete |= self.open_set(index).insert(index);
+        }
+        if any_was_complete {
+            self.completed
+                .retain(|&index| !self.open.contains(&(index as usize)));
+        }
+    }
+
+    fn open_set(&mut self, index: usize) -> &mut BTreeSet<usize> {
+        match self.all[index].1.asked {
+            true => &mut self.open,
+            false => &mut self.open_linked,
         }
     }
 
@@ -108,8 +135,7 @@ impl Erasures {
 
     pub(super) fn trust_roster(&mut self, log_index: LogIndex, site: SiteId) {
         if self.unknown_rosters.remove(&site) && self.unknown_rosters.is_empty() {
-            self.open
-                .clone()
+            (&self.open | &self.open_linked)
                 .into_iter()
                 .for_each(|index| self.complete_if_done(log_index, index));
         }
@@ -125,27 +151,39 @@ impl Erasures {
         &mut self,
         log_index: LogIndex,
         taken_at: SiteId,
-        ErasureRequest {
-            pseudonym,
-            accepted_ms,
-        }: ErasureRequest,
+        request: ErasureRequest,
     ) {
-        if self.indexes.get(pseudonym).is_none() {
-            let index = self.all.len();
-            self.indexes.insert(
-                pseudonym,
-                u32::try_from(index).expect("memory runs out long before indexes"),
-            );
-            self.open.insert(index);
-            let erasure = Erasure {
-                taken_at,
-                accepted_ms,
-                accepted: log_index,
-                cleared: 0,
-                fenced: 0,
-                completed: 0,
-            };
-            self.all.push_back((pseudonym, erasure));
+        if let Some(index) = self.indexes.get(request.pseudonym) {
+            return self.list_if_asked(index as usize, request);
+        }
+        let index = self.all.len();
+        self.indexes.insert(
+            request.pseudonym,
+            u32::try_from(index).expect("memory runs out long before indexes"),
+        );
+        let erasure = Erasure {
+            taken_at,
+            accepted_ms: request.accepted_ms,
+            asked: request.asked,
+            accepted: log_index,
+            cleared: 0,
+            fenced: 0,
+            completed: 0,
+        };
+        self.all.push_back((request.pseudonym, erasure));
+        self.open_set(index).insert(index);
+        if request.linked {
+            self.persons.doubt(index);
+        }
+    }
+
+    /// An identifier that went with its person enters the lists when somebody asks for it by name.
+    fn list_if_asked(&mut self, index: usize, request: ErasureRequest) {
+        if request.asked && !std::mem::replace(&mut self.all[index].1.asked, true) {
+            match self.open_linked.remove(&index) {
+                true => _ = self.open.insert(index),
+                false => self.completed.push_back(index as u32),
+            }
         }
     }
 
@@ -215,15 +253,33 @@ impl Erasures {
         }
     }
 
-    fn complete_if_done(&mut self, log_index: LogIndex, index: usize) {
+    /// One identifier has taken a step, which may be the last of its person.
+    fn complete_if_done(&mut self, log_index: LogIndex, stepped: usize) {
+        if !self.is_done(stepped) {
+            return;
+        }
+        for index in self.persons.dependents(stepped) {
+            if self.all[index].1.completed == 0
+                && self
+                    .persons
+                    .members(index)
+                    .all(|member| self.is_done(member))
+            {
+                self.open_set(index).remove(&index);
+                self.all[index].1.completed = log_index;
+                self.completed
+                    .extend(self.all[index].1.asked.then_some(index as u32));
+            }
+        }
+    }
+
+    /// Whether nothing is left to do for this one identifier.
+    fn is_done(&self, index: usize) -> bool {
         let (pseudonym, erasure) = self.all[index];
         let fenced = erasure.fenced != 0 && !self.tainted_slots.contains_key(&index);
         let purged =
             self.unknown_rosters.is_empty() && self.waiting_for(pseudonym).next().is_none();
-        if fenced && purged && self.open.remove(&index) {
-            self.all[index].1.completed = log_index;
-            self.completed.push_back(index as u32);
-        }
+        fenced && purged && !self.persons.unresolved().contains(&index)
     }
 
     fn index_of(&self, pseudonym: Pseudonym) -> usize {
@@ -232,7 +288,7 @@ impl Erasures {
             .expect("only accepted erasures take steps") as usize
     }
 
-    /// The indexes in [`Self::all`] of those not complete.
+    /// The indexes in [`Self::all`] of those asked for and not complete.
     pub(crate) fn open_indexes(&self) -> &BTreeSet<usize> {
         &self.open
     }
@@ -242,12 +298,18 @@ impl Erasures {
         &self.completed
     }
 
-    /// The indexes of those that wait for `site`, if any ever named it.
-    pub(crate) fn owed_indexes(&self, site: SiteId) -> Option<&BTreeSet<usize>> {
-        match self.unknown_rosters.contains(&site) {
-            true => Some(&self.open),
-            false => self.pending.get(&site).map(|pending| &pending.owed),
+    /// Those of [`Self::open_indexes`] that wait for `site`.
+    pub(crate) fn owed_indexes(&self, site: SiteId) -> Cow<'_, BTreeSet<usize>> {
+        if self.unknown_rosters.contains(&site) {
+            return Cow::Borrowed(&self.open);
         }
+        let owed = self
+            .pending
+            .get(&site)
+            .into_iter()
+            .flat_map(|pending| &pending.owed);
+        let waiting = owed.flat_map(|&index| self.persons.dependents(index));
+        Cow::Owned(waiting.filter(|index| self.open.contains(index)).collect())
     }
 
     /// The erasures that name `site`, and that it has not attested.
@@ -272,12 +334,78 @@ impl Erasures {
             .map(|index| &self.all[index as usize].1)
     }
 
+    /// How far the erasure of the whole person has come.
+    pub fn stage(&self, pseudonym: Pseudonym) -> Option<Stage> {
+        let is_fenced = |(_, member): &(_, Erasure)| member.fenced != 0;
+        Some(if self.get(pseudonym)?.completed != 0 {
+            Stage::Complete
+        } else if self.members(pseudonym).all(is_fenced) && self.is_resolved(pseudonym) {
+            Stage::Fenced
+        } else {
+            Stage::Accepted
+        })
+    }
+
+    /// The identifiers that were erased together with `pseudonym`, itself among them, and where the
+    /// ledger says so; nothing if it was erased alone.
+    pub fn person(&self, pseudonym: Pseudonym) -> Option<(LogIndex, Vec<Pseudonym>)> {
+        let written_at = (self.persons).written_at(self.indexes.get(pseudonym)? as usize)?;
+        let identifiers = self.members(pseudonym).map(|&(member, _)| member);
+        Some((written_at, identifiers.collect()))
+    }
+
+    fn member_indexes(&self, pseudonym: Pseudonym) -> impl Iterator<Item = usize> + Clone {
+        let index = self.indexes.get(pseudonym).into_iter();
+        index.flat_map(|index| self.persons.members(index as usize))
+    }
+
+    /// The erasures that this one waits for, itself among them.
+    pub(super) fn members(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {
+        self.member_indexes(pseudonym).map(|index| &self.all[index])
+    }
+
+    /// The same, as requests.
+    pub(super) fn requests_with(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> impl Iterator<Item = ErasureRequest> {
+        self.member_indexes(pseudonym)
+            .map(|index| self.request(index))
+    }
+
+    fn request(&self, index: usize) -> ErasureRequest {
+        let (pseudonym, erasure) = self.all[index];
+        ErasureRequest {
+            pseudonym,
+            accepted_ms: erasure.accepted_ms,
+            asked: erasure.asked,
+            linked: self.persons.is_linked(index),
+        }
+    }
+
+    /// Whether all the person's identifiers and holders are known, but for unknown rosters.
+    pub(super) fn is_resolved(&self, pseudonym: Pseudonym) -> bool {
+        (self.member_indexes(pseudonym))
+            .all(|index| index < self.assigned && !self.persons.unresolved().contains(&index))
+    }
+
+    /// The erasures whose links the leader has yet to follow.
+    pub(crate) fn unresolved(&self) -> impl Iterator<Item = (Pseudonym, Erasure)> {
+        self.persons
+            .unresolved()
+            .iter()
+            .map(|&index| self.all[index])
+    }
+
     /// All of them, in order of acceptance.
     pub fn all(&self) -> &Vector<(Pseudonym, Erasure)> {
         &self.all
     }
 
-    /// Those not complete, in order of acceptance.
+    /// Those asked for and not complete, in order of acceptance.
     pub fn open(&self) -> impl ExactSizeIterator<Item = (&Pseudonym, &Erasure)> {
         self.open
             .iter()
@@ -343,13 +471,7 @@ impl Erasures {
                     .take_while(|(erased_at, _)| *erased_at == log_index);
                 (
                     site,
-                    newest
-                        .map(|&(_, index)| self.all[index])
-                        .map(|(pseudonym, Erasure { accepted_ms, .. })| ErasureRequest {
-                            pseudonym,
-                            accepted_ms,
-                        })
-                        .collect(),
+                    newest.map(|&(_, index)| self.request(index)).collect(),
                 )
             })
     }

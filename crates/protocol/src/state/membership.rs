@@ -74,6 +74,7 @@ impl State {
             removed: false,
             roster,
             commitment: None,
+            enrolled_at: 0,
             slot,
             contributions: Vector::default(),
         });

@@ -1,9 +1,12 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
 mod erasures;
+mod links;
 mod member;
 mod membership;
 mod paged;
+mod persons;
+mod receipts;
 mod recovery;
 mod reports;
 mod timeline;
@@ -12,15 +15,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use erasures::{Erasure, Erasures};
 use imbl::Vector;
+use links::Links;
+pub(crate) use links::{Graph, ends};
 pub use member::Member;
+
 use paged::Map;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Tree};
 use timeline::as_of;
 
 use crate::{
-    ConfigChange, Digest, Entry, Event, Genesis, Header, Incarnation, Invitation, LogIndex, Millis,
-    Publication, Revision, SiteId, SlotChange, TrainingPlans,
+    ConfigChange, Digest, Entry, Event, Genesis, Header, Incarnation, Invitation, LinkState,
+    LogIndex, Millis, PatientLink, Publication, Revision, SiteId, SlotChange, TrainingPlans,
 };
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -39,6 +45,7 @@ pub struct State {
     invitations: BTreeMap<[u8; 32], (SiteId, Invitation)>,
     incarnations: BTreeSet<Incarnation>,
     erasures: Erasures,
+    links: Links,
     versions: Map<Digest, LogIndex>,
     watermark: LogIndex,
     fenced_watermark: LogIndex,
@@ -69,6 +76,7 @@ impl State {
             invitations: BTreeMap::new(),
             incarnations: BTreeSet::new(),
             erasures: Erasures::default(),
+            links: Links::default(),
             versions: Map::default(),
             watermark: 0,
             fenced_watermark: 0,
@@ -142,7 +150,7 @@ impl State {
                         .map(|pseudonym| pseudonym.0)
                         .collect::<Vec<_>>(),
                 );
-                member.commitment = Some(*commitment);
+                (member.commitment, member.enrolled_at) = (Some(*commitment), log_index);
                 self.erasures.enrol(log_index, *site, pseudonyms);
             }
             Event::Confirm { site, seals } => {
@@ -151,15 +159,20 @@ impl State {
                     .for_each(|&(pseudonym, seal)| self.erasures.confirm(*site, pseudonym, seal));
             }
             Event::Erase { site, requests, .. } => {
-                requests
-                    .iter()
-                    .for_each(|&request| self.erasures.accept(log_index, *site, request));
+                for mut request in requests.iter().copied() {
+                    // A restored request may meet links that its own history did not have.
+                    let mut links = self.links.neighbours(request.pseudonym);
+                    request.linked |= links.any(|(_, state)| state == LinkState::Active);
+                    self.erasures.accept(log_index, *site, request);
+                }
                 // In a halt, versions from the lost history may still be leased, so nothing can be
                 // fenced.
                 if !self.is_halted() {
                     self.erasures.assign(log_index);
                 }
             }
+            Event::Person(identifiers) => self.erasures.resolve(log_index, identifiers),
+            Event::Link(links) => self.link(log_index, links),
             Event::Publish(publication) => self.publish(log_index, publication),
             Event::Fence { watermark, .. } => {
                 self.fenced_watermark = *watermark;
@@ -179,6 +192,17 @@ impl State {
             Event::Excuse { site } => self.excuse(*site),
             Event::Resume => self.resume(log_index),
         }
+    }
+
+    fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {
+        let is_active = |link: PatientLink| link.state == LinkState::Active;
+        // Only a link that was restored can become active after one of its ends was erased.
+        let activated = links
+            .iter()
+            .filter(|&&link| is_active(link) && !self.links.get(link.ends).is_some_and(is_active));
+        self.erasures
+            .doubt_persons(activated.flat_map(|link| link.ends));
+        (links.iter()).for_each(|&link| self.links.set(log_index, link));
     }
 
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {
@@ -258,6 +282,10 @@ impl State {
     /// Every erasure ever accepted.
     pub fn erasures(&self) -> &Erasures {
         &self.erasures
+    }
+
+    pub(crate) fn links(&self) -> &Links {
+        &self.links
     }
 
     /// The log index of the oldest version that may be granted a lease.

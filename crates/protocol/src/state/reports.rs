@@ -2,108 +2,81 @@
 
 use itertools::Itertools;
 
-use super::{Erasure, State};
-use crate::{ErasureRequest, ErasureStatus, LogIndex, Pseudonym, RosterStatus, SiteId, Stage};
+use super::State;
+use crate::{ErasureStatus, Finding, LateLink, Preview, Pseudonym, RosterStatus, SiteId, Stage};
 
 impl State {
-    /// What a client is told of the erasure of `pseudonym`.
+    /// What a client is told of the erasure of `pseudonym`, and so of its whole person.
     pub fn status(&self, pseudonym: Pseudonym) -> Option<ErasureStatus> {
-        let erasure = self.erasures.get(pseudonym)?;
-        // Wall clocks jump, but an erasure's times should still read in order.
-        let fenced_ms = self
-            .time_ms(erasure.fenced)
-            .map(|time_ms| time_ms.max(erasure.accepted_ms));
-        let is_open = erasure.stage() < Stage::Complete;
-        let unknown: Vec<SiteId> = self
-            .erasures
-            .unknown_rosters()
-            .iter()
-            .copied()
-            .filter(|_| is_open)
-            .collect();
-        let waiting_for: Vec<SiteId> = self
-            .erasures
-            .waiting_for(pseudonym)
-            .merge(unknown.clone())
-            .dedup()
-            .collect();
+        let erasures = &self.erasures;
+        let (erasure, stage) = (erasures.get(pseudonym)?, erasures.stage(pseudonym)?);
+        let (person, is_open) = (erasures.members(pseudonym), stage < Stage::Complete);
+        let unknown = erasures.unknown_rosters().iter().filter(|_| is_open);
+        let unknown: Vec<SiteId> = unknown.copied().collect();
+        let holders = (person.clone()).flat_map(|&(member, _)| erasures.waiting_for(member));
+        let waiting_for: Vec<SiteId> = holders.chain(unknown.clone()).sorted().dedup().collect();
         assert!(
             is_open || waiting_for.is_empty(),
             "invariant 3: no erasure is complete until every holder has attested"
         );
+
+        // Wall clocks jump, but an erasure's times should still read in order.
+        let time_ms = |log_index| Some(self.time_ms(log_index)?.max(erasure.accepted_ms));
+        let fenced = person.clone().map(|(_, member)| member.fenced).max();
+        let fenced_ms = fenced.filter(|_| stage >= Stage::Fenced).and_then(time_ms);
+        let attestations = (person.clone()).flat_map(|&(member, _)| erasures.attestations(member));
+        let attested = attestations.map(|(_, log_index)| log_index).max();
+        let is_purged = waiting_for.is_empty() && erasures.is_resolved(pseudonym);
+        let purged_ms = time_ms(attested.unwrap_or(erasure.accepted)).filter(|_| is_purged);
+        let completed_ms = time_ms(erasure.completed).and_then(|ms| fenced_ms.max(Some(ms)));
+        let removed = waiting_for.iter().filter(|&&site| !self.belongs(site));
         Some(ErasureStatus {
             pseudonym,
-            stage: erasure.stage(),
-            removed: waiting_for
-                .iter()
-                .copied()
-                .filter(|&site| !self.belongs(site))
-                .collect(),
+            stage,
+            outcome: (!is_open).then_some(attested.map_or(Finding::NotFound, |_| Finding::Erased)),
+            identifiers: person.count() as u32,
+            removed: removed.copied().collect(),
             unknown,
             waiting_for,
             accepted_ms: erasure.accepted_ms,
             fenced_ms,
-            completed_ms: self
-                .time_ms(erasure.completed)
-                .and_then(|time_ms| fenced_ms.max(Some(time_ms))),
+            purged_ms: purged_ms.map(|ms| ms.min(completed_ms.unwrap_or(ms))),
+            completed_ms,
         })
     }
 
-    /// The requests that `site` should keep and may not have, if it has seen the head at
-    /// `log_index`: those that it took, those whose patient it has held, and those that removed
-    /// hospitals took.
-    ///
-    /// A head travels ahead of what its entry says, and a link can break between the two. So what
-    /// the site has yet to attest is always among them, however old.
-    pub fn requests_since(&self, log_index: LogIndex, site: SiteId) -> Vec<ErasureRequest> {
-        let holds = |pseudonym: &Pseudonym| {
-            self.member(site)
-                .is_some_and(|member| member.roster.contains(&pseudonym.0))
-        };
-        let news = self
-            .erasures_since(log_index)
-            .filter(|(pseudonym, erasure)| {
-                !self.belongs(erasure.taken_at)
-                    || (erasure.accepted > log_index
-                        && (erasure.taken_at == site || holds(pseudonym)))
-            });
-        let owed = self
-            .erasures
-            .owed_by(site)
-            .filter(|(_, erasure)| erasure.accepted <= log_index);
-        let wanted = news.chain(owed).unique_by(|&(pseudonym, _)| pseudonym);
-        wanted
-            .map(|(pseudonym, erasure)| ErasureRequest {
-                pseudonym,
-                accepted_ms: erasure.accepted_ms,
-            })
-            .collect()
+    /// What erasing `pseudonym` now would find.
+    pub fn preview(&self, pseudonym: Pseudonym) -> Preview {
+        let person = self.links.graph().person(pseudonym);
+        let holders = (person.iter()).flat_map(|&member| self.erasures.waiting_for(member));
+        Preview {
+            identifiers: person.len() as u32,
+            holders: holders.sorted().dedup().count() as u32,
+            erased: self.erasures.get(pseudonym).is_some(),
+        }
     }
 
-    /// The erasures that may be news to a site that has seen the head at `log_index`, newest first.
-    pub(crate) fn erasures_since(
-        &self,
-        log_index: LogIndex,
-    ) -> impl Iterator<Item = (Pseudonym, Erasure)> {
-        let may_inherit =
-            self.configured_at() >= log_index && self.members.iter().any(|member| member.removed);
-        let all = self.erasures.all().iter().rev().copied();
-        all.take_while(move |(_, erasure)| may_inherit || erasure.accepted > log_index)
-    }
-
-    /// The requests that `site` took.
-    pub(crate) fn requests_of(&self, site: SiteId) -> Vec<ErasureRequest> {
-        let taken = self
-            .erasures
-            .all()
-            .iter()
-            .filter(|(_, erasure)| erasure.taken_at == site);
-        taken
-            .map(|&(pseudonym, erasure)| ErasureRequest {
+    /// The drafts that the privacy office at `site` should see, oldest first: those of links that
+    /// the site sent, and of requests that it took. What a removed hospital sent is everyone's.
+    pub fn late_links(&self, site: SiteId) -> Vec<LateLink> {
+        let drafts = self.links.late().filter_map(|link| {
+            let [one, other] = link.ends;
+            let (pseudonym, erased, erasure) = match link.ends.map(|end| self.erasures.get(end)) {
+                [None, Some(erasure)] => (one, other, erasure),
+                [Some(erasure), None] => (other, one, erasure),
+                _ => return None,
+            };
+            let is_concerned =
+                site == link.by || site == erasure.taken_at || !self.belongs(link.by);
+            is_concerned.then_some(LateLink {
                 pseudonym,
-                accepted_ms: erasure.accepted_ms,
+                erased,
+                by: link.by,
+                linked_ms: link.changed_ms,
             })
-            .collect()
+        });
+        let drafts = drafts.sorted_by_key(|draft| draft.linked_ms);
+        drafts.unique_by(|draft| draft.pseudonym).collect()
     }
 
     /// Where each pseudonym of a site's roster stands.

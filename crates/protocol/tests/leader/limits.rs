@@ -45,10 +45,7 @@ fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
     script.pass(2 * LEASE_MS, &[BYSTANDER]);
     script.hello(HOLDER, 0, None);
     let before = script.entries.len();
-    let request = ErasureRequest {
-        pseudonym: Pseudonym([9; 16]),
-        accepted_ms: 1,
-    };
+    let request = ErasureRequest::new(Pseudonym([9; 16]), 1);
     let (new, commitment) = (
         pseudonyms(0, 1),
         script.commitment(HOLDER, &pseudonyms(0, 1)),

@@ -133,10 +133,7 @@ fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
         );
     }
     let mut script = Script::started(2, &[], false);
-    let [victim, taken] = [9, 10].map(|number| ErasureRequest {
-        pseudonym: Pseudonym([number; 16]),
-        accepted_ms: 1,
-    });
+    let [victim, taken] = [9, 10].map(|number| ErasureRequest::new(Pseudonym([number; 16]), 1));
     let receipts = vec![ReceiptKey([2; 32]).issue(victim), RECEIPT_KEY.issue(taken)];
     script.show(before_its_removal.clone());
     assert_eq!(
@@ -192,7 +189,7 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     );
     script.hello(3, 0, Some(away));
     let heirs = script.said.iter().filter(|(_, message)| match message {
-        ToSite::Receipts(receipts) => receipts[0].request.pseudonym == PATIENT,
+        ToSite::Receipts(receipts) => receipts[0].request().unwrap().pseudonym == PATIENT,
         _ => false,
     });
     assert_eq!(Vec::from_iter(heirs.map(|&(site, _)| site)), [HOLDER, 3]);
@@ -218,7 +215,9 @@ fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Pseudonym> {
         (_, ToSite::Receipts(receipts)) => &receipts[..],
         _ => &[],
     });
-    receipts.map(|receipt| receipt.request.pseudonym).collect()
+    receipts
+        .map(|receipt| receipt.request().unwrap().pseudonym)
+        .collect()
 }
 
 #[test]
@@ -236,10 +235,7 @@ fn a_holder_that_is_away_when_a_halt_ends_gets_its_copy_of_the_restored_requests
         .for_each(|site| script.show(lost.memory(site)));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest {
-            pseudonym: PATIENT,
-            accepted_ms: 1,
-        })]),
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1))]),
     );
     script.restore(HOLDER, PATIENT);
     [BYSTANDER, HOLDER]
@@ -324,10 +320,7 @@ fn no_version_from_before_a_halt_is_served_after_it() {
     script.show(lost.memory(BYSTANDER));
     script.call(
         BYSTANDER,
-        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest {
-            pseudonym: PATIENT,
-            accepted_ms: 1,
-        })]),
+        Call::RestoreRequests(vec![RECEIPT_KEY.issue(ErasureRequest::new(PATIENT, 1))]),
     );
     script.hello(HOLDER, 0, None);
     [HOLDER, BYSTANDER]

@@ -1,16 +1,17 @@
 //! What the leader tells the sites once a write has succeeded.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{LeaderState, Written};
 use crate::hub::calls::CALL_PATIENTS_MAX;
-use crate::hub::entry_builder::DeferredReply;
+use crate::hub::entry_builder::{DeferredReply, LinkReply};
 use crate::hub::output::{LinkId, Output};
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    ConfigChange, Denial, ErasureRequest, Event, Reply, SignedConfiguration, SignedHead, SiteId,
-    State, ToSite,
+    ConfigChange, Denial, ErasureStatus, Event, Linked, PatientLink, Pseudonym, Reply,
+    SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
 };
 
 impl LeaderState {
@@ -35,19 +36,7 @@ impl LeaderState {
             .map(|left_ms| left_ms.saturating_sub(listened_ms));
         if !written.events.is_empty() {
             // Pending erasures go first: they start the longest work.
-            for (site, requests) in state.erasures().pending_at(state.last_index()) {
-                self.slots.assign(now, site, state.last_index());
-                let requests = self.receipt_key.issue_all(requests);
-                self.tell(
-                    state,
-                    outputs,
-                    site,
-                    ToSite::Erase {
-                        log_index: state.last_index(),
-                        requests,
-                    },
-                );
-            }
+            self.announce_erasures(written, outputs);
         }
         if self
             .configuration
@@ -77,11 +66,62 @@ impl LeaderState {
         }
     }
 
+    fn announce_erasures(&mut self, written: &Written, outputs: &mut Vec<Output>) {
+        let Written { state, now, .. } = *written;
+        let log_index = state.last_index();
+        let pending: Vec<_> = state.erasures().pending_at(log_index).collect();
+        for (site, requests) in &pending {
+            self.slots.assign(now, *site, log_index);
+            let requests = requests
+                .iter()
+                .map(|&request| self.receipt_key.issue(request))
+                .collect();
+            self.tell(
+                state,
+                outputs,
+                *site,
+                ToSite::Erase {
+                    log_index,
+                    requests,
+                },
+            );
+        }
+        for (site, requests) in pending {
+            let linked = requests.iter().filter(|request| request.linked);
+            let persons = state.subjects_for(linked.map(|request| request.pseudonym));
+            self.tell_receipts(state, outputs, site, persons);
+        }
+    }
+
+    /// Gives a copy of each link to the site that made it, and to those that hold either end.
+    fn spread_links(&mut self, state: &State, outputs: &mut Vec<Output>, links: &[PatientLink]) {
+        let mut copies = BTreeMap::<SiteId, Vec<Subject>>::new();
+        for &link in links {
+            let holders = link
+                .ends
+                .iter()
+                .flat_map(|&end| state.erasures().waiting_for(end));
+            for site in holders.chain([link.by]).collect::<BTreeSet<_>>() {
+                copies.entry(site).or_default().push(Subject::Link(link));
+            }
+        }
+        for (site, copies) in copies {
+            self.tell_receipts(state, outputs, site, copies);
+        }
+    }
+
     fn announce_event(&mut self, written: &Written, outputs: &mut Vec<Output>, event: &Event) {
         let Written { state, now, .. } = *written;
         match event {
             Event::Join(incarnation) => self.leases.grant(*incarnation, now),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
+            Event::Link(links) => self.spread_links(state, outputs, links),
+            Event::Enrol {
+                site, pseudonyms, ..
+            } => {
+                let links = state.links_of(pseudonyms.iter().copied());
+                self.tell_receipts(state, outputs, *site, links.map(Subject::Link).collect());
+            }
             Event::Publish(_) => {
                 self.slots.published(state);
                 state
@@ -105,7 +145,7 @@ impl LeaderState {
                 change: ConfigChange::Remove(site),
                 ..
             } => {
-                let receipts: Vec<ToSite> = self.receipts(&state.requests_of(*site)).collect();
+                let receipts: Vec<ToSite> = self.receipts(state.subjects_from(*site)).collect();
                 for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
                     receipts
                         .iter()
@@ -183,31 +223,42 @@ impl LeaderState {
             }
             DeferredReply::Reply(id, reply) => ToSite::Reply(id, reply),
             DeferredReply::Statuses(id, pseudonyms) => {
-                let statuses: Vec<_> = pseudonyms
-                    .into_iter()
-                    .map(|pseudonym| state.status(pseudonym))
-                    .collect::<Option<_>>()
-                    .expect("invariant 3: a request is in the ledger before it is acknowledged");
-                let requests = statuses.iter().map(|status| ErasureRequest {
-                    pseudonym: status.pseudonym,
-                    accepted_ms: status.accepted_ms,
-                });
-                self.tell(
-                    state,
-                    outputs,
-                    site,
-                    ToSite::Receipts(self.receipt_key.issue_all(requests)),
-                );
-                ToSite::Reply(id, Reply::Accepted(statuses))
+                let subjects = state.subjects_for(pseudonyms.iter().copied());
+                self.tell_receipts(state, outputs, site, subjects);
+                ToSite::Reply(id, Reply::Accepted(statuses(state, &pseudonyms)))
+            }
+            DeferredReply::Linked(id, reply) => {
+                self.tell_receipts(state, outputs, site, subjects(state, &reply));
+                let linked = Linked {
+                    erasures: statuses(state, &reply.opened),
+                    drafts: reply.drafts,
+                    still_linked: reply.still_linked,
+                };
+                ToSite::Reply(id, Reply::Linked(linked))
             }
         };
         self.tell(state, outputs, site, message);
     }
 
     /// In as many messages as it takes.
-    pub(super) fn receipts(&self, requests: &[ErasureRequest]) -> impl Iterator<Item = ToSite> {
-        let chunks = requests.chunks(CALL_PATIENTS_MAX);
-        chunks.map(|chunk| ToSite::Receipts(self.receipt_key.issue_all(chunk.iter().copied())))
+    pub(super) fn receipts(&self, subjects: Vec<Subject>) -> impl Iterator<Item = ToSite> + use<> {
+        let key = self.receipt_key;
+        let mut receipts = subjects.into_iter().map(move |subject| key.issue(subject));
+        std::iter::from_fn(move || {
+            let some: Vec<_> = receipts.by_ref().take(CALL_PATIENTS_MAX).collect();
+            (!some.is_empty()).then_some(ToSite::Receipts(some))
+        })
+    }
+
+    fn tell_receipts(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        site: SiteId,
+        subjects: Vec<Subject>,
+    ) {
+        self.receipts(subjects)
+            .for_each(|message| self.tell(state, outputs, site, message));
     }
 
     pub(super) fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
@@ -257,4 +308,21 @@ impl LeaderState {
         }
         outputs.push(Output::Send(session.link, message));
     }
+}
+
+fn statuses(state: &State, pseudonyms: &[Pseudonym]) -> Vec<ErasureStatus> {
+    let statuses = pseudonyms.iter().map(|&pseudonym| state.status(pseudonym));
+    statuses
+        .collect::<Option<_>>()
+        .expect("invariant 3: a request is in the ledger before it is acknowledged")
+}
+
+fn subjects(state: &State, reply: &LinkReply) -> Vec<Subject> {
+    let mut subjects = state.subjects_for(reply.erased.iter().chain(&reply.opened).copied());
+    let links = reply
+        .links
+        .iter()
+        .filter_map(|&ends| state.links().get(ends));
+    subjects.extend(links.map(Subject::Link));
+    subjects
 }

@@ -6,7 +6,9 @@ use super::LeaderState;
 use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::hub::quota::Priority;
 use crate::hub::session::Session;
-use crate::{Call, Event, Incarnation, Millis, Pseudonym, Query, SiteId, State, Wanted};
+use crate::{
+    Call, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, SiteId, State, Wanted,
+};
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
 const HEARTBEAT_MS: Millis = 150;
@@ -55,6 +57,7 @@ impl LeaderState {
             entry.events.extend(self.leases.fence(state, now));
             entry.take_share(|| self.slots.next_publishing());
             entry.take_share(|| self.slots.next_attestation());
+            entry.resolve_persons();
             self.add_applications(&mut entry);
         }
         self.add_calls(&mut entry);
@@ -141,7 +144,7 @@ impl LeaderState {
     }
 }
 
-/// A question adds nothing to the entry, but answering it holds the leader as long as writing about
+/// A call may cost more than its own bytes: serving it holds the leader as long as writing about
 /// this much.
 fn answering_bytes(state: &State, site: SiteId, call: &Call) -> usize {
     match call {
@@ -150,12 +153,16 @@ fn answering_bytes(state: &State, site: SiteId, call: &Call) -> usize {
             .map_or(0, |member| member.roster.len() * size_of::<Pseudonym>()),
         Call::Query(
             Query::Backlog
+            | Query::LateLinks
             | Query::Network
             | Query::Page { .. }
             | Query::Feed { .. }
             | Query::Received { .. }
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,
+        Call::Link(_) | Call::Query(Query::Preview(_)) => {
+            call.pseudonyms() * size_of::<PatientLink>()
+        }
         _ => 0,
     }
 }

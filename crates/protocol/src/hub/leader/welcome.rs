@@ -43,16 +43,12 @@ impl LeaderState {
             last_erasure: state.erasures().last_erasure(site),
             roster: state.listings(site),
         };
-        let searched = if removed {
-            0
-        } else {
-            state.erasures_since(known).count()
-        };
+        let searched = if removed { 0 } else { state.news_since(known) };
         self.welcomes
             .charge(now, site, welcome.roster.len() + searched);
         if !removed {
             outputs.extend(
-                self.receipts(&state.requests_since(known, site))
+                self.receipts(state.subjects_since(known, site))
                     .map(|message| Output::Send(link, message)),
             );
         }

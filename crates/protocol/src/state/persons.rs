@@ -1,0 +1,87 @@
+//! Which erasures belong together, because their identifiers are one person.
+//!
+//! Every identifier has its own erasure, with its own holders. The leader follows the links once,
+//! and writes down whom it found; from then on each of those erasures waits for all the others.
+//! Erasures are named here by their indexes in order of acceptance.
+
+use std::collections::BTreeSet;
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use super::paged::Map;
+use crate::LogIndex;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Persons {
+    /// Each [`Event::Person`](crate::Event::Person): where it is, and whom it lists.
+    all: Vector<(LogIndex, Vec<u32>)>,
+    /// Each erasure's person, as an index in `all`.
+    of: Map<u32, u32>,
+    /// Each erasure, with every person that lists it. A request that follows a late link lists the
+    /// earlier erasures that are still open, and those keep their own person.
+    listings: Map<(u32, u32), ()>,
+    /// The erasures whose persons the leader has yet to write down. Ordinarily it does so in the
+    /// same entry; in a recovery, only once the sites have given back their links.
+    unresolved: BTreeSet<usize>,
+}
+
+impl Persons {
+    pub(super) fn doubt(&mut self, index: usize) {
+        self.unresolved.insert(index);
+    }
+
+    pub(super) fn unresolved(&self) -> &BTreeSet<usize> {
+        &self.unresolved
+    }
+
+    /// Makes `members` the person of those among them that are unresolved.
+    pub(super) fn resolve(&mut self, log_index: LogIndex, members: &[usize]) {
+        let person = self.all.len() as u32;
+        for &index in members {
+            self.listings.insert((index as u32, person), ());
+            if self.unresolved.remove(&index) {
+                self.of.insert(index as u32, person);
+            }
+        }
+        let members = members.iter().map(|&index| index as u32).collect();
+        self.all.push_back((log_index, members));
+    }
+
+    /// Where the person of this erasure was written down, unless it stands alone.
+    pub(super) fn written_at(&self, index: usize) -> Option<LogIndex> {
+        Some(self.person(index)?.0)
+    }
+
+    pub(super) fn is_linked(&self, index: usize) -> bool {
+        self.person(index).is_some() || self.unresolved.contains(&index)
+    }
+
+    /// The erasures that this one waits for, itself among them.
+    pub(super) fn members(&self, index: usize) -> impl Iterator<Item = usize> + Clone {
+        let members = self.person(index).map(|(_, members)| members);
+        let alone = members.is_none().then_some(index);
+        let members = members.into_iter().flatten();
+        members.map(|&member| member as usize).chain(alone)
+    }
+
+    /// The erasures that wait for this one, itself among them.
+    pub(super) fn dependents(&self, index: usize) -> Vec<usize> {
+        let listings = self.listings.starting_at((index as u32, 0));
+        let persons = listings
+            .map_while(|((listed, person), ())| (listed as usize == index).then_some(person));
+        let others = persons.flat_map(|person| {
+            let members = self.all[person as usize].1.iter();
+            members.filter(move |&&member| self.of.get(member) == Some(person))
+        });
+        let others = others.map(|&member| member as usize);
+        others
+            .filter(|&other| other != index)
+            .chain([index])
+            .collect()
+    }
+
+    fn person(&self, index: usize) -> Option<&(LogIndex, Vec<u32>)> {
+        Some(&self.all[self.of.get(index as u32)? as usize])
+    }
+}
