@@ -35,8 +35,7 @@ async fn admit(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let caller = bearer(&request).and_then(|token| gate.check(token));
-    let caller = caller.ok_or(Refusal::Unauthenticated)?;
+    let caller = gate.check(bearer(&request).ok_or(Refusal::Unauthenticated)?)?;
     if !lane.is_open_to(&caller) {
         return Err(Refusal::Forbidden(lane.role_names()));
     }

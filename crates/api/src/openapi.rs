@@ -71,7 +71,11 @@ fn operations(document: &mut OpenApi) -> impl Iterator<Item = &mut Operation> {
 fn describe_guard(document: &mut OpenApi, roles: &str) {
     for operation in operations(document) {
         operation.security = Some(vec![SecurityRequirement::new(SCHEME, [""; 0])]);
-        may_refuse(operation, 401, "The token is absent, unknown or revoked.");
+        may_refuse(
+            operation,
+            401,
+            "The token is absent, unknown, expired or revoked.",
+        );
         may_refuse(
             operation,
             403,

@@ -1,10 +1,13 @@
 //! Every refusal, and the one place where it becomes `application/problem+json` (RFC 9457).
 
+use std::time::SystemTime;
+
 use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tamsin_client::shapes::{BODY_BYTES_MAX, Problem};
+use tamsin_node::access::BadToken;
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -17,6 +20,8 @@ pub enum Refusal {
         "send `Authorization: Bearer TOKEN` with a token of this site; `tamsin token` makes one"
     )]
     Unauthenticated,
+    #[error("the token {name} expired at {}; `tamsin token` makes a new one", humantime::format_rfc3339_seconds(*.at))]
+    Expired { name: String, at: SystemTime },
     #[error("this route needs a token with the role {0}")]
     Forbidden(String),
     #[error("there is no such route; /openapi.json lists them")]
@@ -55,6 +60,15 @@ impl From<tamsin_protocol::Answer> for Refusal {
     }
 }
 
+impl From<BadToken> for Refusal {
+    fn from(token: BadToken) -> Self {
+        match token {
+            BadToken::Unknown => Self::Unauthenticated,
+            BadToken::Expired { name, at } => Self::Expired { name, at },
+        }
+    }
+}
+
 impl Refusal {
     /// The status, and the last part of the problem's type.
     fn classify(&self) -> (StatusCode, &'static str) {
@@ -66,6 +80,7 @@ impl Refusal {
                 (StatusCode::BAD_REQUEST, "malformed")
             }
             Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Self::Expired { .. } => (StatusCode::UNAUTHORIZED, "expired"),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Self::Site(Site::Removed) => (StatusCode::FORBIDDEN, "removed"),
             Self::NoRoute => (StatusCode::NOT_FOUND, "no-route"),

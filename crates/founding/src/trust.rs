@@ -5,12 +5,13 @@
 //! and under every signature, so nodes that differ in any of it can neither accept each other's
 //! word nor give their own.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Digest, Layout, ModelSpec};
+use tamsin_protocol::{Digest, HospitalName, Layout, ModelSpec, SiteId};
 
 use crate::{Error, files};
 
@@ -24,6 +25,8 @@ pub struct Trust {
     pub hubs: Vec<VerifyingKey>,
     /// The keys of `site-1` onwards.
     pub sites: Vec<VerifyingKey>,
+    /// What people call those sites that have a name.
+    pub names: BTreeMap<SiteId, HospitalName>,
     /// What else its nodes must agree on.
     pub terms: Terms,
 }
@@ -59,16 +62,22 @@ impl Terms {
 }
 
 impl Trust {
-    /// Names the federation that has these keys and terms.
-    pub fn new(hubs: Vec<VerifyingKey>, sites: Vec<VerifyingKey>, terms: Terms) -> Self {
+    /// Names the federation that has these keys, names and terms.
+    pub fn new(
+        hubs: Vec<VerifyingKey>,
+        sites: Vec<VerifyingKey>,
+        names: BTreeMap<SiteId, HospitalName>,
+        terms: Terms,
+    ) -> Self {
         let origin = format!(
             "tamsin/{}",
-            hex::encode(&digest(&(&hubs, &sites, &terms)).0[..16])
+            hex::encode(&digest(&(&hubs, &sites, &names, &terms)).0[..16])
         );
         Self {
             origin,
             hubs,
             sites,
+            names,
             terms,
         }
     }
@@ -101,6 +110,7 @@ struct Stored {
     origin: String,
     hubs: Vec<String>,
     sites: Vec<String>,
+    names: BTreeMap<SiteId, HospitalName>,
     terms: Terms,
 }
 
@@ -110,6 +120,7 @@ impl From<Trust> for Stored {
             origin,
             hubs,
             sites,
+            names,
             terms,
         }: Trust,
     ) -> Self {
@@ -119,6 +130,7 @@ impl From<Trust> for Stored {
             origin,
             hubs: encode(hubs),
             sites: encode(sites),
+            names,
             terms,
         }
     }
@@ -132,6 +144,7 @@ impl TryFrom<Stored> for Trust {
             origin,
             hubs,
             sites,
+            names,
             terms,
             ..
         }: Stored,
@@ -147,7 +160,7 @@ impl TryFrom<Stored> for Trust {
                 .ok_or_else(|| format!("{text:?} is not an Ed25519 public key"))
         };
         let decode = |texts: Vec<String>| texts.iter().map(key).collect::<Result<_, _>>();
-        let trust = Self::new(decode(hubs)?, decode(sites)?, terms);
+        let trust = Self::new(decode(hubs)?, decode(sites)?, names, terms);
         if trust.origin != origin {
             return Err("its keys and terms are not those of the federation that it names".into());
         }

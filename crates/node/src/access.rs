@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -24,7 +25,10 @@ use crate::{Error, keys};
 /// A site trusts its copy of the list this long, and whoever changes the list waits as long.
 const FRESH_FOR: Duration = Duration::from_millis(100);
 
-/// What a token may be used for.
+const LIFETIMES: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(36_525 * 24 * 3600);
+
+/// What a caller may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -54,23 +58,49 @@ impl fmt::Display for Role {
     }
 }
 
-/// The bearer of a valid token.
+/// The bearer of a token, or a person who has signed in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Caller {
-    /// The token's name, which logs show as who asked.
+    /// Who asked, for logs and approvals: a token's name, or `oidc:` and a person's identifier. No
+    /// token's name has a colon, so neither can pass for the other.
     pub name: String,
+    /// What a person is called. It is only for showing, since people can often change it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub display_name: Option<String>,
     /// The roles that it was given.
     pub roles: BTreeSet<Role>,
     /// When it was made.
     #[serde(with = "humantime_serde")]
     pub created_at: SystemTime,
+    /// When it stops working, if ever.
+    #[serde(with = "humantime_serde")]
+    pub expires_at: Option<SystemTime>,
 }
 
 impl Caller {
+    /// When it stopped working, if it has.
+    pub fn expired_at(&self) -> Option<SystemTime> {
+        self.expires_at.filter(|&end| end <= SystemTime::now())
+    }
+
     /// Whether the caller has `role`, or is an admin.
     pub fn may(&self, role: Role) -> bool {
         self.roles.contains(&role) || self.roles.contains(&Role::Admin)
     }
+}
+
+/// Why a token admits nobody.
+#[derive(Debug, PartialEq, Eq)]
+pub enum BadToken {
+    /// It was never made here, or it was revoked.
+    Unknown,
+    /// Its time is up.
+    Expired {
+        /// The token's name.
+        name: String,
+        /// When.
+        at: SystemTime,
+    },
 }
 
 /// A running site's view of its access list.
@@ -116,12 +146,20 @@ impl Gate {
         })
     }
 
-    /// Who bears `token`, if anybody. Costs one hash, and a `stat` at most ten times a second.
-    pub fn check(&self, token: &str) -> Option<Arc<Caller>> {
+    /// Who bears `token`, if it is in force. Costs one hash, and a `stat` at most ten times a second.
+    pub fn check(&self, token: &str) -> Result<Arc<Caller>, BadToken> {
         if self.view.load().as_of.elapsed() >= FRESH_FOR {
             self.refresh();
         }
-        self.view.load().callers.get(&hash(token)).cloned()
+        let caller = self.view.load().callers.get(&hash(token)).cloned();
+        let caller = caller.ok_or(BadToken::Unknown)?;
+        match caller.expired_at() {
+            Some(at) => Err(BadToken::Expired {
+                name: caller.name.clone(),
+                at,
+            }),
+            None => Ok(caller),
+        }
     }
 
     fn refresh(&self) {
@@ -160,8 +198,13 @@ impl Gate {
 }
 
 /// Makes a token at the site in `folder`. It works once this returns, and cannot be shown again.
-pub fn create(folder: &Path, name: &str, roles: &[Role]) -> Result<String, Error> {
-    change(folder, |list| list.add(name, roles))
+pub fn create(
+    folder: &Path,
+    name: &str,
+    roles: &[Role],
+    lifetime: Option<Duration>,
+) -> Result<String, Error> {
+    change(folder, |list| list.add(name, roles, lifetime))
 }
 
 /// Revokes a token. Once this returns, the site admits no further request that bears it.
@@ -175,7 +218,7 @@ pub fn revoke(folder: &Path, name: &str) -> Result<(), Error> {
     })
 }
 
-/// The tokens in force at the site in `folder`, by name.
+/// The tokens of the site in `folder`, by name. One that has expired stays until it is revoked.
 pub fn list(folder: &Path) -> Result<Vec<Caller>, Error> {
     let list: List = files::read_toml(&folder.join(files::ACCESS))?;
     Ok(list.callers().map(|(_, caller)| caller).collect())
@@ -217,6 +260,12 @@ struct Grant {
     roles: BTreeSet<Role>,
     #[serde(with = "humantime_serde")]
     created_at: SystemTime,
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        with = "humantime_serde"
+    )]
+    expires_at: Option<SystemTime>,
     hash: Digest,
 }
 
@@ -229,7 +278,12 @@ impl List {
         }
     }
 
-    pub fn add(&mut self, name: &str, roles: &[Role]) -> Result<String, Error> {
+    pub fn add(
+        &mut self,
+        name: &str,
+        roles: &[Role],
+        lifetime: Option<Duration>,
+    ) -> Result<String, Error> {
         let plain = name
             .chars()
             .all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
@@ -238,6 +292,10 @@ impl List {
             "a token's name is 1 to 64 letters, digits or -_.@",
         )?;
         require(!roles.is_empty(), "a token needs at least one role")?;
+        require(
+            lifetime.is_none_or(|lifetime| LIFETIMES.contains(&lifetime)),
+            "a token that expires does so after one second to 100 years",
+        )?;
         let taken = self.tokens.contains_key(name);
         require(
             !taken,
@@ -245,12 +303,13 @@ impl List {
         )?;
         // The prefix lets secret scanners recognise a leaked token.
         let token = format!("tamsin_{}", hex::encode(keys::random::<32>()));
-        let roles = roles.iter().copied().collect();
+        let (roles, created_at) = (roles.iter().copied().collect(), SystemTime::now());
         self.tokens.insert(
             name.into(),
             Grant {
                 roles,
-                created_at: SystemTime::now(),
+                created_at,
+                expires_at: lifetime.map(|lifetime| created_at + lifetime),
                 hash: hash(&token),
             },
         );
@@ -268,8 +327,10 @@ impl List {
         self.tokens.into_iter().map(|(name, grant)| {
             let caller = Caller {
                 name,
+                display_name: None,
                 roles: grant.roles,
                 created_at: grant.created_at,
+                expires_at: grant.expires_at,
             };
             (grant.hash, caller)
         })

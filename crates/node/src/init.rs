@@ -2,11 +2,12 @@
 
 mod templates;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::{Keep, Layout, ModelSpec};
+use tamsin_protocol::{HospitalName, Keep, Layout, ModelSpec, SiteId};
 
 use crate::access::{self, Role};
 use crate::checksums::Checksums;
@@ -38,6 +39,8 @@ pub struct InitOptions {
     pub base_port: u16,
     /// The nodes that are not on 127.0.0.1, by name.
     pub hosts: Vec<(String, Host)>,
+    /// What people call the hospitals.
+    pub names: Vec<(SiteId, HospitalName)>,
     /// The client URLs of an etcd cluster to keep the ledger in; if none, the hubs keep it
     /// themselves.
     pub etcd: Vec<String>,
@@ -59,6 +62,7 @@ impl InitOptions {
             lease,
             base_port: 7100,
             hosts,
+            names: Vec::new(),
             etcd,
             twin_of: None,
         }
@@ -89,6 +93,22 @@ impl InitOptions {
             settings::check_endpoints(&self.etcd)?;
         }
         settings::check_lease(self.lease).and(settings::check_layout(self.layout))
+    }
+
+    fn names(&self) -> Result<BTreeMap<SiteId, HospitalName>, Error> {
+        let mut names = BTreeMap::new();
+        for (site, name) in &self.names {
+            let sites = self.sites;
+            require(
+                (1..=sites).contains(&site.0),
+                format_args!("there is no {site} to name; there are site-1 to site-{sites}"),
+            )?;
+            let taken = names.values().any(|other| other == name);
+            require(!taken, format_args!("two hospitals are named {name}"))?;
+            let repeated = names.insert(*site, name.clone()).is_some();
+            require(!repeated, format_args!("{site} is given two names"))?;
+        }
+        Ok(names)
     }
 
     /// The sites, then the hubs.
@@ -188,7 +208,7 @@ impl SiteTemplate {
         new_folder.private(files::PSEUDONYM_KEY, keys::encode(&self.pseudonym_key.0));
         new_folder.private(files::SITE_SECRET, keys::encode(&secret));
         let mut list = access::List::new(&node.identity.verifying_key());
-        new_folder.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin])?);
+        new_folder.private(files::ADMIN_TOKEN, list.add("admin", &[Role::Admin], None)?);
         new_folder.private(files::ACCESS, list.text());
         Checksums::add_to(&mut new_folder, &self.trust, &node.name);
         Ok(new_folder)
@@ -233,7 +253,12 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
         options.layout,
     );
     let template = SiteTemplate {
-        trust: Trust::new(public_keys(hubs), public_keys(sites), terms),
+        trust: Trust::new(
+            public_keys(hubs),
+            public_keys(sites),
+            options.names()?,
+            terms,
+        ),
         pseudonym_key,
         hubs: hubs
             .iter()

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Admitted, Denial, Invitation, Ticket, ToHub, ToSite};
+use tamsin_protocol::{Admitted, Denial, HospitalName, Invitation, Ticket, ToHub, ToSite};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +36,8 @@ pub struct InvitationFile {
     /// When the hubs stop honouring it.
     #[serde(with = "humantime_serde")]
     pub expires_at: SystemTime,
+    /// The name under which the hospital joins. It may choose another.
+    pub name: Option<HospitalName>,
     #[serde(with = "hex")]
     ticket: [u8; 32],
     hubs: Vec<String>,
@@ -57,6 +59,7 @@ impl InvitationFile {
             format: files::FORMAT,
             issued_by: site.id.to_string(),
             expires_at: SystemTime::UNIX_EPOCH + Duration::from_millis(expires_ms),
+            name: None,
             ticket,
             hubs: site.hubs.clone(),
             trust,
@@ -140,8 +143,8 @@ async fn apply_at_every_hub(
     ticket: &Ticket,
     identity: &SigningKey,
 ) -> Result<Result<Admitted, Denial>, Error> {
-    let application =
-        &ToHub::Apply(ticket.application(&invitation.trust.origin, &identity.verifying_key()));
+    let (origin, name) = (&invitation.trust.origin, invitation.name.clone());
+    let application = &ToHub::Apply(ticket.application(origin, &identity.verifying_key(), name));
     let hubs = invitation.hubs.iter().zip(&invitation.trust.hubs);
     let attempts = hubs.map(|(address, &hub)| {
         Box::pin(async move {

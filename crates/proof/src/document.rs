@@ -88,7 +88,9 @@ impl<T: Content> Signed<T> {
             signed.is_ok(),
             Invalid::Signature(*issuer, "the whole document"),
         )?;
-        content.check(*issuer, trust)
+        let mut explanation = content.check(*issuer, trust)?;
+        explanation.checked.extend(hospital_names(trust));
+        Ok(explanation)
     }
 
     fn statement(origin: &str, issuer: SiteId, content: &T) -> Vec<u8> {
@@ -104,8 +106,26 @@ fn with_newcomers(founders: &Trust, admissions: &[Admission]) -> Result<Trust, I
         trust
             .sites
             .push(newcomer.ok_or(Invalid::Signature(admission.inviter, "an invitation"))?);
+        let site = SiteId(trust.sites.len() as u16);
+        trust
+            .names
+            .extend(admission.name.clone().map(|name| (site, name)));
     }
     Ok(trust)
+}
+
+/// A founder's name is part of the federation's own, and a newcomer's is signed with its key, so
+/// the issuer has no say in either.
+fn hospital_names(trust: &Trust) -> Option<String> {
+    let names: Vec<_> = (trust.names.iter())
+        .map(|(site, name)| format!("{site} as “{name}”"))
+        .collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "The hospitals joined under these names: {}.",
+            names.join(", ")
+        )
+    })
 }
 
 pub(crate) fn format_of(json: &[u8]) -> Result<String, Invalid> {

@@ -33,6 +33,7 @@ pub fn signer(of: SiteId) -> Signer {
 pub fn trust() -> Trust {
     let public = |of| key(of).verifying_key();
     Trust {
+        names: Default::default(),
         origin: ORIGIN.into(),
         hubs: vec![public(HUB)],
         sites: SITES.map(public).into(),
@@ -213,7 +214,7 @@ impl Story {
         let head = self.state.head();
         let sites = self.state.members().map(|(site, member)| SiteRoster {
             key: member.key,
-            admission: member.admission,
+            admission: member.admission.clone(),
             roster: member.roster.clone(),
             commitment: member.commitment,
             roster_signature: (present.contains(&site)).then(|| {

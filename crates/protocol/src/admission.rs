@@ -1,14 +1,14 @@
 //! How a hospital joins a running federation.
 //!
 //! A site vouches for a one-time *ticket* key and hands its private half to the newcomer, who signs
-//! its own new identity with it. The hub only keeps order: it lets each ticket be used once, and
+//! its own new identity and its name with it. The hub only keeps order: it lets each ticket be used once, and
 //! can invent nobody.
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::{Digest, SiteId};
+use crate::{Digest, HospitalName, SiteId};
 
 /// The private half of a ticket. Whoever holds it may join, once.
 pub struct Ticket(pub SigningKey);
@@ -32,10 +32,18 @@ impl Ticket {
         }
     }
 
-    /// Asks that `key` be admitted.
-    pub fn application(&self, origin: &str, key: &VerifyingKey) -> Application {
-        let signature = self.0.sign(&statement(APPLYING, origin, key.as_bytes()));
+    /// Asks that `key` be admitted, under `name`.
+    pub fn application(
+        &self,
+        origin: &str,
+        key: &VerifyingKey,
+        name: Option<HospitalName>,
+    ) -> Application {
+        let signature = self
+            .0
+            .sign(&statement(APPLYING, origin, &(key.as_bytes(), &name)));
         Application {
+            name,
             ticket: self.0.verifying_key().to_bytes(),
             signature,
         }
@@ -72,8 +80,9 @@ impl Invitation {
 }
 
 /// A newcomer's only message, about the key with which it made the link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
+    name: Option<HospitalName>,
     pub(crate) ticket: [u8; 32],
     signature: Signature,
 }
@@ -88,6 +97,7 @@ impl Application {
     ) -> Admission {
         Admission {
             inviter,
+            name: self.name.clone(),
             ticket: self.ticket,
             invited: invitation.signature,
             key: key.to_bytes(),
@@ -98,10 +108,12 @@ impl Application {
 
 /// The chain of signatures from a site to a newcomer. With it, `trust.json` vouches for the
 /// newcomer too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     /// Who invited it.
     pub inviter: SiteId,
+    /// What it calls itself.
+    pub name: Option<HospitalName>,
     #[serde(with = "hex")]
     pub(crate) ticket: [u8; 32],
     #[serde(with = "tamsin_transparency::signature")]
@@ -120,7 +132,10 @@ impl Admission {
             .ok()?;
         let ticket = VerifyingKey::from_bytes(&self.ticket).ok()?;
         ticket
-            .verify_strict(&statement(APPLYING, origin, &self.key), &self.applied)
+            .verify_strict(
+                &statement(APPLYING, origin, &(&self.key, &self.name)),
+                &self.applied,
+            )
             .ok()?;
         VerifyingKey::from_bytes(&self.key).ok()
     }
@@ -156,8 +171,8 @@ pub enum Denial {
 const INVITING: &str = "tamsin invitation 1";
 const APPLYING: &str = "tamsin application 1";
 
-fn statement(purpose: &str, origin: &str, key: &[u8; 32]) -> Vec<u8> {
-    encode(&(purpose, origin, key))
+fn statement(purpose: &str, origin: &str, subject: &impl Serialize) -> Vec<u8> {
+    encode(&(purpose, origin, subject))
 }
 
 #[cfg(test)]

@@ -41,7 +41,10 @@ pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Purge, Retirement, ShardHead,
     TrainingPlan, TrainingPlans,
 };
-pub use names::{Digest, LogIndex, MalformedName, MalformedSite, Millis, Pseudonym, SiteId};
+pub use names::{
+    Digest, HospitalName, LogIndex, MalformedHospitalName, MalformedName, MalformedSite, Millis,
+    Pseudonym, SiteId,
+};
 pub use query::{Answer, Changeover, Progress, Query, Wanted};
 pub use receipt::{Receipt, ReceiptKey, ReceiptTag, Subject};
 pub use slot::{Coverage, Slot};

@@ -116,6 +116,46 @@ impl FromStr for SiteId {
     }
 }
 
+/// What people call a hospital. Programs go by its [`SiteId`], which is always shown beside it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct HospitalName(String);
+
+/// Text that cannot be a hospital's name.
+#[derive(Debug, thiserror::Error)]
+#[error("a hospital's name is 1 to 80 printable characters, with no space at either end")]
+pub struct MalformedHospitalName;
+
+impl TryFrom<String> for HospitalName {
+    type Error = MalformedHospitalName;
+
+    fn try_from(text: String) -> Result<Self, MalformedHospitalName> {
+        // One hospital chooses it and the others print it, so it must not be able to steer a
+        // terminal, or to reverse the text around it.
+        let steers = |c: char| {
+            c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+        };
+        let fits = (1..=80).contains(&text.chars().count()) && text.trim() == text;
+        (fits && !text.contains(steers))
+            .then_some(Self(text))
+            .ok_or(MalformedHospitalName)
+    }
+}
+
+impl FromStr for HospitalName {
+    type Err = MalformedHospitalName;
+
+    fn from_str(text: &str) -> Result<Self, MalformedHospitalName> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for HospitalName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 /// An entry's place in the ledger, counted from 1. Zero comes before everything.
 pub type LogIndex = u64;
 

@@ -1,11 +1,12 @@
 //! What a site says of itself. It needs no hub.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tamsin_protocol::Digest;
 use tamsin_protocol::site::Trouble;
+use tamsin_protocol::{Digest, HospitalName, SiteId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -54,6 +55,20 @@ impl Site {
                 trouble: rules.trouble().cloned(),
                 engine,
             }
+        })
+        .await
+    }
+
+    /// What people call those hospitals that have a name.
+    pub async fn names(&self) -> Result<BTreeMap<SiteId, HospitalName>, Error> {
+        let mut names = self.config.trust.names.clone();
+        let newcomers = (self.config.trust.sites.len() as u16 + 1..).map(SiteId);
+        self.with_rules(move |rules| {
+            let named = newcomers.zip(rules.admissions());
+            names.extend(
+                named.filter_map(|(site, admission)| Some((site, admission.name.clone()?))),
+            );
+            names
         })
         .await
     }

@@ -99,7 +99,7 @@ impl World<'_> {
             site::Input::Submit(ClientRequest::Reconfigure(ConfigChange::Invite(invitation))),
         );
         let application =
-            ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer));
+            ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer), None);
         let link = self.env.serial();
         self.visit(0, link, newcomer, vec![ToHub::Apply(application)]);
     }

@@ -1,7 +1,7 @@
 //! How this site and the network are doing.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::State;
@@ -9,7 +9,7 @@ use tamsin_client::shapes::{
     Backlog, Identity, Network, Presence, ShardCounts, SiteOverview, Status, Timestamp, Waits,
 };
 use tamsin_protocol::overview::{Period, Standing};
-use tamsin_protocol::{Answer, Query};
+use tamsin_protocol::{Answer, HospitalName, Query};
 
 use crate::app::App;
 use crate::extract::Who;
@@ -40,18 +40,23 @@ pub async fn readiness(State(app): State<App>) -> Result<&'static str> {
     Ok(app.site.predict(|_| "ready\n")?.value)
 }
 
-/// Learn the name and roles of your token
+/// Learn the name and roles that you call with
 #[utoipa::path(
     get, path = "/v1/me", tag = "operations",
-    responses((status = 200, description = "The token is valid.", body = Identity))
+    responses((status = 200, description = "The token or the session is valid.", body = Identity))
 )]
-pub async fn identity(State(app): State<App>, Who(caller): Who) -> Json<Identity> {
+pub async fn identity(State(app): State<App>, Who(caller): Who) -> Result<Json<Identity>> {
     let roles = caller.roles.iter().map(ToString::to_string).collect();
-    Json(Identity {
+    let site = app.site.config().id;
+    let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(Json(Identity {
         name: caller.name.clone(),
+        display_name: caller.display_name.clone(),
+        expires_at: (caller.expires_at).map(|time| Timestamp(since_1970(time).as_millis() as u64)),
         roles,
-        site: app.site.config().id.to_string(),
-    })
+        site: site.to_string(),
+        site_name: app.site.names().await?.get(&site).map(ToString::to_string),
+    }))
 }
 
 /// See this site's own view of itself
@@ -66,8 +71,13 @@ pub async fn status(State(app): State<App>) -> Result<Json<Status>> {
 async fn status_of(app: &App) -> Result<Status> {
     let status = app.site.status().await?;
     let engine = status.engine;
+    let (site, names) = (app.site.config().id, app.site.names().await?);
     Ok(Status {
-        site: app.site.config().id.to_string(),
+        site: site.to_string(),
+        name: names.get(&site).map(ToString::to_string),
+        names: (names.iter())
+            .map(|(site, name)| (site.to_string(), name.to_string()))
+            .collect(),
         serving: status.refusal.is_none(),
         settled: status.settled,
         model_version: status.version,
@@ -152,7 +162,7 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
         Answer::Network(network) => network,
         other => return Err(other.into()),
     };
-    let backlog = network.backlog;
+    let (backlog, names) = (network.backlog, app.site.names().await?);
     let waits = |&Period {
                      from_ms,
                      completed,
@@ -175,15 +185,18 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
             complete: backlog.complete,
             oldest_accepted_at: backlog.oldest_accepted_ms.map(Timestamp),
         },
-        sites: network.sites.iter().map(site_overview).collect(),
+        sites: (network.sites.iter())
+            .map(|standing| site_overview(standing, names.get(&standing.site)))
+            .collect(),
         waits: network.waits.iter().map(waits).collect(),
     }))
 }
 
-fn site_overview(standing: &Standing) -> SiteOverview {
+fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOverview {
     let (slot, coverage) = (standing.slot, standing.slot.coverage);
     SiteOverview {
         site: standing.site.to_string(),
+        name: name.map(ToString::to_string),
         state: match (standing.removed, standing.away) {
             (true, _) => Presence::Removed,
             (_, true) => Presence::Away,

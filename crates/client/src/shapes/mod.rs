@@ -300,6 +300,10 @@ pub struct Shard {
 pub struct Status {
     /// Such as `site-3`.
     pub site: String,
+    /// What people call this hospital, if it has a name.
+    pub name: Option<String>,
+    /// The names of all hospitals that have one, by site.
+    pub names: std::collections::BTreeMap<String, String>,
     /// Whether a prediction would be answered now.
     pub serving: bool,
     /// Nothing is left to train, purge or publish, and the version served has this site's latest
@@ -338,4 +342,9 @@ pub struct Recovery {
     #[serde(default)]
     #[schema(example = json!(["site-3"]))]
     pub without: Vec<String>,
+}
+
+/// A site as people are shown it: `St Mary's (site-1)`, or `site-1` if it has no name.
+pub fn hospital_label(site: &str, name: Option<&String>) -> String {
+    name.map_or_else(|| site.into(), |name| format!("{name} ({site})"))
 }

@@ -6,15 +6,21 @@ use utoipa::ToSchema;
 
 use super::{Erasure, Placement, Timestamp};
 
-/// The bearer of a token.
+/// Who is calling: the bearer of a token, or a person who has signed in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Identity {
-    /// The token's name, which logs show as who asked.
+    /// What logs show as who asked: a token's name, or `oidc:` and a person's identifier.
     pub name: String,
-    /// What the token may be used for.
+    /// What a person is called, as their identity provider has it. It may change, and need not be unique.
+    pub display_name: Option<String>,
+    /// When the token or the session ends, if ever.
+    pub expires_at: Option<Timestamp>,
+    /// What the caller may do.
     pub roles: Vec<String>,
     /// The site that answered.
     pub site: String,
+    /// What people call that hospital, if it has a name.
+    pub site_name: Option<String>,
 }
 
 /// What erasing some patients would mean at this site.
@@ -98,6 +104,8 @@ pub enum Presence {
 pub struct SiteOverview {
     /// Such as `site-3`.
     pub site: String,
+    /// What people call it, if it has a name.
+    pub name: Option<String>,
     /// Whether it takes part.
     pub state: Presence,
     /// How long the hub has not heard from it, counted at most from when that hub began to lead.

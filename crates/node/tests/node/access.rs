@@ -10,14 +10,14 @@ use crate::{Founded, options};
 fn a_change_is_in_force_when_it_returns() {
     let founded = Founded::new(&options());
     let site = founded.site(1);
-    let token = access::create(&site.folder, "ehr", &[Role::Predict, Role::Load]).unwrap();
+    let token = access::create(&site.folder, "ehr", &[Role::Predict, Role::Load], None).unwrap();
     let caller = site.access.check(&token).unwrap();
     assert!(caller.name == "ehr" && caller.may(Role::Load) && !caller.may(Role::Erase));
     assert!(!founded.read("site-1/access.toml").contains(&token));
-    assert!(access::create(&site.folder, "ehr", &[Role::Admin]).is_err());
+    assert!(access::create(&site.folder, "ehr", &[Role::Admin], None).is_err());
 
     access::revoke(&site.folder, "ehr").unwrap();
-    assert!(site.access.check(&token).is_none());
+    assert!(site.access.check(&token).is_err());
     assert!(
         !site.data_dir.exists(),
         "a restored backup of data/ must have nothing to undo"
@@ -36,8 +36,8 @@ fn an_admin_token_opens_its_own_site_only() {
             .unwrap()
             .may(Role::Erase)
     );
-    assert!(founded.site(2).access.check(&token).is_none());
-    assert!(founded.site(1).access.check("").is_none());
+    assert!(founded.site(2).access.check(&token).is_err());
+    assert!(founded.site(1).access.check("").is_err());
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn a_list_that_cannot_be_read_admits_nobody() {
     );
     for (text, admitted) in [("[", false), (&list, true)] {
         fs::write(founded.path("site-1/access.toml"), text).unwrap();
-        crate::eventually(|| site.access.check(&token).is_some() == admitted);
+        crate::eventually(|| site.access.check(&token).is_ok() == admitted);
     }
 }
 
@@ -61,7 +61,7 @@ fn concurrent_changes_are_all_kept() {
     thread::scope(|scope| {
         scope.spawn(|| access::revoke(folder, "admin").unwrap());
         for name in ["a", "b", "c"] {
-            scope.spawn(move || access::create(folder, name, &[Role::Audit]).unwrap());
+            scope.spawn(move || access::create(folder, name, &[Role::Audit], None).unwrap());
         }
     });
     let names: Vec<_> = access::list(folder)

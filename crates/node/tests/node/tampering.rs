@@ -125,11 +125,11 @@ fn another_sites_access_list_lets_nobody_in() {
         founded.path("site-2/access.toml"),
     )
     .unwrap();
-    crate::eventually(|| site.access.check(&own).is_none());
+    crate::eventually(|| site.access.check(&own).is_err());
     assert!(
         site.access
             .check(&founded.read("site-1/admin.token"))
-            .is_none()
+            .is_err()
     );
     assert!(essence(&site.folder).unwrap_err().contains("access.toml"));
 }

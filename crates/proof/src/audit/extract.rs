@@ -126,7 +126,7 @@ impl UnsignedExtract {
             has_candidate: state.plans().candidate.is_some(),
             admissions: state
                 .members()
-                .filter_map(|(_, member)| member.admission)
+                .filter_map(|(_, member)| member.admission.clone())
                 .collect(),
             held,
             erased,

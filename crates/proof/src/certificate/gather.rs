@@ -99,7 +99,7 @@ impl ErasureEntries {
             admissions: roster_snapshot
                 .sites
                 .iter()
-                .filter_map(|site| site.admission)
+                .filter_map(|site| site.admission.clone())
                 .collect(),
             rosters: rosters.collect(),
             clearing: if holders.is_empty() {

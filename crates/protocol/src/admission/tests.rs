@@ -56,7 +56,7 @@ fn invited() -> (State, Ticket) {
 fn judge(state: &State, ticket: &Ticket, applicant: u8, wall_ms: u64) -> Result<Admission, Denial> {
     let applicant = key(applicant).verifying_key();
     ticket
-        .application(ORIGIN, &applicant)
+        .application(ORIGIN, &applicant, "St Mary's".parse().ok())
         .judge(state, applicant, wall_ms)
 }
 
@@ -69,7 +69,7 @@ fn a_ticket_admits_one_key_however_often_that_key_asks() {
         "a member cannot join again"
     );
     let admission = judge(&state, &ticket, 2, 0).unwrap();
-    apply(&mut state, Event::Admit(admission));
+    apply(&mut state, Event::Admit(admission.clone()));
     assert_eq!(state.member(SiteId(2)).unwrap().key, key(2).verifying_key());
     assert_eq!(judge(&state, &ticket, 2, EXPIRES_MS), Ok(admission));
     assert_eq!(judge(&state, &ticket, 3, 0), Err(Denial::Used));
@@ -93,13 +93,18 @@ fn an_invitation_ends_with_its_time_or_its_issuer() {
 fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_pseudonym_key() {
     let (state, ticket) = invited();
     assert_eq!(judge(&state, &Ticket(key(101)), 2, 0), Err(Denial::Unknown));
-    let overheard = ticket.application(ORIGIN, &key(2).verifying_key());
+    let overheard = ticket.application(ORIGIN, &key(2).verifying_key(), None);
     assert_eq!(
         overheard.judge(&state, key(3).verifying_key(), 0),
         Err(Denial::Unknown)
     );
 
     let admission = judge(&state, &ticket, 2, 0).unwrap();
+    let renamed = Admission {
+        name: "Elsewhere".parse().ok(),
+        ..admission.clone()
+    };
+    assert_eq!(renamed.vouched_key(&key(1).verifying_key(), ORIGIN), None);
     assert_eq!(admission.vouched_key(&key(4).verifying_key(), ORIGIN), None);
     assert_eq!(
         admission.vouched_key(&key(1).verifying_key(), "another"),

@@ -107,7 +107,7 @@ impl RosterSnapshots {
         let Some(header) = state.header() else { return };
         let sites = state.members().map(|(_, member)| SiteRoster {
             key: member.key,
-            admission: member.admission,
+            admission: member.admission.clone(),
             roster: member.roster.clone(),
             commitment: member.commitment,
             roster_signature: None,

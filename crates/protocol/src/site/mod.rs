@@ -27,8 +27,8 @@ use self::recovery::Recovery;
 use self::serving::Serving;
 use self::session::Session;
 use crate::{
-    CallId, Contribution, Hello, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt, SignedHead,
-    SiteId, ToHub, ToSite, Welcome,
+    Admission, CallId, Contribution, Hello, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt,
+    SignedHead, SiteId, ToHub, ToSite, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -232,6 +232,12 @@ impl Site {
     /// Whether the site is in session with a leading hub.
     pub fn is_connected(&self) -> bool {
         matches!(self.link, Link::Open(_))
+    }
+
+    /// The hospitals that have joined since the founding, in order, as last heard.
+    pub fn admissions(&self) -> &[Admission] {
+        let known = self.core.memory.configuration.as_ref();
+        known.map_or(&[], |signed| &signed.configuration.admissions)
     }
 
     /// How many hubs were voting, as last heard.

@@ -31,7 +31,7 @@ impl State {
     }
 
     /// What the holder of this admission is told, if it is in the ledger.
-    pub(crate) fn admitted(&self, admission: Admission) -> Option<Admitted> {
+    pub(crate) fn admitted(&self, admission: &Admission) -> Option<Admitted> {
         let site = self.site_of(&admission.key)?;
         Some(Admitted {
             site,
@@ -59,7 +59,7 @@ impl State {
 
     pub(super) fn admit(&mut self, admission: &Admission) -> Option<SiteId> {
         self.admissible(admission)
-            .map(|key| self.add_member(key, Some(*admission)))
+            .map(|key| self.add_member(key, Some(admission.clone())))
     }
 
     pub(super) fn add_member(&mut self, key: VerifyingKey, admission: Option<Admission>) -> SiteId {
@@ -102,7 +102,9 @@ impl Application {
         admission
             .vouched_key(&sponsor.key, state.origin())
             .ok_or(Denial::Unknown)?;
-        let mut admissions = state.members().filter_map(|(_, member)| member.admission);
+        let mut admissions = state
+            .members()
+            .filter_map(|(_, member)| member.admission.as_ref());
         let user = admissions
             .find(|used| used.ticket == self.ticket)
             .map(|used| used.key);

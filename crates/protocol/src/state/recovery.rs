@@ -110,7 +110,7 @@ impl State {
             head: self.configured,
             admissions: self
                 .members()
-                .filter_map(|(_, member)| member.admission)
+                .filter_map(|(_, member)| member.admission.clone())
                 .collect(),
             removals: removals.collect(),
             plans: self.plans.clone(),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tamsin_node::{Host, InitOptions};
 use tamsin_protocol::Keep;
-use tamsin_protocol::{Layout, SiteId, TrainingPlan};
+use tamsin_protocol::{HospitalName, Layout, SiteId, TrainingPlan};
 use tamsin_worker::Identity;
 
 use super::training_plan::PlanArgs;
@@ -36,6 +36,9 @@ pub struct Args {
     /// Put a node on another machine, named by DNS or IP. It then listens on every interface
     #[arg(long = "host", value_name = "NODE=ADDRESS", value_parser = node_and_host)]
     hosts: Vec<(String, Host)>,
+    /// Give a hospital the name that people know it by. It cannot be changed later
+    #[arg(long = "name", value_name = "SITE=NAME", value_parser = site_and_name)]
+    names: Vec<(SiteId, HospitalName)>,
     /// Keep the ledger in your own etcd cluster
     #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     etcd: Vec<String>,
@@ -61,6 +64,7 @@ pub fn run(args: Args) -> Result<()> {
         lease,
         base_port,
         hosts,
+        names,
         etcd,
         twin_of,
         checkpoints,
@@ -82,6 +86,7 @@ pub fn run(args: Args) -> Result<()> {
         lease,
         base_port,
         hosts,
+        names,
         etcd,
         twin_of,
     };
@@ -123,4 +128,11 @@ fn node_and_host(text: &str) -> Result<(String, Host)> {
         .split_once('=')
         .context("expected something like site-1=icu.example.org")?;
     Ok((node.into(), host.parse()?))
+}
+
+fn site_and_name(text: &str) -> Result<(SiteId, HospitalName)> {
+    let (site, name) = text
+        .split_once('=')
+        .context("expected something like site-1=\"St Mary's\"")?;
+    Ok((site.parse()?, name.parse()?))
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use tamsin_client::retry;
 use tamsin_client::shapes::InvitationRequest;
 use tamsin_node::InvitationFile;
+use tamsin_protocol::HospitalName;
 
 use crate::target::{PATIENCE, Target};
 
@@ -23,6 +24,9 @@ pub struct Args {
     /// Where to write the invitation
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// The name under which the hospital joins, unless it chooses another
+    #[arg(long)]
+    name: Option<HospitalName>,
     /// How long it can be used, at most 30 days
     #[arg(long, default_value = "72h", value_parser = humantime::parse_duration)]
     valid_for: Duration,
@@ -36,6 +40,7 @@ pub async fn run(
     Args {
         target,
         output,
+        name,
         valid_for,
         json,
     }: Args,
@@ -56,7 +61,8 @@ pub async fn run(
         site.post::<InvitationFile>("/v1/invitations", &request)
     })
     .await;
-    let invitation = issued.inspect_err(|_| _ = fs::remove_file(&output))?;
+    let mut invitation = issued.inspect_err(|_| _ = fs::remove_file(&output))?;
+    invitation.name = name;
     serde_json::to_writer_pretty(file, &invitation)?;
 
     let (output, expires_at) = (

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tamsin_node::{Error, Host, InvitationFile, Listing};
+use tamsin_protocol::HospitalName;
 
 use crate::exit::Exit;
 
@@ -18,6 +19,10 @@ pub struct Args {
     /// The file that `tamsin invite` wrote at another hospital
     #[arg(long, value_name = "FILE")]
     invitation: PathBuf,
+    /// The name that people know this hospital by. It cannot be changed later [default: the
+    /// invitation's]
+    #[arg(long)]
+    name: Option<HospitalName>,
     /// The DNS name or IP address by which clients reach this machine. It then listens on every
     /// interface
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1")]
@@ -35,12 +40,14 @@ pub async fn run(
     Args {
         dir,
         invitation,
+        name,
         host,
         port,
         json,
     }: Args,
 ) -> Result<()> {
-    let invitation = InvitationFile::read(&invitation)?;
+    let mut invitation = InvitationFile::read(&invitation)?;
+    invitation.name = name.or(invitation.name);
     let directory = match tamsin_node::join(&dir, &invitation, host, port).await {
         Err(error @ Error::Unreachable(_)) => return Err(Exit::TryAgain(error.to_string()).into()),
         joined => joined?,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
-use tamsin_client::shapes::{DEADLINE_MS, Network, Presence, SiteOverview, Status};
+use tamsin_client::shapes::{DEADLINE_MS, Network, Presence, SiteOverview, Status, hospital_label};
 use tamsin_client::{Client, Error};
 
 use crate::exit::Exit;
@@ -97,6 +97,7 @@ fn network_concerns(network: &Network) -> Vec<String> {
     }
     for SiteOverview {
         site,
+        name,
         state,
         silent_ms,
         erasures_owed,
@@ -115,6 +116,7 @@ fn network_concerns(network: &Network) -> Vec<String> {
             Presence::Online if age_ms > AT_RISK_MS => "is up. Ask for its own status".into(),
             Presence::Online => continue,
         };
+        let site = hospital_label(site, name.as_ref());
         concerns.push(format!(
             "{} waiting for {site}, which {why}.",
             erasures(*erasures_owed)
@@ -130,7 +132,7 @@ fn network_concerns(network: &Network) -> Vec<String> {
 }
 
 fn site_concerns(status: &Status) -> Vec<String> {
-    let site = &status.site;
+    let site = hospital_label(&status.site, status.name.as_ref());
     // A federation that has no records yet has nothing to serve, and that is no fault.
     let refusal = status
         .refusal
@@ -175,18 +177,25 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
     if let Some(version) = statuses.iter().find_map(|status| status.model_version) {
         println!("version   {version}");
     }
+    let labels: Vec<_> = (sites.iter())
+        .map(|site| hospital_label(&site.site, site.name.as_ref()))
+        .collect();
+    let width = (labels.iter()).fold(10, |width, label| width.max(label.chars().count() + 2));
     println!(
-        "\n{:<10}{:<10}{:>12}{:>10}{:>15}",
+        "\n{:<width$}{:<10}{:>12}{:>10}{:>15}",
         "SITE", "STATE", "RECORDS", "IN MODEL", "ERASURES OWED"
     );
-    for SiteOverview {
-        site,
-        state,
-        records,
-        records_serving,
-        erasures_owed,
-        ..
-    } in sites
+    for (
+        label,
+        SiteOverview {
+            site,
+            state,
+            records,
+            records_serving,
+            erasures_owed,
+            ..
+        },
+    ) in labels.iter().zip(sites)
     {
         let own = statuses.iter().find(|status| status.site == *site);
         let state = match state {
@@ -198,7 +207,7 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
         let share = (100 * records_serving)
             .checked_div(*records)
             .map_or("-".into(), |percent| format!("{percent}%"));
-        println!("{site:<10}{state:<10}{records:>12}{share:>10}{erasures_owed:>15}");
+        println!("{label:<width$}{state:<10}{records:>12}{share:>10}{erasures_owed:>15}");
     }
 }
 
@@ -243,6 +252,7 @@ mod tests {
             let (site, silent_ms) = ("site-3".into(), 5 * HOUR_MS);
             let sites = vec![SiteOverview {
                 site,
+                name: Some("St Mary's".into()),
                 state,
                 silent_ms,
                 records: 0,
@@ -269,7 +279,7 @@ mod tests {
             concerns(75, Presence::Away),
             [
                 "OVERDUE: 2 erasures are past the deadline, the oldest by 3h.",
-                "2 erasures are waiting for site-3, which has been silent for 5h. Start it, and it catches up by itself.",
+                "2 erasures are waiting for St Mary's (site-3), which has been silent for 5h. Start it, and it catches up by itself.",
             ]
         );
     }

@@ -1,11 +1,13 @@
 //! `tamsin token`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
+use humantime::format_rfc3339_seconds;
 use serde_json::json;
 use tamsin_node::SiteConfig;
-use tamsin_node::access::{self, Role};
+use tamsin_node::access::{self, Caller, Role};
 
 /// Say who may call a site, and for what
 ///
@@ -36,8 +38,11 @@ enum Action {
             required = true
         )]
         roles: Vec<Role>,
+        /// How long it works, such as 90d [default: until it is revoked]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires: Option<Duration>,
     },
-    /// Show the names and roles of the tokens in force
+    /// Show the names, expiry and roles of the tokens
     List {
         /// The site's folder
         site: PathBuf,
@@ -56,17 +61,20 @@ pub fn run(Args { action, json }: Args) -> Result<()> {
         &action;
     let folder = SiteConfig::open(site)?.folder;
     let (result, text) = match action {
-        Action::Create { name, roles, .. } => {
-            let token = access::create(&folder, &name, &roles)?;
+        Action::Create {
+            name,
+            roles,
+            expires,
+            ..
+        } => {
+            let token = access::create(&folder, &name, &roles, expires)?;
             (json!({"name": name, "roles": roles, "token": token}), token)
         }
         Action::List { .. } => {
             let callers = access::list(&folder)?;
-            let mut table = format!("{:<24} {:<20} ROLES", "NAME", "CREATED");
+            let mut table = format!("{:<24} {:<20} {:<20} ROLES", "NAME", "CREATED", "EXPIRES");
             for caller in &callers {
-                let created = humantime::format_rfc3339_seconds(caller.created_at);
-                let roles: Vec<_> = caller.roles.iter().map(Role::to_string).collect();
-                table += &format!("\n{:<24} {created} {}", caller.name, roles.join(","));
+                table += &row(caller);
             }
             (json!({"tokens": callers}), table)
         }
@@ -77,4 +85,18 @@ pub fn run(Args { action, json }: Args) -> Result<()> {
     };
     println!("{}", if json { result.to_string() } else { text });
     Ok(())
+}
+
+fn row(caller: &Caller) -> String {
+    let created = format_rfc3339_seconds(caller.created_at);
+    let expires = (caller.expires_at).map_or("never".into(), |end| {
+        format_rfc3339_seconds(end).to_string()
+    });
+    let roles: Vec<_> = caller.roles.iter().map(Role::to_string).collect();
+    let remark = caller.expired_at().map_or("", |_| " (expired)");
+    format!(
+        "\n{:<24} {created} {expires:<20} {}{remark}",
+        caller.name,
+        roles.join(",")
+    )
 }

@@ -75,8 +75,13 @@ async fn each_route_admits_only_its_roles() {
         site.with_token("tamsin_guess").unwrap(),
     )];
     for role in [Role::Predict, Role::Load, Role::Erase, Role::Audit] {
-        let token =
-            access::create(&cluster.dir().join("site-1"), &role.to_string(), &[role]).unwrap();
+        let token = access::create(
+            &cluster.dir().join("site-1"),
+            &role.to_string(),
+            &[role],
+            None,
+        )
+        .unwrap();
         callers.push((role.to_string(), site.with_token(&token).unwrap()));
     }
 

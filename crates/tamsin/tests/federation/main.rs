@@ -2,6 +2,7 @@
 //! each topic.
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
+mod access;
 mod audits;
 mod certificates;
 mod changeover;

@@ -23,7 +23,7 @@ fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
         - 1;
     tamsin(
         cluster.dir(),
-        &format!("invite {inviter} --output ../invitation-{number}"),
+        &format!("invite {inviter} --output ../invitation-{number} --name Clinic-{number}"),
     )
     .succeeds();
     tamsin(
@@ -92,6 +92,49 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
         );
     }
     tamsin(cluster.dir(), "audit site-3").succeeds();
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_site_knows_the_hospitals_names_and_nobody_can_alter_them() -> Result<()> {
+    let cluster = Cluster::launch(TAMSIN, Spec::new(2).with(["--name=site-1=St Mary's"])).await?;
+    let newcomer = admit(&cluster, "site-1", 3)?;
+    let (sites, stays) = ([cluster.site(2).clone(), newcomer.clone()], stays(3));
+    load(&newcomer, &stays).await?;
+    settle(&sites, PATIENCE).await?;
+    let network = tamsin(cluster.dir(), "status site-2").succeeds();
+    assert!(
+        network.contains("St Mary's (site-1)") && network.contains("Clinic-3 (site-3)"),
+        "{network}"
+    );
+
+    let ids = erase(&newcomer, &[stays[0].patient.clone()]).await?;
+    complete(&newcomer, &ids).await?;
+    let certificate = retry(PATIENCE, || newcomer.certificate(ids[0])).await?;
+    fs::write(cluster.scratch().join("proof.json"), certificate)?;
+    let verify = |trust| {
+        tamsin(
+            cluster.dir(),
+            &format!("verify ../proof.json --trust {trust}"),
+        )
+    };
+    let explanation = verify("trust.json").succeeds();
+    assert!(
+        explanation.contains("Mary's”") && explanation.contains("“Clinic-3”"),
+        "{explanation}"
+    );
+    let forged = fs::read_to_string(cluster.dir().join("trust.json"))?.replace("Mary", "Luke");
+    fs::write(cluster.scratch().join("forged.json"), forged)?;
+    verify("../forged.json").fails(1, "not those of the federation");
+
+    cluster.kill("hub-1");
+    for site in sites {
+        let names = serde_json::to_value(site.status().await?.names)?;
+        assert_eq!(
+            names,
+            serde_json::json!({"site-1": "St Mary's", "site-3": "Clinic-3"})
+        );
+    }
     Ok(())
 }
 

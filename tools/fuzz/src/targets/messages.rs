@@ -333,6 +333,7 @@ pub fn entry() -> Target {
 pub fn certificate() -> Target {
     let (hubs, sites) = (vec![key(0).verifying_key()], vec![key(1).verifying_key()]);
     let trust = Trust {
+        names: Default::default(),
         origin: ORIGIN.into(),
         hubs,
         sites,

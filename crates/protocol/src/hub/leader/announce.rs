@@ -195,7 +195,7 @@ impl LeaderState {
                 DeferredReply::Greet => outputs.push(Output::Send(link, ToSite::Greeting)),
                 DeferredReply::Decision(verdict) => {
                     let decision = verdict
-                        .and_then(|admission| state.admitted(*admission).ok_or(Denial::Unknown));
+                        .and_then(|admission| state.admitted(&admission).ok_or(Denial::Unknown));
                     outputs.extend([
                         Output::Send(link, ToSite::Decision(decision)),
                         Output::Close(link),

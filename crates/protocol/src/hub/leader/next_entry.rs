@@ -78,10 +78,10 @@ impl LeaderState {
             && let Some((link, (key, application))) = self.applicants.pop_first()
         {
             let verdict = application.judge(entry.state, key, entry.wall_ms);
-            if let Ok(admission) = verdict
+            if let Ok(admission) = &verdict
                 && entry.state.admitted(admission).is_none()
             {
-                entry.events.push(Event::Admit(admission));
+                entry.events.push(Event::Admit(admission.clone()));
                 entry.sealed = true;
             }
             self.deferred

@@ -21,7 +21,7 @@ impl LeaderState {
         let site = match (&message, self.site_at(link)) {
             (ToHub::Hello(hello), None) => hello.incarnation.site,
             (ToHub::Apply(application), None) => {
-                self.applicants.insert(link, (*key, *application));
+                self.applicants.insert(link, (*key, application.clone()));
                 return;
             }
             (ToHub::Hello(_), Some(_)) | (_, None) => return self.close(outputs, link),
