@@ -1,15 +1,17 @@
 //! A FHIR bulk export (NDJSON) and a file of labels, as stays to load.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use serde::Deserialize;
 use tamsin_records::{PatientId, Stay};
 
 use crate::chart::{Chart, label};
+use crate::identity::{Doubts, Identity, Located, identities};
 use crate::mapping::Mapping;
 use crate::resources::{Patient, Resource};
 
@@ -40,6 +42,10 @@ pub struct Export {
     /// How many values were left out under each code, because the mapping lacks it or they are not
     /// numbers.
     pub skipped_codes: BTreeMap<String, u64>,
+    /// One for each Patient, with or without a stay: an earlier export may have had the stays.
+    pub identities: Vec<Identity>,
+    /// The identifiers and links that are not in `identities`.
+    pub doubts: Doubts,
 }
 
 #[derive(Deserialize)]
@@ -71,22 +77,23 @@ pub fn read_export(
     let mut reader = Reader {
         mapping,
         labelled: read_labels(labels)?,
-        patients: HashMap::new(),
+        patients: BTreeMap::new(),
         unlabelled: 0,
         skipped: BTreeMap::new(),
     };
     for path in files {
+        let shared: Arc<Path> = path.as_path().into();
         for (index, line) in open(path)?.lines().enumerate() {
             let line = line.map_err(|error| ExportError::Read(path.clone(), error))?;
             if !line.trim().is_empty() {
                 reader
-                    .take(&line)
+                    .take(&line, &shared, index + 1)
                     .map_err(|reason| bad_line(path, index + 1, reason))?;
             }
         }
     }
 
-    let mut stays = Vec::new();
+    let (mut stays, nobody) = (Vec::new(), Patient::default());
     for (encounter, stay) in reader.labelled {
         let LabelledStay {
             label_line,
@@ -104,12 +111,9 @@ pub fn read_export(
                 "the export has no such Encounter with a period.start",
             )
         })?;
-        let person = reader
-            .patients
-            .get(patient.expose())
-            .cloned()
-            .unwrap_or_default();
-        let mut rows = chart.into_rows(Some(admitted), &person);
+        let person = reader.patients.get(patient.expose());
+        let person = person.map_or(&nobody, |located| &located.patient);
+        let mut rows = chart.into_rows(Some(admitted), person);
         label(&mut rows, admitted, onset);
         if !rows.is_empty() {
             stays.push(Stay {
@@ -119,27 +123,40 @@ pub fn read_export(
             });
         }
     }
+    let (identities, doubts) = identities(&reader.patients);
     Ok(Export {
         stays,
         unlabelled_observations: reader.unlabelled,
         skipped_codes: reader.skipped,
+        identities,
+        doubts,
     })
 }
 
 struct Reader<'a> {
     mapping: &'a Mapping,
     labelled: BTreeMap<String, LabelledStay>,
-    patients: HashMap<String, Patient>,
+    patients: BTreeMap<String, Located>,
     unlabelled: u64,
     skipped: BTreeMap<String, u64>,
 }
 
 impl Reader<'_> {
-    fn take(&mut self, line: &str) -> Result<(), String> {
-        match serde_json::from_str(line).map_err(|_| "not a well-formed FHIR resource")? {
-            Resource::Patient(patient) => self
-                .patients
-                .extend(patient.id.clone().map(|id| (id, patient))),
+    fn take(&mut self, text: &str, path: &Arc<Path>, line: usize) -> Result<(), String> {
+        match serde_json::from_str(text).map_err(|_| "not a well-formed FHIR resource")? {
+            Resource::Patient(patient) => {
+                if let Some(id) = patient.id.clone() {
+                    let path = Arc::clone(path);
+                    self.patients.insert(
+                        id,
+                        Located {
+                            path,
+                            line,
+                            patient,
+                        },
+                    );
+                }
+            }
             Resource::Encounter(encounter) => {
                 if let Some(stay) =
                     self.stay_of(encounter.id.as_deref(), encounter.subject.id_of("Patient"))?

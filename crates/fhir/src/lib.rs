@@ -6,11 +6,13 @@
 mod bulk;
 mod chart;
 mod error;
+mod identity;
 mod mapping;
 mod resources;
 
 pub use bulk::{Export, ExportError, read_export};
 pub use chart::Chart;
 pub use error::ChartError;
+pub use identity::{Doubt, Doubts, Identifier, Identity, is_placeholder};
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError};
 pub use resources::{Bundle, Encounter, Observation, Patient, Resource};

@@ -14,7 +14,7 @@ const NAME_CHARS_MAX: usize = 160;
 pub enum Resource {
     /// A measurement, or a panel of them.
     Observation(Box<Observation>),
-    /// Gives age and sex.
+    /// Gives age, sex and identifiers.
     Patient(Patient),
     /// Gives the time of admission.
     Encounter(Encounter),
@@ -54,6 +54,12 @@ pub struct Patient {
     pub id: Option<String>,
     pub(crate) gender: Option<String>,
     birth_date: Option<String>,
+    multiple_birth_boolean: Option<bool>,
+    multiple_birth_integer: Option<i64>,
+    #[serde(default)]
+    pub(crate) identifier: Vec<Identifier>,
+    #[serde(default)]
+    pub(crate) link: Vec<PatientLink>,
 }
 
 impl Patient {
@@ -64,6 +70,46 @@ impl Patient {
             .iter()
             .find_map(|rest| format!("{text}{rest}").parse().ok())
     }
+
+    /// Whether the two have one sex and date of birth, and neither is known to be a twin.
+    pub(crate) fn resembles(&self, other: &Self) -> bool {
+        let is_twin = |patient: &Self| {
+            patient.multiple_birth_boolean == Some(true) || patient.multiple_birth_integer.is_some()
+        };
+        self.birth_date.is_some()
+            && (&self.birth_date, &self.gender) == (&other.birth_date, &other.gender)
+            && !(is_twin(self) || is_twin(other))
+    }
+}
+
+#[derive(Clone, Deserialize)]
+pub(crate) struct Identifier {
+    #[serde(rename = "use")]
+    pub(crate) purpose: Option<String>,
+    #[serde(rename = "type")]
+    kind: Option<Concept>,
+    pub(crate) system: Option<String>,
+    pub(crate) value: Option<String>,
+}
+
+impl Identifier {
+    /// Its codes in HL7's table of identifier types, which has had two addresses.
+    pub(crate) fn types(&self) -> impl Iterator<Item = &str> {
+        let tables = [
+            "http://terminology.hl7.org/CodeSystem/v2-0203",
+            "http://hl7.org/fhir/v2/0203",
+        ];
+        (self.kind.iter())
+            .flat_map(move |kind| tables.into_iter().flat_map(|table| kind.codes_in(table)))
+    }
+}
+
+#[derive(Clone, Deserialize)]
+pub(crate) struct PatientLink {
+    #[serde(default)]
+    pub(crate) other: Reference,
+    #[serde(rename = "type")]
+    pub(crate) kind: Option<String>,
 }
 
 /// A FHIR Encounter.
@@ -169,12 +215,19 @@ struct Period {
     end: Option<String>,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub(crate) struct Reference {
     reference: Option<String>,
+    pub(crate) identifier: Option<Box<Identifier>>,
 }
 
 impl Reference {
+    pub(crate) fn is_absolute(&self) -> bool {
+        self.reference
+            .as_ref()
+            .is_some_and(|url| url.contains("://"))
+    }
+
     /// The id in `Patient/7`, `https://ehr.example/Patient/7` or `Patient/7/_history/2`.
     pub(crate) fn id_of(&self, resource_type: &str) -> Option<&str> {
         self.reference
@@ -185,7 +238,7 @@ impl Reference {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub(crate) struct Concept {
     #[serde(default)]
     coding: Vec<Coding>,
@@ -216,15 +269,19 @@ impl Concept {
                 .find_map(named)
                 .unwrap_or("(uncoded)".into())
         };
-        let name = self.codes_in(LOINC).next().map_or_else(other, String::from);
-        name.chars()
-            .filter(char::is_ascii_graphic)
-            .take(NAME_CHARS_MAX)
-            .collect()
+        printable(&self.codes_in(LOINC).next().map_or_else(other, String::from))
     }
 }
 
-#[derive(Deserialize)]
+/// As much of a code or a system as is safe on a terminal.
+pub(crate) fn printable(name: &str) -> String {
+    name.chars()
+        .filter(char::is_ascii_graphic)
+        .take(NAME_CHARS_MAX)
+        .collect()
+}
+
+#[derive(Clone, Deserialize)]
 struct Coding {
     system: Option<String>,
     code: Option<String>,

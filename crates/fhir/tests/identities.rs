@@ -1,0 +1,127 @@
+//! Patients go in, and what each is known by comes out, as text.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tamsin_fhir::{Mapping, read_export};
+
+/// Each Patient's ids and identifiers, and then what was left out.
+#[track_caller]
+fn check(patients: Value, expected: &[&str]) {
+    let dir = tempfile::tempdir().expect("a scratch folder");
+    let [export, labels] = ["Patient.ndjson", "labels.csv"].map(|name| dir.path().join(name));
+    let mut lines = String::new();
+    for mut patient in patients.as_array().expect("a list").clone() {
+        patient["resourceType"] = "Patient".into();
+        lines += &format!("{patient}\n");
+    }
+    fs::write(&export, lines)
+        .and_then(|()| fs::write(&labels, "patient_id,encounter_id,sepsis_onset\n"))
+        .expect("the folder is writable");
+    let export = read_export(&[export], &labels, &Mapping::default()).expect("the export is valid");
+
+    let identities = export.identities.into_iter().map(|identity| {
+        let identifiers = identity.identifiers.iter();
+        let identifiers = identifiers.map(|id| format!("{}|{}", id.system, id.value));
+        let all = [identity.id].into_iter().chain(identity.same_as);
+        Vec::from_iter(all.chain(identifiers)).join(" ")
+    });
+    let doubts = export.doubts.iter();
+    let doubts = doubts.map(|((doubt, system), count)| format!("{count} {doubt:?} {system}"));
+    assert_eq!(Vec::from_iter(identities.chain(doubts)), expected);
+}
+
+fn mrn(value: &str) -> Value {
+    json!({"system": "mrn", "value": value})
+}
+
+fn link(kind: &str, reference: &str) -> Value {
+    json!({"type": kind, "other": {"reference": reference}})
+}
+
+#[test]
+fn present_and_former_identifiers_are_the_persons() {
+    check(
+        json!([{"id": "a", "identifier": [
+            mrn("1"), mrn("1"), mrn("99"),
+            {"system": "mrn", "value": "2", "use": "old"},
+            {"system": "mrn", "value": "3", "period": {"end": "2001-01-01"}},
+        ]}]),
+        &["a mrn|1 mrn|99 mrn|2 mrn|3"],
+    );
+}
+
+#[test]
+fn what_may_be_anybodys_is_left_out_and_counted() {
+    let table = "http://terminology.hl7.org/CodeSystem/v2-0203";
+    check(
+        json!([{"id": "a", "identifier": [
+            {"value": "1"},
+            {"system": "payer", "value": "2", "type": {"coding": [{"system": table, "code": "SN"}]}},
+            {"system": "mrn", "value": "3", "use": "temp"},
+            {"system": "mrn"}, mrn("000000"), mrn("999-99-9999"), mrn("N/A"), mrn("Unknown"),
+        ]}]),
+        &[
+            "a",
+            "1 NoSystem ",
+            "1 Impersonal payer",
+            "1 Temporary mrn",
+            "5 Placeholder mrn",
+        ],
+    );
+}
+
+#[test]
+fn merges_and_referrals_link_and_see_also_does_not() {
+    check(
+        json!([{"id": "a", "link": [
+            link("replaced-by", "Patient/b"),
+            link("replaces", "https://ehr.example/Patient/c/_history/2"),
+            link("refer", "Patient/d"),
+            link("refer", "https://elsewhere.example/Patient/e"),
+            link("seealso", "Patient/f"),
+            {"type": "replaces", "other": {"identifier": mrn("1")}},
+            {"type": "seealso", "other": {"identifier": mrn("2")}},
+        ]}]),
+        &["a b c d mrn|1", "1 OtherServer "],
+    );
+}
+
+#[test]
+fn one_identifier_joins_only_patients_who_are_plainly_one_person() {
+    let patient =
+        |id, born, number| json!({"id": id, "birthDate": born, "identifier": [mrn(number)]});
+    let with = |mut patient: Value, field: &str, value| {
+        patient[field] = value;
+        patient
+    };
+    let merged = |patient| with(patient, "link", json!([link("replaced-by", "Patient/z")]));
+    let twin = with(
+        patient("h", "2020-01-01", "4"),
+        "multipleBirthInteger",
+        json!(2),
+    );
+    check(
+        json!([
+            patient("a", "1960-01-01", "1"),
+            patient("b", "1960-01-01", "1"),
+            patient("c", "1960-01-01", "2"),
+            patient("d", "1990-01-01", "2"),
+            merged(patient("e", "1960-01-01", "3")),
+            merged(patient("f", "1906-01-01", "3")),
+            patient("g", "2020-01-01", "4"),
+            twin,
+        ]),
+        &[
+            "a mrn|1",
+            "b mrn|1",
+            "c",
+            "d",
+            "e z mrn|3",
+            "f z mrn|3",
+            "g",
+            "h",
+            "4 Shared mrn",
+        ],
+    );
+}
