@@ -62,6 +62,13 @@ def test_the_client(federation):
     with pytest.raises(tamsin.TamsinError):
         tamsin.verify(certificate.replace(erasure.id.encode(), b"0" * 32), trust, program=TAMSIN)
 
+    assert site.link([["x", "y"], ["y", "z"], ["x", "z"]]) == tamsin.Linked(erasures=[], drafts=[])
+    assert site.withdraw_links([["v", "w"], ["x", "z"]]) == [1]
+    [opened] = site.link([["a", "x"]]).erasures
+    assert site.wait([opened])[0].state == "complete"
+    with pytest.raises(tamsin.TamsinError, match="erased"):
+        site.withdraw_links([["y", "z"]])
+
     net.kill("site-2")
     with pytest.raises(TimeoutError, match="site-2"):
         site.erase(["c"], timeout=1)

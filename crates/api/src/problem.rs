@@ -116,7 +116,9 @@ impl IntoResponse for Refusal {
         let (status, kind) = self.classify();
         let (row, column) = match &self {
             Self::Records(error) => (error.row(), error.column().map(String::from)),
-            Self::Site(tamsin_site::Error::Identifier { row, .. }) => (Some(*row as u64 + 1), None),
+            Self::Site(
+                tamsin_site::Error::Identifier { row, .. } | tamsin_site::Error::Link { row, .. },
+            ) => (Some(*row as u64 + 1), None),
             _ => (None, None),
         };
         let problem = Problem {

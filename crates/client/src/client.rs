@@ -204,6 +204,18 @@ impl Client {
             .erasures)
     }
 
+    /// Says that each list of ids is one person, and returns once that is durable. It takes up to
+    /// [`IDS_MAX`] ids in all.
+    pub async fn link(&self, persons: &[Vec<PatientId>]) -> Result<LinkReply, Error> {
+        self.post("/v1/links", &exposed_links(persons)).await
+    }
+
+    /// Withdraws such links. The site answers 409 if an end of one is erased.
+    pub async fn withdraw_links(&self, persons: &[Vec<PatientId>]) -> Result<WithdrawReply, Error> {
+        self.post("/v1/links/withdraw", &exposed_links(persons))
+            .await
+    }
+
     /// One erasure's progress.
     pub async fn erasure(&self, id: Pseudonym) -> Result<Erasure, Error> {
         self.get(&format!("/v1/erasures/{id}")).await
@@ -303,6 +315,13 @@ fn exposed(patients: &[PatientId]) -> PatientIds {
             .iter()
             .map(|patient| patient.expose().to_owned())
             .collect(),
+    }
+}
+
+fn exposed_links(persons: &[Vec<PatientId>]) -> Links {
+    let links = persons.iter().map(|ids| exposed(ids).patient_ids);
+    Links {
+        links: links.collect(),
     }
 }
 

@@ -32,7 +32,7 @@ pub enum Error {
         rule: String,
     },
     /// A list of identifiers cannot be linked, or unlinked.
-    #[error("list {}: {refusal}", row + 1)]
+    #[error("row {}: {refusal}", row + 1)]
     Link {
         /// Which list, counted from zero.
         row: usize,

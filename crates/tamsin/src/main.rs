@@ -2,6 +2,7 @@
 
 mod commands;
 mod ids;
+mod linking;
 mod target;
 
 use std::process::ExitCode;

@@ -3,13 +3,24 @@
 Nothing here imports a numerical library, so that a worker can configure them before they load.
 """
 
-from tamsin.client import Client, Erasure, Loaded, Prediction, Predictions, TamsinError, Unavailable, verify
+from tamsin.client import (
+    Client,
+    Erasure,
+    Linked,
+    Loaded,
+    Prediction,
+    Predictions,
+    TamsinError,
+    Unavailable,
+    verify,
+)
 from tamsin.learner import Learner, Slice
 
 __all__ = [
     "Client",
     "Erasure",
     "Learner",
+    "Linked",
     "Loaded",
     "Prediction",
     "Predictions",

@@ -69,6 +69,14 @@ class Erasure:
     due_at: datetime
 
 
+@dataclass(frozen=True)
+class Linked:
+    """What links to erased people led to: the ids of new requests, and of drafts for the privacy office."""
+
+    erasures: list[str]
+    drafts: list[str]
+
+
 class Client:
     """One site. Whatever the site says is safe to retry is retried for `patience` seconds."""
 
@@ -129,6 +137,19 @@ class Client:
         receipts = self._in_batches("/v1/erasures", "patient_ids", patient_ids)
         return self.wait([receipt["id"] for receipt in receipts], state=wait, timeout=timeout)
 
+    def link(self, persons: Iterable[Sequence[str]]) -> Linked:
+        """Says that each list of ids is one person, so that erasing any of them erases all."""
+        replies = [reply for _, reply in self._send_links("/v1/links", persons)]
+        return Linked(
+            [receipt["id"] for reply in replies for receipt in reply["erasures"]],
+            [draft for reply in replies for draft in reply["drafts"]],
+        )
+
+    def withdraw_links(self, persons: Iterable[Sequence[str]]) -> list[int]:
+        """Takes links back. Returns the indexes of the lists that other links still make one person."""
+        replies = self._send_links("/v1/links/withdraw", persons)
+        return [start + row - 1 for start, reply in replies for row in reply["still_linked"]]
+
     def erasures(self, ids: Sequence[str]) -> list[Erasure | None]:
         """Where each erasure stands, or None for an unknown id."""
         return [
@@ -181,6 +202,20 @@ class Client:
         return [
             item for batch in batches for item in self._call("POST", route, json={key: batch}).json()[reply]
         ]
+
+    def _send_links(self, route: str, persons: Iterable[Sequence[str]]) -> Iterator[tuple[int, Any]]:
+        """Each batch's reply, with the index of its first person."""
+        rows = list(persons)
+        if any(isinstance(ids, str) for ids in rows):
+            raise TypeError("each person must be a list of ids, not one id")
+        size = max(_MAX_IDS // max([1, *map(len, rows)]), 1)
+        for start in range(0, len(rows), size):
+            links = [list(ids) for ids in rows[start : start + size]]
+            try:
+                yield start, self._call("POST", route, json={"links": links}).json()
+            except TamsinError as error:
+                error.add_note(f"Row 1 of that request was persons[{start}].")
+                raise
 
     def _send_table(self, route: str, table: Any) -> Any:
         import pyarrow.parquet

@@ -4,6 +4,7 @@ mod cds;
 pub mod erasures;
 mod export;
 mod lineage;
+mod links;
 mod members;
 mod model;
 mod predict;
@@ -36,6 +37,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Predict], 2048 => predict::predict, cds::sepsis_risk),
         lane!(&[Predict], 64 => predict::predict_batch),
         lane!(&[Load], 256 => records::load),
+        lane!(&[Load, Erase], 256 => links::link, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => erasures::erase),
         lane!(&[Erase, Audit], 2048 =>

@@ -2,6 +2,7 @@
 //! from here.
 
 mod export;
+mod links;
 mod model;
 mod overview;
 mod timestamp;
@@ -14,6 +15,7 @@ use tamsin_protocol::{Digest, Pseudonym, Stage};
 use utoipa::ToSchema;
 
 pub use self::export::*;
+pub use self::links::*;
 pub use self::model::*;
 pub use self::overview::*;
 pub use self::timestamp::Timestamp;

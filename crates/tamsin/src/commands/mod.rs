@@ -12,6 +12,7 @@ mod init;
 mod invite;
 mod join;
 mod learner;
+mod link;
 mod load;
 mod missing;
 mod model;
@@ -54,6 +55,7 @@ commands! {
     Run => run,
     Up => up,
     Load => load,
+    Link => link,
     Missing => missing,
     Predict => predict,
     Erase => erase,

@@ -129,6 +129,7 @@ async fn each_route_admits_only_its_roles() {
         ],
     );
     check("load", &["POST /v1/records"]);
+    check("load erase", &["POST /v1/links", "POST /v1/links/withdraw"]);
     check("erase", &["POST /v1/erasures"]);
     // All else can show which hospitals hold a patient, or is for admins.
     assert!(

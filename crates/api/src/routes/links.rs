@@ -1,0 +1,104 @@
+//! Saying that identifiers are one person, and taking that back.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use axum::extract::State;
+use tamsin_client::shapes::{LinkReply, Links, Receipt, WithdrawReply};
+use tamsin_node::access::Role;
+use tamsin_protocol::Pseudonym;
+use tamsin_records::PatientId;
+use tamsin_site::Error;
+
+use crate::app::App;
+use crate::extract::{Object, Who, limit_ids};
+use crate::problem::Result;
+
+/// Say that identifiers are one person
+///
+/// From then on, erasing any of them erases them all. A link to a person who is erased already
+/// opens a new request if the caller may erase and needs no approval, and is otherwise a draft for
+/// the privacy office. Sending a link again changes nothing. If a row is refused because the
+/// person would have too many identifiers, earlier rows may have been kept.
+#[utoipa::path(
+    post, path = "/v1/links", tag = "links", request_body = Links,
+    responses((status = 200, description = "The links are durable.", body = LinkReply))
+)]
+pub async fn link(
+    State(app): State<App>,
+    Who(caller): Who,
+    Object(links, _room): Object<Links>,
+) -> Result<Json<LinkReply>> {
+    let persons = persons(&app, links).await?;
+    let may_erase = caller.may(Role::Erase);
+    tracing::info!(who = caller.name, persons = persons.len(), "links sent");
+    let linked = app.site.link(persons, may_erase).await?;
+    let erasures = linked.erasures.iter().map(|status| Receipt {
+        id: status.pseudonym,
+        state: status.stage.into(),
+    });
+    Ok(Json(LinkReply {
+        erasures: erasures.collect(),
+        drafts: linked.drafts,
+    }))
+}
+
+/// Withdraw links that were wrong
+///
+/// Withdrawing a link that was never made changes nothing. If a row is refused because it names
+/// somebody who is erased, earlier rows may have been withdrawn.
+#[utoipa::path(
+    post, path = "/v1/links/withdraw", tag = "links", request_body = Links,
+    responses(
+        (status = 200, description = "The withdrawal is durable.", body = WithdrawReply),
+        (status = 409, description = "An end of a link is erased, which cannot be undone."),
+    )
+)]
+pub async fn withdraw(
+    State(app): State<App>,
+    Who(caller): Who,
+    Object(links, _room): Object<Links>,
+) -> Result<Json<WithdrawReply>> {
+    let persons = persons(&app, links).await?;
+    tracing::info!(
+        who = caller.name,
+        persons = persons.len(),
+        "links withdrawn"
+    );
+    let rows = app.site.unlink(persons).await?;
+    Ok(Json(WithdrawReply {
+        still_linked: rows.into_iter().map(|row| row as u64 + 1).collect(),
+    }))
+}
+
+/// The pseudonyms in each row, without repeats. Two spellings of one id are a repeat.
+async fn persons(app: &App, Links { links }: Links) -> Result<Vec<Vec<Pseudonym>>> {
+    limit_ids(links.iter().map(Vec::len).sum::<usize>().max(links.len()))?;
+    let refuse = |row, rule: &str| Error::Identifier {
+        row,
+        rule: rule.into(),
+    };
+    let mut persons = vec![Vec::new(); links.len()];
+    let (mut ids, mut rows) = (Vec::new(), Vec::new());
+    for (row, person) in links.into_iter().enumerate() {
+        for id in person {
+            let id = PatientId::new(id);
+            ids.push(id.ok_or_else(|| refuse(row, "an id must have 1 to 128 bytes"))?);
+            rows.push(row);
+        }
+    }
+    let pseudonyms = app.site.identify(&ids).await.map_err(|error| match error {
+        Error::Identifier { row: index, rule } => refuse(rows[index], &rule),
+        other => other,
+    })?;
+    let mut seen = BTreeSet::new();
+    for (row, pseudonym) in rows.into_iter().zip(pseudonyms) {
+        if seen.insert((row, pseudonym)) {
+            persons[row].push(pseudonym);
+        }
+    }
+    match persons.iter().position(|person| person.len() < 2) {
+        Some(row) => Err(refuse(row, "a link needs two different identifiers").into()),
+        None => Ok(persons),
+    }
+}

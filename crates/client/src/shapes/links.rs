@@ -1,0 +1,34 @@
+//! Links, which say that several identifiers are one person.
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::Pseudonym;
+use utoipa::ToSchema;
+
+use super::Receipt;
+
+/// People, each by all the ids that they are known by.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"links": [["100234", "site-2|B-77120"]]})))]
+pub struct Links {
+    /// Each list is one person, and has 2 to 64 different ids. A request takes 50,000 ids in all.
+    pub links: Vec<Vec<String>>,
+}
+
+/// What came of links to people who had been erased. Any other link just holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LinkReply {
+    /// The requests that such links opened, since the caller may erase.
+    pub erasures: Vec<Receipt>,
+    /// The ids that such requests would have, had the caller the authority. They are drafts, and
+    /// nothing is erased or suppressed until the privacy office approves them.
+    #[schema(value_type = Vec<String>)]
+    pub drafts: Vec<Pseudonym>,
+}
+
+/// What is left after links were withdrawn.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WithdrawReply {
+    /// The rows, counted from 1, whose ids are still one person through other links.
+    pub still_linked: Vec<u64>,
+}

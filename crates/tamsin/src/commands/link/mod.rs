@@ -1,0 +1,90 @@
+//! `tamsin link`.
+
+mod index;
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use crate::linking::{Links, Systems};
+use crate::target::Target;
+
+/// Say which identifiers are one person, from the CSV export of a master patient index
+///
+/// Erasing any of a person's identifiers then erases them all. The file has a line for each
+/// identifier, with the columns enterprise_id, system and value; or a line for each person, with a
+/// column for each system; or no heading, and on each line one person's ids as SYSTEM|VALUE.
+/// Linking again is harmless. A link to a person who is erased erases the other identifiers too,
+/// if your token may erase; otherwise it is a draft for the privacy office.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tamsin link net/site-1 mpi.csv --system STMARY=site-2 --ignore-system INSURER
+  tamsin link net/site-1 mistakes.csv --withdraw")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The CSV file
+    file: PathBuf,
+    /// Take these links back. That is refused once either end is erased
+    #[arg(long)]
+    withdraw: bool,
+    #[command(flatten)]
+    systems: Systems,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let text = fs::read_to_string(&args.file)
+        .with_context(|| format!("cannot read {}", args.file.display()))?;
+    let mut index = index::parse(&args.file, &text).context("nothing was sent")?;
+    if index.placeholders > 0 {
+        eprintln!(
+            "Skipping {} placeholders, such as UNKNOWN or 000000.",
+            index.placeholders
+        );
+    }
+    args.systems.apply(&mut index.persons);
+    let listed = index.persons.len();
+    let links = Links::new(index.persons).context("nothing was sent")?;
+    let persons = links.len();
+    ensure!(persons > 0, "nobody in the file has two identifiers");
+    if persons < listed {
+        eprintln!(
+            "Skipping {} people who have no second identifier.",
+            listed - persons
+        );
+    }
+
+    let site = args.target.site().await?;
+    if args.withdraw {
+        let still_linked = links.withdraw(&site).await?;
+        if args.json {
+            println!(
+                "{}",
+                json!({"persons": persons, "still_linked": still_linked})
+            );
+        } else {
+            println!("Withdrew the links of {persons} people.");
+            for line in still_linked {
+                println!("The ids of line {line} are still one person, through other links.");
+            }
+        }
+    } else {
+        let reply = links.send(&site).await?;
+        if args.json {
+            let (erasures, drafts) = (reply.erasures, reply.drafts);
+            println!(
+                "{}",
+                json!({"persons": persons, "erasures": erasures, "drafts": drafts})
+            );
+        } else {
+            println!("{}", links.account(&reply));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,186 @@
+//! Sends the links that were read from a file, and tells the site's answers in that file's lines.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tamsin_client::shapes::{IDS_MAX, LinkReply};
+use tamsin_client::{Client, Error, retry};
+use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
+use tamsin_records::PatientId;
+
+use crate::target::PATIENCE;
+
+/// However many ids each has, this many people fit in one request.
+const REQUEST_PERSONS: usize = IDS_MAX / PERSON_IDENTIFIERS_MAX;
+
+/// An id as a file has it.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Id {
+    /// None for a bare id.
+    pub system: Option<String>,
+    pub value: String,
+}
+
+impl Id {
+    /// As a site takes it.
+    pub fn spelt(&self) -> String {
+        match &self.system {
+            Some(system) => format!("{system}|{}", self.value),
+            None => self.value.clone(),
+        }
+    }
+}
+
+/// One person's ids, and the line where the first of them lies.
+pub struct Person {
+    pub path: Arc<Path>,
+    pub line: usize,
+    pub ids: Vec<Id>,
+}
+
+impl Person {
+    fn place(&self) -> String {
+        format!("{}, line {}", self.path.display(), self.line)
+    }
+}
+
+/// The flags that say what a file's systems are to the federation.
+#[derive(clap::Args)]
+pub struct Systems {
+    /// Read the file's system THEIRS as the federation's system OURS
+    #[arg(long = "system", value_name = "THEIRS=OURS", value_parser = renaming)]
+    renamed: Vec<(String, String)>,
+    /// Leave out the identifiers of this system, such as an insurance number that a family shares
+    #[arg(long = "ignore-system", value_name = "THEIRS")]
+    ignored: Vec<String>,
+}
+
+fn renaming(text: &str) -> Result<(String, String)> {
+    let (theirs, ours) = text.rsplit_once('=').context("expected THEIRS=OURS")?;
+    Ok((theirs.into(), ours.into()))
+}
+
+impl Systems {
+    /// Drops the ids of ignored systems, and renames the systems of the others.
+    pub fn apply(&self, persons: &mut [Person]) {
+        let renamed: BTreeMap<_, _> = self.renamed.iter().cloned().collect();
+        let is_ignored = |id: &Id| (id.system.iter()).any(|system| self.ignored.contains(system));
+        for Person { ids, .. } in persons {
+            ids.retain(|id| !is_ignored(id));
+            for system in ids.iter_mut().flat_map(|id| &mut id.system) {
+                if let Some(ours) = renamed.get(system) {
+                    system.clone_from(ours);
+                }
+            }
+        }
+    }
+}
+
+/// The people who have more than one id, ready to send.
+pub struct Links {
+    persons: Vec<Person>,
+    /// The ids of each of `persons`.
+    rows: Vec<Vec<PatientId>>,
+}
+
+impl Links {
+    /// Checks all that can be checked without a site.
+    pub fn new(mut persons: Vec<Person>) -> Result<Self> {
+        for Person { ids, .. } in &mut persons {
+            ids.sort();
+            ids.dedup();
+        }
+        persons.retain(|person| person.ids.len() > 1);
+        let row = |person: &Person| -> Result<_> {
+            ensure!(
+                person.ids.len() <= PERSON_IDENTIFIERS_MAX,
+                "{}: {} identifiers are too many for one person",
+                person.place(),
+                person.ids.len()
+            );
+            let ids = person.ids.iter().map(|id| PatientId::new(id.spelt()));
+            ids.collect::<Option<_>>()
+                .with_context(|| format!("{}: an id is too long", person.place()))
+        };
+        let rows = persons.iter().map(row).collect::<Result<_>>()?;
+        Ok(Self { persons, rows })
+    }
+
+    /// How many people there are.
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Returns once all are durable.
+    pub async fn send(&self, site: &Client) -> Result<LinkReply> {
+        let mut total = LinkReply::default();
+        for batch in self.batches() {
+            let reply = retry(PATIENCE, || site.link(&self.rows[batch.clone()])).await;
+            let reply = reply.map_err(|error| self.blame(&batch, error))?;
+            total.erasures.extend(reply.erasures);
+            total.drafts.extend(reply.drafts);
+        }
+        Ok(total)
+    }
+
+    /// Returns the lines whose ids other links still make one person.
+    pub async fn withdraw(&self, site: &Client) -> Result<Vec<usize>> {
+        let mut lines = Vec::new();
+        for batch in self.batches() {
+            let reply = retry(PATIENCE, || site.withdraw_links(&self.rows[batch.clone()])).await;
+            let rows = reply
+                .map_err(|error| self.blame(&batch, error))?
+                .still_linked;
+            let persons = rows.into_iter().filter_map(|row| self.at(&batch, row));
+            lines.extend(persons.map(|person| person.line));
+        }
+        Ok(lines)
+    }
+
+    /// What `reply` means, for people.
+    pub fn account(&self, reply: &LinkReply) -> String {
+        let mut text = format!("Linked the identifiers of {} people.", self.len());
+        for receipt in &reply.erasures {
+            _ = write!(
+                text,
+                "\nA link to an erased person opened the request {}.",
+                receipt.id
+            );
+        }
+        for id in &reply.drafts {
+            _ = write!(
+                text,
+                "\nA link to an erased person is the draft {id}, which awaits the privacy office."
+            );
+        }
+        text
+    }
+
+    fn batches(&self) -> impl Iterator<Item = Range<usize>> {
+        let starts = (0..self.len()).step_by(REQUEST_PERSONS);
+        starts.map(|start| start..self.len().min(start + REQUEST_PERSONS))
+    }
+
+    /// The person in a `row` of `batch`, which the site counts from 1.
+    fn at(&self, batch: &Range<usize>, row: u64) -> Option<&Person> {
+        self.persons[batch.clone()].get((row as usize).checked_sub(1)?)
+    }
+
+    fn blame(&self, batch: &Range<usize>, error: Error) -> anyhow::Error {
+        if let Error::Refused { problem, .. } = &error
+            && let Some(row) = problem.row
+            && let Some(person) = self.at(batch, row)
+        {
+            let rule = problem.detail.trim_start_matches(&format!("row {row}: "));
+            return anyhow::anyhow!(
+                "{}: {rule}; earlier lines may have taken effect, and it is safe to run again",
+                person.place()
+            );
+        }
+        anyhow::Error::from(error).context("not all links were sent; it is safe to run again")
+    }
+}
