@@ -18,7 +18,7 @@ pub struct PatientLink {
     pub ends: [Pseudonym; 2],
     /// Whether it holds.
     pub state: LinkState,
-    /// The site that made it, which need not be the one that withdrew it.
+    /// The site that said so.
     pub by: SiteId,
     /// When it came to this state, since 1970.
     pub changed_ms: u64,

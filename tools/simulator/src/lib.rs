@@ -23,6 +23,7 @@ mod network;
 mod operator;
 mod oracle;
 mod patients;
+mod persons;
 mod recovery_log;
 mod rollback;
 mod scenario;
@@ -38,6 +39,7 @@ use serde::Serialize;
 pub use faults::Fault;
 pub use oracle::Violation;
 pub use patients::Patients;
+pub use persons::LinkViolation;
 pub use scenario::Scenario;
 use world::World;
 
@@ -60,6 +62,8 @@ pub struct Counts {
     pub admissions: u64,
     /// Attempts by a removed hospital to do more than attest.
     pub intrusions: u64,
+    /// Identifiers that were erased because another of their person was.
+    pub linked: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -74,6 +78,7 @@ impl std::ops::AddAssign for Counts {
         self.excuses += other.excuses;
         self.admissions += other.admissions;
         self.intrusions += other.intrusions;
+        self.linked += other.linked;
         self.erasures += other.erasures;
     }
 }

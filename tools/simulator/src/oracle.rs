@@ -8,6 +8,7 @@ use tamsin_protocol::{
 };
 
 use crate::disk::Disk;
+use crate::persons::{LinkViolation, Persons};
 use crate::scenario::site_key;
 use crate::{Counts, Patients, Scenario};
 
@@ -51,6 +52,8 @@ pub enum Violation {
     RetiresTooFew(SiteId, Patients),
     #[error("{0} is at rest with another contribution than training from nothing gives")]
     Inexact(SiteId),
+    #[error(transparent)]
+    Link(#[from] LinkViolation),
     #[error("the faults are long over, but {0}")]
     Stuck(String),
     #[error("the code panicked")]
@@ -132,6 +135,7 @@ pub(crate) struct Oracle {
     pub given_up: Vec<bool>,
     /// What the witness of the last rollback knew, until the ledger resumes.
     pub owed_configuration: Option<Configuration>,
+    pub persons: Persons,
     pub rolled_back: bool,
     /// A site that knows of a rollback which the ledger has yet to learn all of. Faults spare it.
     pub witness: Option<usize>,
@@ -160,6 +164,7 @@ impl Oracle {
             removed: vec![false; scenario.sites],
             given_up: vec![false; scenario.sites],
             owed_configuration: None,
+            persons: Persons::default(),
             rolled_back: false,
             witness: None,
             violation: None,
@@ -179,8 +184,19 @@ impl Oracle {
             .events
             .iter()
             .for_each(|event| self.judge(event, counts));
+        let mut erased = before.accepted | self.ever.accepted;
+        for event in &entry.events {
+            let verdict = self.persons.judge(event, erased);
+            self.require(verdict);
+            if let Event::Erase { requests, .. } = event {
+                erased |= requests.iter().map(|request| request.pseudonym).collect();
+                counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
+            }
+        }
         self.ledger.apply(entry);
         let after = self.in_ledger();
+        self.require(self.persons.check_together(after.fenced));
+        self.require(self.persons.check_together(after.complete));
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
         let reopened = before.complete - after.complete;
         if !self.rolled_back {
@@ -224,9 +240,9 @@ impl Oracle {
                 requests,
                 restored: true,
                 ..
-            } if requests
-                .iter()
-                .all(|it| it.accepted_ms > 0 && self.ever.accepted.has(it.pseudonym)) => {}
+            } if requests.iter().all(|it| {
+                it.accepted_ms > 0 && (self.ever.accepted.has(it.pseudonym) || !it.asked)
+            }) => {}
             Event::Erase { site, .. }
             | Event::Confirm { site, .. }
             | Event::Reconfigure { site, .. }
@@ -353,6 +369,10 @@ impl Oracle {
         self.forbid(kept, |patients| {
             Violation::KeepsErased(site_id(site), patients)
         });
+    }
+
+    pub fn require(&mut self, verdict: Result<(), LinkViolation>) {
+        self.violation = self.violation.take().or(verdict.err().map(Violation::Link));
     }
 
     fn forbid(&mut self, patients: Patients, violation: impl FnOnce(Patients) -> Violation) {

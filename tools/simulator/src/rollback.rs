@@ -57,6 +57,7 @@ impl World<'_> {
         let in_place = self.env.dice.one_in(3);
         self.env.restored.fill(!in_place);
         let oracle = &mut self.env.oracle;
+        oracle.persons.roll_back(self.ledger.entries());
         oracle.heard = false;
         oracle.owed_configuration =
             witness.and_then(|site| self.disks[site].recovery_log.configuration().cloned());

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub request_gap_ms: Millis,
     /// Whether operators change model specs and remove hospitals.
     pub reconfigures: bool,
+    /// Whether clients link identifiers: in every second run of ten thousand seeds.
+    pub links: bool,
     /// Whether removed hospitals try to do more than attest.
     pub hostile: bool,
     /// A message's time on the network, or to or from the ledger.
@@ -72,6 +74,7 @@ impl Scenario {
             duration_ms: dice.pick(&[10_000, 15_000, 25_000]),
             request_gap_ms: dice.pick(&[400, 1_000, 2_000]),
             reconfigures: dice.one_in(4),
+            links: seed / 10_000 % 2 == 1,
             hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
             brief_work_ms: dice.pick(&[2, 50, 1_500]),

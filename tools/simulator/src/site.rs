@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::site::{ClientRequest, Note, Outcome, Output, Settings, Site};
 use tamsin_protocol::{
-    Answer, CallId, Holding, Incarnation, LogIndex, Millis, Pseudonym, Reply, SignedHead, SiteId,
-    ToHub, ToSite,
+    Answer, CallId, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Reply,
+    SignedHead, SiteId, ToHub, ToSite,
 };
 use tamsin_unlearn::Report;
 
@@ -63,6 +63,7 @@ struct Save {
 /// What a client waits for.
 enum Waiting {
     Load(Patients),
+    Link(LinkChange),
     /// With what all clients had been told when it asked.
     Statuses(Vec<Pseudonym>, Told),
 }
@@ -230,7 +231,14 @@ impl SiteProcess {
             "{:?} is asked: {request:?}",
             self.process.node
         ));
+        if let ClientRequest::Erase(pseudonyms) = &request {
+            env.oracle.persons.ask(pseudonyms);
+        }
         let waiting = match &request {
+            ClientRequest::Link(change) => {
+                env.oracle.persons.send(change);
+                Some(Waiting::Link(change.clone()))
+            }
             ClientRequest::Confirm(holdings) => Some(Waiting::Load(
                 holdings.iter().map(|&(pseudonym, _)| pseudonym).collect(),
             )),
@@ -250,6 +258,12 @@ impl SiteProcess {
         match (self.waiting.remove(&id), outcome) {
             (_, Outcome::Enrolled(enrolled)) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
+            }
+            (Some(Waiting::Link(change)), Outcome::Reply(Reply::Linked(linked))) => {
+                let verdict = env.oracle.persons.acknowledge(&change, disk);
+                env.oracle.require(verdict);
+                let opened = linked.erasures.iter().map(|status| status.pseudonym);
+                env.oracle.acknowledged(opened.collect(), disk);
             }
             (Some(Waiting::Load(patients)), Outcome::Reply(Reply::Done)) => {
                 env.oracle.confirmed[self.index] |= patients;

@@ -8,6 +8,7 @@ use crate::env::{Env, Event, Node};
 use crate::hub::HubProcess;
 use crate::ledger::Ledger;
 use crate::oracle::site_id;
+use crate::persons::draw_change;
 use crate::scenario::plan;
 use crate::site::{self, SiteProcess};
 use crate::{Counts, Patients, Scenario, Violation};
@@ -145,6 +146,9 @@ impl<'t> World<'t> {
         let one = Patients(1 << dice.within(0..=scenario.patients - 1));
         let few = (one | Patients(dice.bits() & dice.bits() & dice.bits())) & everyone;
         let request = match dice.within(0..=19) {
+            _ if scenario.links && dice.one_in(3) => {
+                ClientRequest::Link(draw_change(dice, scenario.patients))
+            }
             0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
             8..=11 => ClientRequest::Erase(one.pseudonyms().collect()),
             12 => ClientRequest::Erase(few.pseudonyms().collect()),
@@ -239,6 +243,9 @@ impl<'t> World<'t> {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }
         }
+        let members = (0..self.disks.len()).filter(|&site| oracle.ledger.belongs(site_id(site)));
+        let disks = members.map(|site| &self.disks[site]);
+        (oracle.persons).conclude(&oracle.ledger, oracle.in_ledger().accepted, disks)?;
         let erasures = oracle.in_ledger().complete.0.count_ones().into();
         Ok(Counts {
             simulated_ms: self.now(),

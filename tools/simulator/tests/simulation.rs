@@ -1,10 +1,11 @@
 //! The protocol keeps its promises, and the simulator would notice if it did not.
 
-use tamsin_simulator::{Fault, Scenario, Violation, run, run_seeds};
+use std::ops::Range;
 
-#[test]
-fn ten_thousand_seeds_keep_every_promise() {
-    let (counts, failures) = run_seeds(0..10_000, || ());
+use tamsin_simulator::{Counts, Fault, Scenario, Violation, run, run_seeds};
+
+fn run_all(seeds: Range<u64>) -> Counts {
+    let (counts, failures) = run_seeds(seeds, || ());
     if let Some(first) = failures.first() {
         panic!(
             "{} seeds failed. {first}\nSee it with `tamsin-lab simulate --seed {}`",
@@ -12,6 +13,21 @@ fn ten_thousand_seeds_keep_every_promise() {
             first.seed
         );
     }
+    counts
+}
+
+#[test]
+fn ten_thousand_seeds_with_linked_identifiers_keep_every_promise() {
+    let counts = run_all(10_000..20_000);
+    assert!(
+        counts.linked > 10_000 && counts.recoveries > 1_000,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn ten_thousand_seeds_keep_every_promise() {
+    let counts = run_all(0..10_000);
     assert!(
         counts.erasures > 50_000 && counts.takeovers > 20_000 && counts.recoveries > 1_000,
         "{counts:?}"

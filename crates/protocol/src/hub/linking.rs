@@ -207,12 +207,11 @@ impl<'a> EntryBuilder<'a> {
         if known.is_some_and(|known| known.state == state && known.revision.epoch >= epoch) {
             return;
         }
-        let maker = known.filter(|_| state == LinkState::Withdrawn);
         let was = known.map_or_else(Revision::default, |known| known.revision);
         attempt.set(PatientLink {
             ends,
             state,
-            by: maker.map_or(site, |known| known.by),
+            by: site,
             changed_ms: self.wall_ms,
             revision: Revision {
                 epoch: epoch.max(was.epoch),

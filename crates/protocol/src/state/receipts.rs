@@ -1,14 +1,15 @@
 //! Which sites keep a copy of which requests and links, in case the ledger loses them.
 //!
 //! Both are kept by the site that sent them, by the sites that hold the patient, and by every site
-//! once the sender has been removed. A request never travels without the rest of its person.
+//! once the sender has been removed. A request never travels without the rest of its person. Every
+//! site keeps every withdrawal, because losing one could erase a stranger.
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
 use super::{Erasure, State};
-use crate::{LogIndex, PatientLink, Pseudonym, SiteId, Subject};
+use crate::{LinkState, LogIndex, PatientLink, Pseudonym, SiteId, Subject};
 
 impl State {
     /// What `site` should keep and may not have, if it has seen the head at `log_index`.
@@ -32,7 +33,10 @@ impl State {
         let requests = news.chain(owed).map(|(pseudonym, _)| pseudonym);
 
         let links = self.links_since(log_index).filter(|link| {
-            link.by == site || !self.belongs(link.by) || link.ends.iter().any(holds)
+            link.state == LinkState::Withdrawn
+                || link.by == site
+                || !self.belongs(link.by)
+                || link.ends.iter().any(holds)
         });
         let roster = (member.enrolled_at >= log_index).then(|| member.roster.iter());
         let enrolled = roster.into_iter().flatten().map(|bytes| Pseudonym(*bytes));

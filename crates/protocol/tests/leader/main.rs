@@ -3,5 +3,6 @@
 
 mod erasure;
 mod limits;
+mod links;
 mod recovery;
 mod script;

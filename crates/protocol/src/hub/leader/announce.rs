@@ -10,7 +10,7 @@ use crate::hub::output::{LinkId, Output};
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    ConfigChange, Denial, ErasureStatus, Event, Linked, PatientLink, Pseudonym, Reply,
+    ConfigChange, Denial, ErasureStatus, Event, LinkState, Linked, PatientLink, Pseudonym, Reply,
     SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
 };
 
@@ -93,15 +93,21 @@ impl LeaderState {
         }
     }
 
-    /// Gives a copy of each link to the site that made it, and to those that hold either end.
+    /// Gives a copy of each link to the site that made it and to those that hold either end, and of
+    /// each withdrawal to all.
     fn spread_links(&mut self, state: &State, outputs: &mut Vec<Output>, links: &[PatientLink]) {
         let mut copies = BTreeMap::<SiteId, Vec<Subject>>::new();
         for &link in links {
-            let holders = link
-                .ends
-                .iter()
-                .flat_map(|&end| state.erasures().waiting_for(end));
-            for site in holders.chain([link.by]).collect::<BTreeSet<_>>() {
+            let sites: BTreeSet<SiteId> = match link.state {
+                LinkState::Withdrawn => state.members().map(|(site, _)| site).collect(),
+                _ => (link
+                    .ends
+                    .iter()
+                    .flat_map(|&end| state.erasures().waiting_for(end)))
+                .chain([link.by])
+                .collect(),
+            };
+            for site in sites.into_iter().filter(|&site| state.belongs(site)) {
                 copies.entry(site).or_default().push(Subject::Link(link));
             }
         }

@@ -1,0 +1,218 @@
+//! The promises about links, held against the oracle's own idea of who is one person.
+//!
+//! The other promises are about single identifiers, and are checked against disks and models. They
+//! extend to persons once linked identifiers are known to take every step together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tamsin_protocol::{
+    Entry, Event, LinkChange, LinkState, PatientLink, Pseudonym, State, Subject,
+};
+
+use crate::Patients;
+use crate::dice::Dice;
+use crate::disk::Disk;
+
+type Ends = [Pseudonym; 2];
+
+/// A broken promise about links.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message covers its variant")]
+pub enum LinkViolation {
+    #[error("{0:?} are erased, though they are not linked to anyone whose erasure was asked for")]
+    Stranger(Patients),
+    #[error("{0:?} lag behind an identifier of the same person")]
+    LeftBehind(Patients),
+    #[error("the link of {0:?} was acknowledged before it was durable at the site")]
+    NotDurable(Patients),
+    #[error("the ledger lacks the latest word on the link of {0:?}")]
+    Lost(Patients),
+    #[error("{0:?} are linked to an erased person, and are neither erased nor a draft")]
+    NoDraft(Patients),
+}
+
+#[derive(Default)]
+pub(crate) struct Persons {
+    /// As the ledger has them now.
+    links: BTreeMap<Ends, PatientLink>,
+    /// Whom clients have asked to erase, or have linked with leave to erase.
+    asked: Patients,
+    /// The links that clients have asked for, and those that they have asked to withdraw.
+    made: BTreeSet<Ends>,
+    withdrawn: BTreeSet<Ends>,
+    /// The links that were acknowledged.
+    acknowledged: BTreeSet<Ends>,
+}
+
+/// What a client might send. Most lists are of near numbers, so that withdrawals find their links.
+pub(crate) fn draw_change(dice: &mut Dice, patients: u64) -> LinkChange {
+    let first = dice.within(0..=patients - 1);
+    let others = (0..dice.pick(&[1, 1, 2])).map(|_| (first + dice.within(1..=3)) % patients);
+    let person = Patients(others.fold(1 << first, |set, number| set | 1 << number));
+    let persons = vec![person.pseudonyms().collect()];
+    match dice.within(0..=9) {
+        0 => LinkChange::Dismiss(Patients::pseudonym(first as u8)),
+        1..=3 => LinkChange::Withdraw(persons),
+        kind => LinkChange::Add {
+            persons,
+            may_erase: kind % 2 == 0,
+        },
+    }
+}
+
+fn pairs(persons: &[Vec<Pseudonym>]) -> impl Iterator<Item = Ends> {
+    persons.iter().flat_map(|person| {
+        let with_each = |&one| person.iter().map(move |&other| [one, other]);
+        person.iter().flat_map(with_each).filter(|[a, b]| a < b)
+    })
+}
+
+fn set(ends: Ends) -> Patients {
+    ends.into_iter().collect()
+}
+
+/// `patients`, and all who are joined to them.
+fn closure(mut patients: Patients, links: impl Iterator<Item = Ends> + Clone) -> Patients {
+    loop {
+        let touching = links
+            .clone()
+            .map(set)
+            .filter(|&ends| !(ends & patients).is_empty());
+        let more = touching.fold(patients, |all, ends| all | ends);
+        if std::mem::replace(&mut patients, more) == more {
+            return patients;
+        }
+    }
+}
+
+fn forbid(
+    patients: Patients,
+    violation: fn(Patients) -> LinkViolation,
+) -> Result<(), LinkViolation> {
+    patients.is_empty().then_some(()).ok_or(violation(patients))
+}
+
+impl Persons {
+    pub fn ask(&mut self, pseudonyms: &[Pseudonym]) {
+        self.asked |= pseudonyms.iter().copied().collect();
+    }
+
+    pub fn send(&mut self, change: &LinkChange) {
+        match change {
+            LinkChange::Add { persons, may_erase } => {
+                self.made.extend(pairs(persons));
+                let erasable = persons.iter().filter(|_| *may_erase);
+                erasable.for_each(|person| self.ask(person));
+            }
+            LinkChange::Withdraw(persons) => self.withdrawn.extend(pairs(persons)),
+            LinkChange::Dismiss(_) => {}
+        }
+    }
+
+    pub fn acknowledge(&mut self, change: &LinkChange, disk: &Disk) -> Result<(), LinkViolation> {
+        let (LinkChange::Add { persons, .. } | LinkChange::Withdraw(persons)) = change else {
+            return Ok(());
+        };
+        let saved: BTreeSet<Ends> = saved_links(disk).map(|link| link.ends).collect();
+        let is_add = matches!(change, LinkChange::Add { .. });
+        self.acknowledged.extend(pairs(persons).filter(|_| is_add));
+        let unsaved = pairs(persons).filter(|ends| !saved.contains(ends));
+        forbid(unsaved.flatten().collect(), LinkViolation::NotDurable)
+    }
+
+    /// The ledger has gone back to these entries.
+    pub fn roll_back(&mut self, entries: &[Entry]) {
+        self.acknowledged.clear();
+        self.links.clear();
+        let events = entries.iter().flat_map(|entry| &entry.events);
+        events.for_each(|event| self.follow(event));
+    }
+
+    fn follow(&mut self, event: &Event) {
+        if let Event::Link(links) = event {
+            self.links
+                .extend(links.iter().map(|&link| (link.ends, link)));
+        }
+    }
+
+    /// Judges an event by the links before it. A restored request may rest on links that are lost.
+    pub fn judge(&mut self, event: &Event, erased: Patients) -> Result<(), LinkViolation> {
+        self.follow(event);
+        let Event::Erase {
+            requests, restored, ..
+        } = event
+        else {
+            return Ok(());
+        };
+        let ids = |asked: bool| {
+            let requests = requests
+                .iter()
+                .filter(move |request| request.asked == asked);
+            requests
+                .map(|request| request.pseudonym)
+                .collect::<Patients>()
+        };
+        forbid(ids(true) - self.asked, LinkViolation::Stranger)?;
+        let persons = match restored {
+            true => closure(erased, self.ends(|state| state == LinkState::Active)),
+            false => closure(ids(true), self.ends(|state| state != LinkState::Withdrawn)),
+        };
+        let linked = closure(self.asked, self.made.iter().copied());
+        forbid(ids(false) - (persons & linked), LinkViolation::Stranger)
+    }
+
+    /// Whoever is linked to somebody at some stage must be at that stage too.
+    pub fn check_together(&self, at_stage: Patients) -> Result<(), LinkViolation> {
+        let persons = closure(at_stage, self.ends(|state| state == LinkState::Active));
+        forbid(persons - at_stage, LinkViolation::LeftBehind)
+    }
+
+    /// Once all is calm, no word on a link may be lost, and no late link overlooked.
+    pub fn conclude<'a>(
+        &self,
+        ledger: &State,
+        erased: Patients,
+        disks: impl Iterator<Item = &'a Disk>,
+    ) -> Result<(), LinkViolation> {
+        let is_lost = |saved: &PatientLink| {
+            let known = self.links.get(&saved.ends);
+            known.is_none_or(|known| known.revision < saved.revision)
+        };
+        let lost = disks
+            .flat_map(saved_links)
+            .filter(is_lost)
+            .map(|link| link.ends);
+        let unknown = self.acknowledged.iter().copied().filter(|ends| {
+            // A late link may have been dismissed.
+            let may_be_gone = self.withdrawn.contains(ends) || !(set(*ends) & erased).is_empty();
+            let state = self.links.get(ends).map(|link| link.state);
+            !may_be_gone && state == Some(LinkState::Withdrawn)
+        });
+        forbid(lost.chain(unknown).flatten().collect(), LinkViolation::Lost)?;
+
+        let holding = self
+            .links
+            .values()
+            .filter(|link| link.state != LinkState::Withdrawn);
+        holding
+            .filter(|link| !(set(link.ends) & erased).is_empty())
+            .try_for_each(|link| {
+                let drafts = ledger.late_links(link.by).into_iter();
+                let drafts: Patients = drafts.map(|draft| draft.pseudonym).collect();
+                forbid(set(link.ends) - erased - drafts, LinkViolation::NoDraft)
+            })
+    }
+
+    fn ends(&self, wanted: fn(LinkState) -> bool) -> impl Iterator<Item = Ends> + Clone {
+        let links = self.links.values().filter(move |link| wanted(link.state));
+        links.map(|link| link.ends)
+    }
+}
+
+fn saved_links(disk: &Disk) -> impl Iterator<Item = PatientLink> {
+    let receipts = disk.recovery_log.requests.iter();
+    receipts.filter_map(|receipt| match receipt.subject {
+        Subject::Link(link) => Some(link),
+        Subject::Request(_) => None,
+    })
+}
