@@ -222,6 +222,8 @@ impl<'t> World<'t> {
             let settled = process.site.settled_at().is_some() && process.engine.is_idle();
             if !kept.is_empty() {
                 Some(format!("{id} still has {kept:?}"))
+            } else if process.engine.scrubs_due > 0 {
+                Some(format!("{id} has yet to scrub its records"))
             } else if is_member(site) && (!settled || serving != Some(everyone)) {
                 Some(format!(
                     "{id} serves {serving:?}, the sites hold {everyone:?}, and settled is {settled}"
