@@ -1,0 +1,50 @@
+# Links in the ledger
+
+**The problem.** A patient was `100234` at one hospital and `B-77120` at another. Erasing the first left the records of the second,
+under a valid certificate. Something has to know that they are one person, and it has to know while the second hospital is offline.
+None of the options below was timed against another: they were chosen by what they get wrong.
+
+## Who follows the links
+
+| option | why not |
+|---|---|
+| One pseudonym for the person, from a shared index | A link made later would move records between shards, and change the model's bits. |
+| Each site keeps its own links, and asks for more when it hears of an erasure | The link may be at the hospital that is down, so `complete` would wait for every site, or be false. |
+| **Links are ledger entries, and the leader follows them once** | Chosen. Hubs learn which pseudonyms are one person, as they already learnt which hospitals hold a shared id. |
+
+The ledger's order settles every race. A link is either before the erasure, which then follows it, or after it, and is then *late*.
+A late link opens a request of its own if its sender may erase. Otherwise it is a draft, and the draft is not stored anywhere: it *is*
+a late link with one end not erased. So it survives whatever links survive.
+
+## One erasure for each identifier
+
+The first design had one erasure for a request, with a list of identifiers. It failed on paper: a late link, or a recovery, makes two
+requests share an identifier, and the second must wait for holders that belong to the first. So each identifier keeps its own erasure,
+holders and attestations, as before, and one new rule joins them: an `Event::Person` lists identifiers, and none is complete until
+all are done. Sites and the engine did not change. Lists and webhooks leave out the identifiers that nobody asked for, since an officer
+who erased one patient should not find six requests.
+
+The person is written down, and not derived from the links at each step, so that a certificate can prove it with one fact.
+
+## Pairs, not sets
+
+A union-find cannot withdraw a link. A list is stored as all its pairs, so withdrawing any two of them means something, and the reply
+says if others still join them. The price is a bound on the person, 64 identifiers, which we wanted anyway. It counts erased
+identifiers too. Otherwise a placeholder such as `UNKNOWN`, once erased, would erase everyone who is linked to it, one late link at a time.
+
+## After a lost ledger
+
+Links get the same receipts as requests, and come back the same way. Three things are new.
+
+- **A stale copy could erase a stranger,** for good. So a withdrawal is kept as a tombstone, the later revision wins, and every site
+  keeps every withdrawal. A link itself goes only to its sender and to the holders of its ends, because sites hold the pseudonym key and
+  could read whom it joins.
+- **Links are not followed during a halt,** since the next site may bring a withdrawal. A restored request or link only marks its
+  erasures as unresolved, which keeps them from completing. The leader resolves them afterwards, with the same event as always.
+- **A site that was left out may bring a link to somebody who was erased meanwhile.** That erasure cannot have completed, because the
+  site's roster was unknown. It gains the identifier, and steps back to `accepted` until that one is fenced too.
+
+## What the simulator found
+
+Nothing in the protocol, in 30,000 seeds with links; [four planted bugs](../docs/planted-bugs.md#links) show that it could have. Its
+one failure was its own: it judged a removed hospital's lost records before the scrub that it had scheduled.
