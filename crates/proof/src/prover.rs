@@ -34,17 +34,10 @@ impl ProofTask {
     pub fn new(state: &State, asker: SiteId, wanted: Wanted) -> Result<(Self, LogIndex), Answer> {
         let (task, log_index) = match wanted {
             Wanted::Certificate(pseudonym) => {
-                let completed = state
-                    .erasures()
-                    .get(pseudonym)
-                    .ok_or(Answer::NotFound)?
-                    .completed;
-                (
-                    Task::Certificate(
-                        ErasureEntries::new(state, pseudonym).ok_or(Answer::NotComplete)?,
-                    ),
-                    completed,
-                )
+                state.erasures().get(pseudonym).ok_or(Answer::NotFound)?;
+                let entries = ErasureEntries::new(state, pseudonym).ok_or(Answer::NotComplete)?;
+                let log_index = entries.last_index();
+                (Task::Certificate(entries), log_index)
             }
             Wanted::Head { since } if since <= Some(state.last_index()) => {
                 (Task::Head { since }, state.last_index())

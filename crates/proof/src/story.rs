@@ -131,6 +131,27 @@ impl Story {
         }]);
     }
 
+    /// Asks for the first of `identifiers`, which are one person.
+    pub fn request_person(&mut self, identifiers: &[u32]) {
+        let accepted_ms = self.entries.last().unwrap().time_ms + 1_000;
+        let person: Vec<Pseudonym> = identifiers.iter().copied().map(patient).collect();
+        let new = person
+            .iter()
+            .filter(|&&member| self.state.erasures().get(member).is_none());
+        let requests = new.map(|&pseudonym| ErasureRequest {
+            pseudonym,
+            accepted_ms,
+            asked: pseudonym == person[0],
+            linked: true,
+        });
+        let erase = Event::Erase {
+            site: SiteId(2),
+            requests: requests.collect(),
+            restored: false,
+        };
+        self.write([erase, Event::Person(person)]);
+    }
+
     /// Publishes a version in which `site` is clean of all its pending erasures.
     pub fn publish_clean(&mut self, site: SiteId) {
         let name = digest(self.state.last_index());
@@ -178,8 +199,8 @@ impl Story {
     /// Has `site` attest all that it owes, in purges of three patients.
     pub fn attest(&mut self, site: SiteId) {
         let erasures = self.state.erasures();
-        let open = erasures.open().map(|(&pseudonym, _)| pseudonym);
-        let owed: Vec<Pseudonym> = open
+        let all = erasures.all().iter().map(|&(pseudonym, _)| pseudonym);
+        let owed: Vec<Pseudonym> = all
             .filter(|&pseudonym| erasures.waiting_for(pseudonym).any(|by| by == site))
             .collect();
         let purge = |(pseudonyms, number): (&[Pseudonym], u64)| {

@@ -5,10 +5,12 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::Serialize;
 use tamsin_founding::Trust;
-use tamsin_protocol::{Attestation, Digest, ErasureRequest, Fact, Header, SiteId, Work};
+use tamsin_protocol::{
+    Attestation, Digest, ErasureRequest, Fact, Header, LogIndex, Pseudonym, SiteId, Work,
+};
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 
-use super::{Clearing, Evidence, Holder, Included, Place, Word};
+use super::{Clearing, Evidence, Holder, Included, Person, Place, Word};
 use crate::Invalid;
 use crate::document::key;
 use crate::encoding::encode;
@@ -46,26 +48,14 @@ impl Evidence {
             Invalid::UnsignedHead,
         )?;
 
-        let request = ErasureRequest {
-            pseudonym: self.id,
-            accepted_ms: self.request.accepted_ms,
-            asked: self.request.asked,
-            linked: self.request.linked,
-        };
-        self.find(
-            "the request",
-            &Fact::ErasureRequest {
-                site: self.request.taken_by,
-                request,
-                restored: self.request.restored,
-            },
-            &self.request.place,
-        )?;
+        self.check_person()?;
 
         let mut holders = self.holders.iter();
-        for site in self.check_rosters(issuer, trust)? {
-            let holder = holders.next().filter(|holder| holder.site == site);
-            self.check_holder(holder.ok_or(Invalid::Unattested(site))?, trust)?;
+        for (site, identifier, requested) in self.check_rosters(issuer, trust)? {
+            let holder = holders
+                .next()
+                .filter(|holder| (holder.site, holder.identifier) == (site, identifier));
+            self.check_holder(holder.ok_or(Invalid::Unattested(site))?, requested, trust)?;
         }
         require(
             holders.next().is_none(),
@@ -83,6 +73,42 @@ impl Evidence {
         self.check_history()
     }
 
+    /// That the identifiers are exactly those that the ledger fixed, and each has its request.
+    fn check_person(&self) -> Result<(), Invalid> {
+        let unproven = || Invalid::Unproven("these are the person's identifiers, and all of them");
+        match &self.person {
+            None => require(!self.request.linked, unproven())?,
+            Some(Person {
+                identifiers,
+                place,
+                requests,
+            }) => {
+                self.find("the person", &Fact::Person(identifiers.clone()), place)?;
+                let others = identifiers
+                    .iter()
+                    .filter(|&&other| other != self.id)
+                    .count();
+                let is_whole = others == requests.len() && others + 1 == identifiers.len();
+                let follows = place.log_index() >= self.request.place.log_index();
+                require(is_whole && follows, unproven())?;
+            }
+        }
+        self.identifiers().try_for_each(|(pseudonym, shown)| {
+            let request = ErasureRequest {
+                pseudonym,
+                accepted_ms: shown.accepted_ms,
+                asked: shown.asked,
+                linked: shown.linked,
+            };
+            let fact = Fact::ErasureRequest {
+                site: shown.taken_by,
+                request,
+                restored: shown.restored,
+            };
+            self.find("the request", &fact, &shown.place)
+        })
+    }
+
     fn check_completion(&self) -> Result<(), Invalid> {
         let log_index = self.completion.header.log_index;
         require(
@@ -91,7 +117,8 @@ impl Evidence {
         )?;
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
         let attestations = self.holders.iter().map(|holder| &holder.attestation.place);
-        let mut steps = fence.chain(attestations).chain([&self.request.place]);
+        let requests = self.identifiers().map(|(_, request)| &request.place);
+        let mut steps = fence.chain(attestations).chain(requests);
         require(
             steps.all(|step| step.log_index() <= log_index),
             Invalid::Unproven("it was complete by then"),
@@ -112,9 +139,14 @@ impl Evidence {
         require(found, Invalid::NotInLedger(what, place.log_index()))
     }
 
-    /// Returns the sites that held the patient. A roster only grows, and never by a patient who is
-    /// erased already, so any roster from after the request tells.
-    fn check_rosters(&self, issuer: SiteId, trust: &Trust) -> Result<Vec<SiteId>, Invalid> {
+    /// Returns which site held which identifier, and where its erasure was requested. A roster only
+    /// grows, and never by a patient who is erased already, so any roster from after the request
+    /// tells.
+    fn check_rosters(
+        &self,
+        issuer: SiteId,
+        trust: &Trust,
+    ) -> Result<Vec<(SiteId, Pseudonym, LogIndex)>, Invalid> {
         let (head, header) = (self.head.head, self.last_entry.header);
         let is_last = header.log_index == head.size && self.includes(&self.last_entry);
         require(
@@ -143,17 +175,27 @@ impl Evidence {
                 }
             };
             require(signed, Invalid::Signature(site, "its roster"))?;
-            let held = excerpt
-                .proof
-                .verify(site.0, &self.id.0, excerpt.word.root());
-            holders.extend(held.ok_or(Invalid::RosterProof(site))?.then_some(site));
+            let one_each = excerpt.proofs.len() == self.identifiers().count();
+            require(one_each, Invalid::RosterProof(site))?;
+            for ((identifier, request), proof) in self.identifiers().zip(&excerpt.proofs) {
+                let held = proof.verify(site.0, &identifier.0, excerpt.word.root());
+                if held.ok_or(Invalid::RosterProof(site))? {
+                    holders.push((site, identifier, request.place.log_index()));
+                }
+            }
         }
         Ok(holders)
     }
 
-    fn check_holder(&self, holder: &Holder, trust: &Trust) -> Result<(), Invalid> {
+    fn check_holder(
+        &self,
+        holder: &Holder,
+        requested: LogIndex,
+        trust: &Trust,
+    ) -> Result<(), Invalid> {
         let Holder {
             site,
+            identifier,
             ref retirements,
             unlisted,
             ref attestation,
@@ -166,7 +208,7 @@ impl Evidence {
         let work = unlisted.map_or_else(|| Work::Listed(retirements.clone()), Work::Abridged);
         let root = attestation
             .branch
-            .root(Attestation::leaf(self.id, work.digest()));
+            .root(Attestation::leaf(identifier, work.digest()));
         let (statement, signature) = (
             Attestation::statement(root, attestation.head, site, &trust.origin),
             attestation.signature,
@@ -193,9 +235,8 @@ impl Evidence {
             },
             &slot.place,
         )?;
-        let is_clean = clean_through >= self.request.place.log_index();
         require(
-            is_clean,
+            clean_through >= requested,
             Invalid::Unproven("every holder's contribution was replaced after the request"),
         )
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tamsin_protocol::SiteId;
+use tamsin_protocol::{Finding, SiteId};
 
 use super::{Certificate, Clearing, Holder, Summary, Word};
 use crate::Explanation;
@@ -43,7 +43,12 @@ impl Certificate {
                 summary.held_by()
             ),
         ];
-        checked.extend(evidence.holders.iter().map(Holder::explain));
+        checked.extend(
+            evidence
+                .holders
+                .iter()
+                .map(|holder| holder.explain(evidence.person.is_some())),
+        );
         let mut trusted = vec![
             "The trust file is the federation's own, and nobody else has the keys that it names."
                 .into(),
@@ -52,6 +57,7 @@ impl Certificate {
             "No hospital has the patient outside its roster, or in backups of its own.".into(),
         ];
 
+        self.explain_person(&mut checked, &mut trusted);
         if let Some(clearing) = &evidence.clearing {
             self.explain_clearing(clearing, &mut checked, &mut trusted);
         }
@@ -73,6 +79,9 @@ impl Certificate {
         ));
 
         let mut verdict = format!("Valid: erasure {id} was complete at {completed_at}.");
+        if let Some(not_found) = summary.not_found() {
+            verdict = format!("{verdict} {not_found}");
+        }
         if *recovered {
             verdict = format!("{verdict} {RECOVERED}");
         }
@@ -84,6 +93,27 @@ impl Certificate {
             recovered: *recovered,
             favourable: true,
         }
+    }
+
+    fn explain_person(&self, checked: &mut Vec<String>, trusted: &mut Vec<String>) {
+        let (line, caveat) = match &self.evidence.person {
+            None => (
+                "No other identifier was linked to this one.".into(),
+                "The patient has no records under an identifier that nobody had linked.",
+            ),
+            Some(person) => (
+                format!(
+                    "Entry {} lists {} identifiers as this one person. All were erased, and each \
+                     was looked for in every roster.",
+                    person.place.log_index(),
+                    self.summary.identifiers
+                ),
+                "The hospitals' links are right, and the patient has no records under an \
+                 identifier that nobody had linked.",
+            ),
+        };
+        checked.insert(1, line);
+        trusted.push(caveat.into());
     }
 
     fn explain_clearing(
@@ -126,6 +156,20 @@ impl Certificate {
 }
 
 impl Summary {
+    /// What to say if nothing was erased. A mistyped id ends so, and must not pass for a success.
+    pub(super) fn not_found(&self) -> Option<String> {
+        let what = match self.identifiers {
+            1 => "this identifier",
+            _ => "this identifier, or any linked to it",
+        };
+        let finding = match self.recovered {
+            false => format!("Nobody held {what}, so no record was erased."),
+            true => format!("Nobody held {what}, as far as is still known."),
+        };
+        (self.outcome == Finding::NotFound)
+            .then(|| finding + " If the patient has records, check the spelling and the system.")
+    }
+
     fn held_by(&self) -> String {
         match (self.holders.join(", "), self.recovered) {
             (holders, true) if holders.is_empty() => {
@@ -139,11 +183,15 @@ impl Summary {
 }
 
 impl Holder {
-    fn explain(&self) -> String {
+    fn explain(&self, is_linked: bool) -> String {
+        let records = match is_linked {
+            true => format!("the records under {}", self.identifier),
+            false => "the patient's records".into(),
+        };
         let (site, time) = (self.site, timestamp(self.attestation.place.time_ms()));
         if self.unlisted.is_some() {
             return format!(
-                "By {time}, {site} had signed that it had deleted the patient's records and the \
+                "By {time}, {site} had signed that it had deleted {records} and the \
                  checkpoints that saw them. The ledger had room only for a digest of their list."
             );
         }
@@ -158,7 +206,7 @@ impl Holder {
             .map(|retirement| retirement.replacements.len())
             .sum();
         format!(
-            "By {time}, {site} had signed that it had deleted the patient's records and {} that \
+            "By {time}, {site} had signed that it had deleted {records} and {} that \
              saw them, and put {replacements} in their place.",
             counted(retired, "checkpoint")
         )

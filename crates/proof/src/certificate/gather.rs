@@ -1,56 +1,85 @@
 //! Cuts one erasure's evidence from the ledger.
 
 use tamsin_protocol::hub::RosterSnapshot;
-use tamsin_protocol::{Attestation, Fact, Header, Pseudonym, SiteId, State, Work};
+use tamsin_protocol::{Attestation, Fact, Header, LogIndex, Pseudonym, SiteId, State, Work};
 
 use super::{
-    Attested, CleanSlot, Clearing, ErasureRequest, Evidence, Holder, Included, Place,
+    Attested, CleanSlot, Clearing, ErasureRequest, Evidence, Holder, Included, Person, Place,
     RosterExcerpt, Word,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
 
 /// Which entries tell the story of one complete erasure.
 pub(crate) struct ErasureEntries {
-    pseudonym: Pseudonym,
-    accepted: Stub,
-    /// Each with its attestation and its clean slot.
-    holders: Vec<(SiteId, Stub, Stub)>,
-    cleared: Stub,
-    fenced: Stub,
+    own: Accepted,
+    /// The entry that lists the person, and that list.
+    person: Option<(Stub, Vec<Pseudonym>)>,
+    /// The person's other identifiers, in the order of that list.
+    others: Vec<Accepted>,
+    holdings: Vec<Holding>,
+    /// The last version and the last fence that any identifier waited for, if any was held.
+    clearing: Option<(Stub, Stub)>,
     completed: Stub,
+}
+
+#[derive(Clone, Copy)]
+struct Accepted {
+    identifier: Pseudonym,
+    entry: Stub,
+}
+
+struct Holding {
+    site: SiteId,
+    identifier: Pseudonym,
+    attested: Stub,
+    /// The site's clean slot.
+    included: Stub,
 }
 
 impl ErasureEntries {
     /// Nothing, unless the erasure of `pseudonym` is complete.
     pub(crate) fn new(state: &State, pseudonym: Pseudonym) -> Option<Self> {
-        let erasure = state
-            .erasures()
+        let erasures = state.erasures();
+        let own = erasures
             .get(pseudonym)
             .filter(|erasure| erasure.completed != 0)?;
         let stub = |log_index| Stub::new(state, log_index);
-        let holders = state
-            .erasures()
-            .attestations(pseudonym)
-            .map(|(site, attested)| {
+        let person = erasures.person(pseudonym);
+        let listed = person.iter().flat_map(|(_, identifiers)| identifiers);
+        let others = listed.copied().filter(|&other| other != pseudonym);
+
+        let (mut accepted, mut holdings, mut cleared, mut fenced) = (Vec::new(), Vec::new(), 0, 0);
+        for identifier in [pseudonym].into_iter().chain(others) {
+            let erasure = erasures.get(identifier)?;
+            let entry = stub(erasure.accepted);
+            accepted.push(Accepted { identifier, entry });
+            for (site, attested) in erasures.attestations(identifier) {
                 let (included, _) = state.member(site)?.slot_at(erasure.cleared)?;
-                Some((site, stub(attested), stub(included)))
-            });
-        let holders = holders.collect::<Option<_>>()?;
-        let [accepted, cleared, fenced, completed] = [
-            erasure.accepted,
-            erasure.cleared,
-            erasure.fenced,
-            erasure.completed,
-        ]
-        .map(stub);
+                let [attested, included] = [attested, included].map(stub);
+                holdings.push(Holding {
+                    site,
+                    identifier,
+                    attested,
+                    included,
+                });
+                (cleared, fenced) = (erasure.cleared.max(cleared), erasure.fenced.max(fenced));
+            }
+        }
+        holdings.sort_by_key(|holding| holding.site);
         Some(Self {
-            pseudonym,
-            accepted,
-            holders,
-            cleared,
-            fenced,
-            completed,
+            own: accepted.remove(0),
+            person: person.map(|(log_index, identifiers)| (stub(log_index), identifiers)),
+            others: accepted,
+            clearing: (!holdings.is_empty()).then(|| (stub(cleared), stub(fenced))),
+            holdings,
+            completed: stub(own.completed),
         })
+    }
+
+    /// The log index that a snapshot must reach to have them all.
+    pub(crate) fn last_index(&self) -> LogIndex {
+        let listed = self.person.as_ref().map_or(0, |(entry, _)| entry.log_index);
+        self.completed.log_index.max(listed)
     }
 
     /// The evidence of the erasure, which was complete when `roster_snapshot` was taken.
@@ -59,42 +88,28 @@ impl ErasureEntries {
         archive: &mut Archive,
         roster_snapshot: &RosterSnapshot,
     ) -> Result<Evidence, Unprovable> {
-        let id = self.pseudonym;
-        let ((taken_by, request, restored), place) =
-            archive
-                .open(self.accepted)?
-                .find(roster_snapshot, |fact| match *fact {
-                    Fact::ErasureRequest {
-                        site,
-                        request,
-                        restored,
-                    } if request.pseudonym == id => Some((site, request, restored)),
-                    _ => None,
-                })?;
-        let holders = self.holders.iter().map(|&(site, attested, included)| {
-            self.holder(archive, roster_snapshot, site, attested, included)
-        });
-        let holders: Vec<Holder> = holders.collect::<Result<_, _>>()?;
+        let holders = self
+            .holdings
+            .iter()
+            .map(|holding| holding.holder(archive, roster_snapshot));
+        let holders = holders.collect::<Result<_, _>>()?;
+        let identifiers = || [&self.own].into_iter().chain(&self.others);
         let rosters = roster_snapshot.sites.iter().map(|site| RosterExcerpt {
             word: site
                 .roster_signature
                 .map_or(Word::Silent(site.commitment), |roster_signature| {
                     Word::Present(roster_signature.roster)
                 }),
-            proof: site.roster.prove(&id.0),
+            proofs: identifiers()
+                .map(|accepted| site.roster.prove(&accepted.identifier.0))
+                .collect(),
         });
         let mut evidence = Evidence {
-            id,
+            id: self.own.identifier,
             head: roster_snapshot.head,
             last_entry: included(roster_snapshot, roster_snapshot.header),
-            request: ErasureRequest {
-                taken_by,
-                accepted_ms: request.accepted_ms,
-                asked: request.asked,
-                linked: request.linked,
-                restored,
-                place,
-            },
+            request: self.own.request(archive, roster_snapshot)?,
+            person: self.person(archive, roster_snapshot)?,
             completion: included(roster_snapshot, archive.open(self.completed)?.header),
             admissions: roster_snapshot
                 .sites
@@ -102,11 +117,9 @@ impl ErasureEntries {
                 .filter_map(|site| site.admission.clone())
                 .collect(),
             rosters: rosters.collect(),
-            clearing: if holders.is_empty() {
-                None
-            } else {
-                Some(self.clearing(archive, roster_snapshot)?)
-            },
+            clearing: (self.clearing)
+                .map(|entries| Clearing::gather(entries, archive, roster_snapshot))
+                .transpose()?,
             holders,
             history: Default::default(),
         };
@@ -124,24 +137,79 @@ impl ErasureEntries {
         Ok(evidence)
     }
 
+    fn person(
+        &self,
+        archive: &mut Archive,
+        roster_snapshot: &RosterSnapshot,
+    ) -> Result<Option<Person>, Unprovable> {
+        let Some((entry, identifiers)) = self.person.clone() else {
+            return Ok(None);
+        };
+        let wanted = Fact::Person(identifiers.clone());
+        let ((), place) = archive
+            .open(entry)?
+            .find(roster_snapshot, |fact| (*fact == wanted).then_some(()))?;
+        let requests = self
+            .others
+            .iter()
+            .map(|other| other.request(archive, roster_snapshot));
+        Ok(Some(Person {
+            identifiers,
+            place,
+            requests: requests.collect::<Result<_, _>>()?,
+        }))
+    }
+}
+
+impl Accepted {
+    fn request(
+        self,
+        archive: &mut Archive,
+        roster_snapshot: &RosterSnapshot,
+    ) -> Result<ErasureRequest, Unprovable> {
+        let pick = |fact: &Fact| match *fact {
+            Fact::ErasureRequest {
+                site,
+                request,
+                restored,
+            } if request.pseudonym == self.identifier => Some((site, request, restored)),
+            _ => None,
+        };
+        let ((taken_by, request, restored), place) =
+            archive.open(self.entry)?.find(roster_snapshot, pick)?;
+        Ok(ErasureRequest {
+            taken_by,
+            accepted_ms: request.accepted_ms,
+            restored,
+            asked: request.asked,
+            linked: request.linked,
+            place,
+        })
+    }
+}
+
+impl Holding {
     fn holder(
         &self,
         archive: &mut Archive,
         roster_snapshot: &RosterSnapshot,
-        site: SiteId,
-        attested: Stub,
-        included: Stub,
     ) -> Result<Holder, Unprovable> {
-        let (id, opened) = (self.pseudonym, archive.open(attested)?);
+        let Self {
+            site,
+            identifier,
+            attested,
+            included,
+        } = *self;
+        let opened = archive.open(attested)?;
         let mut attestations = opened.attestations.iter().filter(|(by, ..)| *by == site);
         let found = attestations.find_map(|(_, attestation, tree)| {
             let purge = attestation
                 .purges
                 .iter()
-                .find(|purge| purge.pseudonyms.contains(&id))?;
+                .find(|purge| purge.pseudonyms.contains(&identifier))?;
             let index = attestation
                 .pseudonyms()
-                .position(|pseudonym| pseudonym == id)?;
+                .position(|pseudonym| pseudonym == identifier)?;
             Some((attestation, purge, tree.branch(index as u64)))
         });
         let (
@@ -189,28 +257,31 @@ impl ErasureEntries {
         };
         Ok(Holder {
             site,
+            identifier,
             retirements,
             unlisted,
             attestation,
             slot,
         })
     }
+}
 
-    fn clearing(
-        &self,
+impl Clearing {
+    fn gather(
+        (cleared, fenced): (Stub, Stub),
         archive: &mut Archive,
         roster_snapshot: &RosterSnapshot,
-    ) -> Result<Clearing, Unprovable> {
+    ) -> Result<Self, Unprovable> {
         let (version, version_place) =
             archive
-                .open(self.cleared)?
+                .open(cleared)?
                 .find(roster_snapshot, |fact| match fact {
                     Fact::Version { name } => Some(*name),
                     _ => None,
                 })?;
         let ((watermark, departures), fence_place) =
             archive
-                .open(self.fenced)?
+                .open(fenced)?
                 .find(roster_snapshot, |fact| match fact {
                     Fact::Fence {
                         watermark,
@@ -218,7 +289,7 @@ impl ErasureEntries {
                     } => Some((*watermark, departures.clone())),
                     _ => None,
                 })?;
-        Ok(Clearing {
+        Ok(Self {
             version,
             version_place,
             watermark,

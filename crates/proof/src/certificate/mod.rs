@@ -1,4 +1,4 @@
-//! The certificate of one erasure.
+//! The certificate of one person's erasure, under all their identifiers.
 //!
 //! Everything hangs from one head of the ledger, signed by the hub and by every site that could be
 //! reached. Facts are tied to it by Merkle proofs, which show other patients' facts only as hashes.
@@ -6,11 +6,13 @@
 mod check;
 mod explain;
 mod gather;
+#[cfg(test)]
+mod person_tests;
 mod print;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ed25519_dalek::Signature;
 pub(crate) use gather::ErasureEntries;
@@ -18,8 +20,8 @@ pub use print::PRINT_STYLE;
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::{
-    Admission, Commitment, Departure, Digest, Header, LogIndex, Pseudonym, Retirement, SignedHead,
-    SiteId,
+    Admission, Commitment, Departure, Digest, Finding, Header, LogIndex, Pseudonym, Retirement,
+    SignedHead, SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
 
@@ -41,13 +43,19 @@ pub struct Certificate {
 pub struct Summary {
     /// The erasure's id.
     pub id: Pseudonym,
+    /// Whether any hospital held any of the person's identifiers.
+    pub outcome: Finding,
+    /// How many identifiers the person had, the one asked for included.
+    pub identifiers: u32,
     /// When the request became durable.
     pub accepted_at: String,
     /// When no prediction could owe anything to the patient any more.
     pub fenced_at: String,
+    /// When every holder had signed that the records and the checkpoints that saw them were gone.
+    pub purged_at: String,
     /// When the last holder had also purged and retrained.
     pub completed_at: String,
-    /// The hospitals that held the patient.
+    /// The hospitals that held the patient, under any identifier.
     pub holders: Vec<String>,
     /// Whether the ledger lost entries between the request and its completion. The holders are then
     /// those that still knew of the patient, and the times, versions and checkpoints those of the
@@ -69,11 +77,13 @@ pub struct Evidence {
     /// The entry under `head` that is last, and so commits to `rosters`.
     pub last_entry: Included,
     pub request: ErasureRequest,
+    /// Absent only if the request says that `id` was linked to no other identifier.
+    pub person: Option<Person>,
     /// One for every site that joined after the founding, in order.
     pub admissions: Vec<Admission>,
     /// One for every site ever admitted, in order.
     pub rosters: Vec<RosterExcerpt>,
-    /// One for every roster that has the patient, in order.
+    /// One for each identifier on each roster, in order of site and then of identifier.
     pub holders: Vec<Holder>,
     /// Absent only if there is no holder.
     pub clearing: Option<Clearing>,
@@ -103,18 +113,32 @@ pub struct Place {
 pub struct ErasureRequest {
     taken_by: SiteId,
     accepted_ms: u64,
-    asked: bool,
-    linked: bool,
     /// Whether a site put it back after the ledger had lost it.
     restored: bool,
+    /// Whether somebody asked for this identifier, rather than for one linked to it.
+    asked: bool,
+    /// Whether the ledger lists a person for it.
+    linked: bool,
     place: Place,
+}
+
+/// The identifiers that the ledger fixed as one person for this request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Person {
+    /// The evidence's own id is among them.
+    identifiers: Vec<Pseudonym>,
+    place: Place,
+    /// The request of each of the others, in order. It is an earlier one if that identifier was
+    /// being erased already.
+    requests: Vec<ErasureRequest>,
 }
 
 /// As much of one site's roster as shows whether the patient is on it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RosterExcerpt {
     word: Word,
-    proof: RosterProof,
+    /// One for each of the person's identifiers.
+    proofs: Vec<RosterProof>,
 }
 
 /// A site's word on its roster.
@@ -128,11 +152,13 @@ enum Word {
     Silent(Option<Commitment>),
 }
 
-/// What one hospital that held the patient did.
+/// What one hospital did about one identifier that it held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Holder {
     /// Which hospital.
     pub site: SiteId,
+    /// Which of the person's identifiers.
+    pub identifier: Pseudonym,
     /// The checkpoints that it deleted, and their replacements.
     pub retirements: Vec<Retirement>,
     /// The digest of that list, in its place, if the ledger had no room for it.
@@ -190,6 +216,15 @@ impl Word {
 }
 
 impl Evidence {
+    /// Each of the person's identifiers with its request, starting with the evidence's own.
+    fn identifiers(&self) -> impl Iterator<Item = (Pseudonym, &ErasureRequest)> {
+        let others = self.person.iter().flat_map(|person| {
+            let others = person.identifiers.iter().filter(|&&other| other != self.id);
+            others.copied().zip(&person.requests)
+        });
+        [(self.id, &self.request)].into_iter().chain(others)
+    }
+
     fn sites(&self) -> impl Iterator<Item = (SiteId, &RosterExcerpt)> {
         (1..=u16::MAX).map(SiteId).zip(&self.rosters)
     }
@@ -212,19 +247,37 @@ impl Evidence {
     /// The times are those of the erasure's status: in order, even if the hub's clock jumped back.
     fn summary(&self) -> Summary {
         let accepted_ms = self.request.accepted_ms;
-        let fence = self
-            .clearing
-            .as_ref()
-            .map_or(&self.request.place, |clearing| &clearing.fence_place);
-        let (request, completion) = (&self.request, self.completion.header);
-        let fenced_ms = fence.time_ms().max(accepted_ms);
+        let completion = self.completion.header;
+        let requests = || self.identifiers().map(|(_, request)| request);
+        let time_ms = |places: &mut dyn Iterator<Item = &Place>| {
+            let last = places.max_by_key(|place| place.log_index());
+            last.unwrap_or(&self.request.place)
+                .time_ms()
+                .max(accepted_ms)
+        };
+        // An identifier that nobody held is fenced by its request.
+        let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
+        let fenced_ms = time_ms(&mut fence.chain(requests().map(|request| &request.place)));
+        let purged_ms = time_ms(&mut self.holders.iter().map(|holder| &holder.attestation.place));
+        let completed_ms = completion.time_ms.max(fenced_ms);
+        let holders: BTreeSet<SiteId> = self.holders.iter().map(|holder| holder.site).collect();
+        let is_recovered = |request: &ErasureRequest| {
+            request.restored || request.place.entry.header.epoch != completion.epoch
+        };
         Summary {
             id: self.id,
+            outcome: if holders.is_empty() {
+                Finding::NotFound
+            } else {
+                Finding::Erased
+            },
+            identifiers: requests().count() as u32,
             accepted_at: timestamp(accepted_ms),
             fenced_at: timestamp(fenced_ms),
-            completed_at: timestamp(completion.time_ms.max(fenced_ms)),
-            holders: names(self.holders.iter().map(|holder| holder.site)),
-            recovered: request.restored || request.place.entry.header.epoch != completion.epoch,
+            purged_at: timestamp(purged_ms.min(completed_ms)),
+            completed_at: timestamp(completed_ms),
+            holders: names(holders),
+            recovered: requests().any(is_recovered),
             first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
         }
     }
@@ -240,7 +293,7 @@ impl From<Evidence> for Certificate {
 }
 
 impl Content for Certificate {
-    const FORMAT: &str = "tamsin certificate 2";
+    const FORMAT: &str = "tamsin certificate 3";
 
     fn admissions(&self) -> &[Admission] {
         &self.evidence.admissions

@@ -14,6 +14,11 @@ impl Signed<Certificate> {
     /// The page, given the explanation that verifying this certificate gave.
     pub fn printable(&self, explanation: &Explanation) -> String {
         let Certificate { summary, evidence } = &self.content;
+        let not_found = summary.not_found();
+        let title = match not_found {
+            None => "Certificate of erasure",
+            Some(_) => "Certificate of erasure: nobody held this identifier",
+        };
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -24,31 +29,33 @@ impl Signed<Certificate> {
                 }
                 body {
                     header {
-                        h1 { "Certificate of erasure" }
+                        h1 { (title) }
                         p {
                             "Issued by " (self.issuer) " of the federation "
                             code { (self.origin) }
                         }
                     }
                     p {
-                        @if summary.holders.is_empty() && summary.recovered {
-                            "The shared model and its training data have nothing of this patient. "
-                        } @else if summary.holders.is_empty() {
-                            "No hospital had given this patient's records to the shared model. "
+                        @if let Some(not_found) = &not_found {
+                            strong { (not_found) }
+                            " The shared model will never take records under it. "
                         } @else {
                             "This patient's records were deleted from the shared model's training \
                              data at every hospital that held them, and the model is now as if it \
-                             had never seen them. "
+                             had never seen them. It will not take their records again. "
                         }
-                        "It will not take their records again. The hospitals' own medical records \
-                         are not affected."
+                        "The hospitals' own medical records are not affected."
                     }
                     @if summary.recovered { p { (RECOVERED) } }
                     dl {
                         dt { "Patient (to be filled in by hand)" } dd.blank {}
                         dt { "Erasure" } dd { code { (summary.id) } }
+                        dt { "Identifiers covered" } dd { (summary.identifiers) }
                         dt { "Request accepted" } dd { (moment(&summary.accepted_at)) }
                         dt { "Out of all predictions" } dd { (moment(&summary.fenced_at)) }
+                        @if not_found.is_none() {
+                            dt { "Records deleted" } dd { (moment(&summary.purged_at)) }
+                        }
                         dt { "Complete" } dd { (moment(&summary.completed_at)) }
                         dt { "Held by" @if summary.recovered { ", as far as is still known" } }
                         dd {
@@ -75,7 +82,7 @@ impl Signed<Certificate> {
 
 /// Nothing if no holder listed any.
 fn checkpoints(holders: &[Holder]) -> Markup {
-    let retirements: Vec<_> = holders
+    let mut retirements: Vec<_> = holders
         .iter()
         .flat_map(|holder| {
             holder
@@ -84,6 +91,8 @@ fn checkpoints(holders: &[Holder]) -> Markup {
                 .map(|retirement| (holder.site, retirement))
         })
         .collect();
+    // Two identifiers that one hospital purged together share their list.
+    retirements.dedup();
     html! {
         @if !retirements.is_empty() {
             h2 { "Checkpoints" }

@@ -108,9 +108,8 @@ fn any_change_to_the_file_is_refused() {
 }
 
 /// The outer signature would hide a field that nothing else covers, so here the issuer is in on it.
-#[test]
-fn any_change_is_refused_even_if_the_issuer_signs_it() {
-    let honest = Certificate::from(evidence());
+pub fn refuses_every_change(evidence: Evidence) {
+    let honest = Certificate::from(evidence);
     // So that its signatures are remembered, and a mutant could hide behind them.
     issue(honest.clone()).verify(&trust()).unwrap();
     let mut tried = 0;
@@ -134,6 +133,29 @@ fn any_change_is_refused_even_if_the_issuer_signs_it() {
         tried += 1;
     }
     assert!(tried > 500);
+}
+
+#[test]
+fn any_change_is_refused_even_if_the_issuer_signs_it() {
+    refuses_every_change(evidence());
+}
+
+#[test]
+fn an_identifier_that_nobody_held_does_not_pass_for_an_erasure() {
+    let story = story();
+    for (number, outcome) in [(SHARED, Finding::Erased), (UNKNOWN, Finding::NotFound)] {
+        let evidence = story.evidence(number, &story.roster_snapshot(&SITES));
+        let certificate = issue(Certificate::from(evidence));
+        let explanation = certificate.verify(&trust()).unwrap();
+        assert_eq!(certificate.content.summary.outcome, outcome);
+        for text in [&explanation.verdict, &certificate.printable(&explanation)] {
+            assert_eq!(
+                text.contains("Nobody held this identifier"),
+                number == UNKNOWN,
+                "{text}"
+            );
+        }
+    }
 }
 
 #[test]

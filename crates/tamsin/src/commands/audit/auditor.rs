@@ -29,6 +29,8 @@ pub enum Choice {
     Sample(usize),
     Erasure {
         id: Pseudonym,
+        /// Those of the person's identifiers that this site held.
+        held: BTreeSet<Pseudonym>,
         retired: BTreeSet<Digest>,
     },
 }
@@ -38,7 +40,14 @@ impl Choice {
         let mut all: Vec<u32> = (0..layout.shards).collect();
         Ok(match *self {
             Self::All => (Scope::All, all),
-            Self::Erasure { id, .. } => (Scope::Erasure(id), vec![Placement::of(id, layout).shard]),
+            Self::Erasure { id, ref held, .. } => {
+                let identifiers = held.iter().chain(held.is_empty().then_some(&id));
+                let shards = identifiers.map(|&identifier| Placement::of(identifier, layout).shard);
+                (
+                    Scope::Erasure(id),
+                    Vec::from_iter(BTreeSet::from_iter(shards)),
+                )
+            }
             Self::Sample(count) => {
                 let lot = random()?;
                 all.sort_by_cached_key(|shard| {

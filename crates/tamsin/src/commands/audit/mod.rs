@@ -93,13 +93,15 @@ fn of_certificate(file: &Path, config: &SiteConfig) -> Result<Choice> {
     let evidence = certificate.content.evidence;
     let own = evidence
         .holders
-        .into_iter()
+        .iter()
         .filter(|holder| holder.site == config.id);
     let retired = own
-        .flat_map(|holder| holder.retirements)
-        .flat_map(|retirement| retirement.retired);
+        .clone()
+        .flat_map(|holder| &holder.retirements)
+        .flat_map(|retirement| &retirement.retired);
     Ok(Choice::Erasure {
         id: evidence.id,
+        held: own.map(|holder| holder.identifier).collect(),
         retired: retired.map(|head| head.checkpoint).collect(),
     })
 }
