@@ -8,6 +8,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tamsin_client::shapes::{BODY_BYTES_MAX, Problem};
 use tamsin_node::access::BadToken;
+use tamsin_records::Column;
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -40,6 +41,8 @@ pub enum Refusal {
     WrongMediaType(&'static str),
     #[error("{0}")]
     Invalid(String),
+    #[error("row {row}, column {}: {rule}", Column::Patient)]
+    PatientCell { row: u64, rule: String },
     #[error(transparent)]
     Records(#[from] tamsin_records::Error),
     #[error(
@@ -100,7 +103,7 @@ impl Refusal {
             Self::Invalid(_) | Self::Records(_) | Self::Site(Site::Invalid(_)) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "invalid")
             }
-            Self::Site(Site::Identifier { .. }) => {
+            Self::PatientCell { .. } | Self::Site(Site::Identifier { .. }) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "bad-identifier")
             }
             Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
@@ -119,6 +122,7 @@ impl IntoResponse for Refusal {
             Self::Site(
                 tamsin_site::Error::Identifier { row, .. } | tamsin_site::Error::Link { row, .. },
             ) => (Some(*row as u64 + 1), None),
+            Self::PatientCell { row, .. } => (Some(*row), Some(Column::Patient.to_string())),
             _ => (None, None),
         };
         let problem = Problem {

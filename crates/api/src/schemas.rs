@@ -64,7 +64,7 @@ impl ToSchema for Table {}
 impl PartialSchema for Table {
     fn schema() -> RefOr<Schema> {
         let description = format!(
-            "Records with the columns patient_id (1 to {} bytes), encounter_id, hour, SepsisLabel, and any of {}.",
+            "Records with the columns patient_id (1 to {} bytes, bare or as SYSTEM|VALUE), encounter_id, hour, SepsisLabel, and any of {}.",
             PatientId::BYTES_MAX,
             MEASUREMENTS.join(", ")
         );

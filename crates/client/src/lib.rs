@@ -4,6 +4,7 @@ mod client;
 mod error;
 mod eventually;
 pub mod shapes;
+mod systems;
 
 pub use client::Client;
 pub use error::{Error, retry};

@@ -10,4 +10,4 @@ mod trust;
 
 pub use directory::{Directory, Listing, NodeRole};
 pub use files::Error;
-pub use trust::{Terms, Trust};
+pub use trust::{IdScope, Terms, Trust};

@@ -37,6 +37,8 @@ pub struct Trust {
 pub struct Terms {
     /// The check value of the key that pseudonyms are made with.
     pub pseudonym_key: Digest,
+    /// Whom a bare patient id names.
+    pub ids: IdScope,
     /// How long leases last.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
@@ -48,11 +50,29 @@ pub struct Terms {
     pub learner_settings: Digest,
 }
 
+/// Where a patient id that names no system is the same person.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum IdScope {
+    /// At every hospital.
+    #[default]
+    Shared,
+    /// Only at the hospital that it is given to.
+    Local,
+}
+
 impl Terms {
     /// The terms of a federation that starts with this model spec and layout.
-    pub fn new(pseudonym_key: Digest, lease: Duration, spec: &ModelSpec, layout: Layout) -> Self {
+    pub fn new(
+        pseudonym_key: Digest,
+        ids: IdScope,
+        lease: Duration,
+        spec: &ModelSpec,
+        layout: Layout,
+    ) -> Self {
         Self {
             pseudonym_key,
+            ids,
             lease,
             founding: digest(&(&spec.learner, spec.seed, layout)),
             features: digest(&spec.features),

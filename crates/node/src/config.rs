@@ -268,7 +268,13 @@ impl HubConfig {
             features: files::read(&folder.join(files::FEATURES))?,
             settings: files::read(&folder.join(files::LEARNER_SETTINGS))?,
         };
-        let own = Terms::new(trust.terms.pseudonym_key, settings.lease, &spec, layout);
+        let own = Terms::new(
+            trust.terms.pseudonym_key,
+            trust.terms.ids,
+            settings.lease,
+            &spec,
+            layout,
+        );
         let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
         let listed = trust.hubs.get(usize::from(index) - 1);
         founded(

@@ -15,7 +15,7 @@ use crate::error::require;
 use crate::files::{self, NewFolder};
 use crate::settings;
 use crate::tls::authority::Authority;
-use crate::{Directory, Error, Host, Listing, NodeRole, PseudonymKey, Terms, Trust, keys};
+use crate::{Directory, Error, Host, IdScope, Listing, NodeRole, PseudonymKey, Terms, Trust, keys};
 
 /// HTTPS comes first. A hub has links, etcd clients and etcd peers on the other three.
 const PORTS_PER_NODE: u16 = 4;
@@ -33,6 +33,8 @@ pub struct InitOptions {
     pub checkpoints: Option<Keep>,
     /// What to learn. The caller has checked it.
     pub spec: ModelSpec,
+    /// Whom a bare patient id names.
+    pub ids: IdScope,
     /// How long a lease lasts.
     pub lease: Duration,
     /// The first site's port. Each node, sites before hubs, takes the next four.
@@ -59,6 +61,7 @@ impl InitOptions {
             layout,
             checkpoints: None,
             spec,
+            ids: IdScope::Shared,
             lease,
             base_port: 7100,
             hosts,
@@ -248,6 +251,7 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
     let pseudonym_key = PseudonymKey(options.model_key(&sites[0], files::PSEUDONYM_KEY)?);
     let terms = Terms::new(
         pseudonym_key.check_value(),
+        options.ids,
         options.lease,
         &options.spec,
         options.layout,

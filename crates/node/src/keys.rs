@@ -3,8 +3,8 @@
 use std::fmt;
 use std::path::Path;
 
+use tamsin_protocol::systems::SHARED;
 use tamsin_protocol::{Digest, Pseudonym};
-use tamsin_records::PatientId;
 
 use crate::{Error, files};
 
@@ -13,12 +13,20 @@ use crate::{Error, files};
 pub struct PseudonymKey(pub(crate) [u8; 32]);
 
 impl PseudonymKey {
-    /// The pseudonym by which the whole federation knows this patient.
-    pub fn pseudonym(&self, patient: &PatientId) -> Pseudonym {
+    /// The pseudonym by which the whole federation knows this value of this identifier system.
+    pub fn pseudonym(&self, system: &str, value: &str) -> Pseudonym {
         let mut pseudonym = Pseudonym::default();
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        if system != SHARED {
+            // No text has the byte 0xFF and no system's name has a `|`, so no two identifiers are
+            // hashed as the same bytes.
+            hasher
+                .update(&[0xFF])
+                .update(system.as_bytes())
+                .update(b"|");
+        }
         hasher
-            .update(patient.expose().as_bytes())
+            .update(value.as_bytes())
             .finalize_xof()
             .fill(&mut pseudonym.0);
         pseudonym
@@ -63,12 +71,13 @@ mod tests {
     /// Pseudonyms are in every ledger for good, so the function may never change.
     #[test]
     fn pseudonym_is_blake3_keyed() {
-        let patient = PatientId::new("\0").unwrap();
         let key = PseudonymKey(*b"whats the Elvish word for friend");
         // From BLAKE3's published test vectors, for the one-byte input.
         assert_eq!(
-            key.pseudonym(&patient).to_string(),
+            key.pseudonym(SHARED, "\0").to_string(),
             "6d7878dfff2f485635d39013278ae14f"
         );
+        let hash = blake3::keyed_hash(&key.0, b"\xFFsite-2|B-77120");
+        assert_eq!(key.pseudonym("site-2", "B-77120").0, hash.as_bytes()[..16]);
     }
 }

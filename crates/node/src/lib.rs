@@ -32,4 +32,4 @@ pub use init::{InitOptions, init};
 pub use join::{InvitationFile, join};
 pub use keys::PseudonymKey;
 pub use settings::Webhook;
-pub use tamsin_founding::{Directory, Listing, NodeRole, Terms, Trust};
+pub use tamsin_founding::{Directory, IdScope, Listing, NodeRole, Terms, Trust};

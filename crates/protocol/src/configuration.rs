@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head};
 
 use crate::encoding::encode;
+use crate::systems::Declarations;
 use crate::{Admission, Signer, TrainingPlans};
 
 /// All that operators have changed since the founding.
@@ -24,6 +25,8 @@ pub struct Configuration {
     pub plans: TrainingPlans,
     /// When that last changed.
     pub revision: Revision,
+    /// The identifier systems.
+    pub systems: Declarations,
 }
 
 /// A hospital that was removed.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::encoding::encode;
+use crate::systems::Declaration;
 use crate::{
     Admission, Attestation, Commitment, Configuration, Digest, Invitation, LogIndex, Manifest,
     Millis, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
@@ -328,6 +329,8 @@ pub enum ConfigChange {
     Switch,
     /// Lets one more hospital join.
     Invite(Invitation),
+    /// Fixes what the name of an identifier system means.
+    Declare(Declaration),
 }
 
 /// A leaf of an entry's own Merkle tree.

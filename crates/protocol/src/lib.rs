@@ -23,6 +23,7 @@ mod slot;
 mod state;
 mod statement;
 mod status;
+pub mod systems;
 
 pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
 pub use configuration::{Configuration, Removal, Revision, SignedConfiguration};

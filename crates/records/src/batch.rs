@@ -1,6 +1,8 @@
 //! Groups rows, which may come in any order, into stays.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
 
 use crate::{Column, Error, Fault, MEASUREMENT_COUNT, PatientId, Record, Row, Stay};
 
@@ -37,6 +39,62 @@ impl Batch {
             .iter()
             .for_each(|place| counts[place.stay as usize] += 1);
         counts
+    }
+
+    /// The request's first row of the stay at this index, counted from 1.
+    pub fn first_row_of(&self, stay: usize) -> Option<u64> {
+        let is_its = |place: &Place| place.stay as usize == stay;
+        Some(self.places.iter().position(is_its)? as u64 + 1)
+    }
+
+    /// Joins the stays that differ only in how their patient's id is spelt, given who each stay's
+    /// patient is. Returns who the patient of each remaining stay is.
+    pub fn unite<P: Clone + Eq + Hash>(&mut self, patients: Vec<P>) -> Result<Vec<P>, Error> {
+        assert_eq!(patients.len(), self.stays.len(), "each stay has a patient");
+        // Two spellings of one id cannot both be bare.
+        if (self.stays.iter()).all(|stay| stay.patient.split().0.is_none()) {
+            return Ok(patients);
+        }
+        let (mut united, mut kept) = (HashMap::new(), Vec::new());
+        let mut starts = Vec::with_capacity(patients.len());
+        for (stay, patient) in std::mem::take(&mut self.stays).into_iter().zip(patients) {
+            match united.entry((patient.clone(), stay.encounter.clone())) {
+                Entry::Vacant(entry) => {
+                    starts.push((*entry.insert(self.stays.len()), 0));
+                    self.stays.push(stay);
+                    kept.push(patient);
+                }
+                Entry::Occupied(entry) => {
+                    let rows = &mut self.stays[*entry.get()].rows;
+                    starts.push((*entry.get(), rows.len()));
+                    rows.extend(stay.rows);
+                }
+            }
+        }
+        for place in &mut self.places {
+            let (stay, offset) = starts[place.stay as usize];
+            (place.stay, place.row) = (stay as u32, place.row + offset as u32);
+        }
+        self.order_stays()?;
+        Ok(kept)
+    }
+
+    /// Orders each stay by hour, and refuses two different rows under one key.
+    fn order_stays(&mut self) -> Result<(), Error> {
+        let mut disordered: Vec<Option<Vec<usize>>> = (self.stays.iter())
+            .map(|stay| (!stay.rows.is_sorted_by(|a, b| a.hour < b.hour)).then(Vec::new))
+            .collect();
+        for (index, place) in self.places.iter().enumerate() {
+            if let Some(indices) = &mut disordered[place.stay as usize] {
+                indices.push(index);
+            }
+        }
+        for (stay, indices) in self.stays.iter_mut().zip(disordered) {
+            if let Some(indices) = indices {
+                stay.rows = put_in_order(&stay.rows, indices, &mut self.places)?;
+            }
+        }
+        Ok(())
     }
 
     /// One answer for each row of the request, given one for each row of each of `stays`.
@@ -117,19 +175,7 @@ impl BatchBuilder {
 
     /// Orders each stay by hour, and refuses two different rows under one key.
     pub fn finish(mut self) -> Result<Batch, Error> {
-        let mut disordered: Vec<Option<Vec<usize>>> = (self.batch.stays.iter())
-            .map(|stay| (!stay.rows.is_sorted_by(|a, b| a.hour < b.hour)).then(Vec::new))
-            .collect();
-        for (index, place) in self.batch.places.iter().enumerate() {
-            if let Some(indices) = &mut disordered[place.stay as usize] {
-                indices.push(index);
-            }
-        }
-        for (stay, indices) in self.batch.stays.iter_mut().zip(disordered) {
-            if let Some(indices) = indices {
-                stay.rows = put_in_order(&stay.rows, indices, &mut self.batch.places)?;
-            }
-        }
+        self.batch.order_stays()?;
         Ok(self.batch)
     }
 }

@@ -91,9 +91,9 @@ impl Column {
 
     /// Checks an id in this column.
     pub(crate) fn id(self, cell: &[u8]) -> Result<&str, Fault> {
-        match cell.len() {
-            0 => Err(Fault::Empty),
-            length if self == Self::Patient && length > PatientId::BYTES_MAX => Err(Fault::TooLong),
+        match cell {
+            [] => Err(Fault::Empty),
+            _ if self == Self::Patient && PatientId::is_too_long(cell) => Err(Fault::TooLong),
             _ => str::from_utf8(cell).map_err(|_| Fault::NotText),
         }
     }

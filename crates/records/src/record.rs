@@ -82,15 +82,27 @@ impl Stay {
 pub struct PatientId(String);
 
 impl PatientId {
-    /// The length of the longest id.
+    /// The length of the longest value, and of the longest name of a system.
     pub const BYTES_MAX: usize = 128;
 
-    /// Accepts 1 to [`Self::BYTES_MAX`] bytes.
+    /// Accepts 1 to [`Self::BYTES_MAX`] bytes. A system's name does not count towards them, so
+    /// that the longest bare id can still be named from another hospital.
     pub fn new(id: impl Into<String>) -> Option<Self> {
         let id = id.into();
-        (1..=Self::BYTES_MAX)
-            .contains(&id.len())
-            .then_some(Self(id))
+        (!id.is_empty() && !Self::is_too_long(id.as_bytes())).then_some(Self(id))
+    }
+
+    pub(crate) fn is_too_long(id: &[u8]) -> bool {
+        let mut parts = id.splitn(2, |&byte| byte == b'|');
+        id.len() > Self::BYTES_MAX && parts.any(|part| part.len() > Self::BYTES_MAX)
+    }
+
+    /// The system and the value of `SYSTEM|VALUE`. A bare id has no system.
+    pub fn split(&self) -> (Option<&str>, &str) {
+        match self.0.split_once('|') {
+            Some((system, value)) => (Some(system), value),
+            None => (None, &self.0),
+        }
     }
 
     /// The id itself, for hashing it or for sending it to the hospital's own site.

@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use tamsin_learn::Learner;
-use tamsin_node::clock;
+use tamsin_node::{SiteConfig, clock};
 use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
     CallId, Digest, Holding, Layout, Pseudonym, ToHub, TrainingPlan, TrainingPlans,
@@ -17,6 +17,7 @@ use tamsin_unlearn::{Engine, Report};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
+use crate::identifiers::Systems;
 use crate::input::{Input, LinkId, Waiter};
 use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
@@ -47,7 +48,8 @@ pub(crate) struct Driver {
     installer: Installer,
     serving: Arc<Serving>,
     log_tasks: std::sync::mpsc::Sender<LogTask>,
-    data_dir: PathBuf,
+    config: Arc<SiteConfig>,
+    systems: Arc<ArcSwap<Systems>>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
     last_leader: Arc<AtomicU8>,
     waiters: HashMap<CallId, Waiter>,
@@ -59,8 +61,6 @@ pub(crate) struct Driver {
     learners: HashMap<Digest, Arc<dyn Learner>>,
     /// Of the newest version.
     installed_spec: Digest,
-    /// Where the site keeps the commands that start workers.
-    folder: PathBuf,
     logged_trouble: Option<Trouble>,
 }
 
@@ -79,7 +79,8 @@ impl Driver {
             installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
             serving: Arc::clone(&site.serving),
             log_tasks: log_writer::start(recovery_log, site.inputs.clone())?,
-            data_dir: site.config.data_dir.clone(),
+            config: Arc::clone(&site.config),
+            systems: Arc::clone(&site.systems),
             leader: None,
             last_leader: Arc::clone(&site.last_leader),
             waiters: HashMap::new(),
@@ -88,7 +89,6 @@ impl Driver {
             plans: None,
             learners: HashMap::new(),
             installed_spec: Digest::default(),
-            folder: site.config.folder.clone(),
             logged_trouble: None,
         };
         let runtime = tokio::runtime::Handle::current();
@@ -209,8 +209,10 @@ impl Driver {
                     .leader
                     .iter()
                     .for_each(|&(link, _)| _ = self.log_tasks.send(LogTask::Recall(link))),
-                Output::Remember(configuration) => {
-                    self.remember(recovery_log::CONFIGURATION, &configuration)
+                Output::Remember(signed) => {
+                    self.remember(recovery_log::CONFIGURATION, &signed);
+                    let systems = Systems::of(&self.config, Some(&signed.configuration));
+                    self.systems.store(Arc::new(systems));
                 }
                 Output::RememberLosses(losses) => self.remember(recovery_log::LOSSES, &losses),
                 Output::Follow(plans) => {
@@ -238,7 +240,7 @@ impl Driver {
     /// This waits for the disk on the driver's thread, but only when an operator or a fault has
     /// changed something.
     fn remember(&self, name: &str, value: &impl serde::Serialize) {
-        if let Err(error) = recovery_log::write_whole(&self.data_dir, name, value) {
+        if let Err(error) = recovery_log::write_whole(&self.config.data_dir, name, value) {
             tracing::error!(%error, "cannot save the recovery log's {name}; \
                 restart the site to try again");
         }
@@ -284,7 +286,7 @@ impl Driver {
         let name = spec.name();
         let learner = match self.learners.get(&name) {
             Some(learner) => Arc::clone(learner),
-            None => tamsin_worker::learner(&spec, Some(&self.folder))
+            None => tamsin_worker::learner(&spec, Some(&self.config.folder))
                 .inspect_err(
                     |error| tracing::error!(%error, "this site cannot build the federation's learner"),
                 )

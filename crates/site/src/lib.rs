@@ -24,8 +24,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use driver::Driver;
 pub use error::{Error, StartError};
+pub use identifiers::Systems;
 use input::Input;
 pub use records::LoadCounts;
 use recovery_log::RecoveryLog;
@@ -39,8 +41,7 @@ use tamsin_protocol::site::{self as rules, ClientRequest, Outcome};
 use tamsin_protocol::{
     Answer, ConfigChange, ErasureStatus, Incarnation, Pseudonym, Query, Reply, SiteId, Stage,
 };
-use tamsin_records::PatientId;
-use tamsin_unlearn::{Engine, Placement};
+use tamsin_unlearn::Engine;
 use tokio::sync::{mpsc, oneshot};
 
 /// A running site.
@@ -49,6 +50,8 @@ pub struct Site {
     config: Arc<SiteConfig>,
     engine: Arc<Engine>,
     serving: Arc<Serving>,
+    /// Replaced by the driver whenever the configuration changes.
+    systems: Arc<ArcSwap<Systems>>,
     /// The number of the hub that last said that it leads.
     last_leader: Arc<AtomicU8>,
     loads: Arc<audit::LoadGate>,
@@ -76,7 +79,10 @@ impl Site {
             lease_ms: config.lease.as_millis() as u64,
         };
         let serving = Arc::new(Serving::new(config.min_serving_share));
+        let remembered = memory.configuration.as_deref();
+        let systems = Systems::of(&config, remembered.map(|signed| &signed.configuration));
         let site = Self {
+            systems: Arc::new(ArcSwap::from_pointee(systems)),
             config: Arc::new(config),
             engine: Arc::new(engine),
             serving,
@@ -123,15 +129,6 @@ impl Site {
 
     /// Accepts erasures, durably here and on a quorum of hubs, and then waits for a stage if asked
     /// to.
-    pub async fn erase(
-        &self,
-        ids: &[PatientId],
-        wait: Option<(Stage, Duration)>,
-    ) -> Result<Vec<ErasureStatus>, Error> {
-        self.erase_pseudonyms(self.pseudonyms(ids), wait).await
-    }
-
-    /// The same, for patients who are known only by their pseudonyms.
     pub async fn erase_pseudonyms(
         &self,
         pseudonyms: Vec<Pseudonym>,
@@ -196,11 +193,6 @@ impl Site {
         self.with_rules(|rules| rules.recover(excused)).await
     }
 
-    /// Where patients are trained; nowhere if this site holds nothing of them.
-    pub fn placements(&self, ids: &[PatientId]) -> Vec<Vec<Placement>> {
-        self.engine.placements(&self.pseudonyms(ids))
-    }
-
     /// Refuses until the site has purged whoever was erased while it was away. Before that, its
     /// disk may be an old copy, and says nothing reliable about who is held.
     pub async fn ensure_caught_up(&self) -> Result<(), Error> {
@@ -220,13 +212,6 @@ impl Site {
             _ = reply.send(work(rules))
         })));
         result.await.map_err(|_| Error::stopping())
-    }
-
-    /// The pseudonyms of patients, which are also the ids of their erasures.
-    pub fn pseudonyms(&self, ids: &[PatientId]) -> Vec<Pseudonym> {
-        ids.iter()
-            .map(|id| self.config.pseudonym_key.pseudonym(id))
-            .collect()
     }
 
     async fn statuses(

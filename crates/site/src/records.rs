@@ -29,12 +29,17 @@ pub struct LoadCounts {
 }
 
 impl Site {
-    /// Stores records, and returns once they and the ledger's note of them are durable.
-    pub async fn load(&self, batch: Batch) -> Result<LoadCounts, Error> {
+    /// Stores records, and returns once they and the ledger's note of them are durable. `pseudonyms`
+    /// has one for each stay, from [`Site::identify`].
+    pub async fn load(
+        &self,
+        batch: Batch,
+        pseudonyms: Vec<Pseudonym>,
+    ) -> Result<LoadCounts, Error> {
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
         let mut rows_sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
-        for (rows, stay) in batch.rows_sent().into_iter().zip(batch.stays) {
-            let pseudonym = self.config.pseudonym_key.pseudonym(&stay.patient);
+        let stays = batch.rows_sent().into_iter().zip(batch.stays);
+        for (pseudonym, (rows, stay)) in pseudonyms.into_iter().zip(stays) {
             patients.entry(pseudonym).or_default().push(stay);
             *rows_sent.entry(pseudonym).or_default() += rows;
         }
@@ -67,7 +72,8 @@ impl Site {
         let mut pseudonyms = self.missing().await?;
         if let Some(ids) = ids {
             pseudonyms = self
-                .pseudonyms(ids)
+                .identify_for_lookup(ids)
+                .await?
                 .into_iter()
                 .filter(|pseudonym| pseudonyms.contains(pseudonym))
                 .collect();

@@ -51,14 +51,10 @@ pub async fn erase(
     Params(options): Params<Options>,
     Patients(ids, _room): Patients,
 ) -> Result<(StatusCode, Response)> {
+    let pseudonyms = app.site.identify(&ids).await?;
     // Logged before the outcome is known: a request whose sender hangs up may still take effect.
-    for some in ids.chunks(IDS_PER_LOG_LINE) {
-        let erasures: Vec<String> = app
-            .site
-            .pseudonyms(some)
-            .iter()
-            .map(Pseudonym::to_string)
-            .collect();
+    for some in pseudonyms.chunks(IDS_PER_LOG_LINE) {
+        let erasures: Vec<String> = some.iter().map(Pseudonym::to_string).collect();
         tracing::info!(
             who = caller.name,
             erasures = erasures.join(" "),
@@ -69,7 +65,7 @@ pub async fn erase(
         }
     }
     let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
-    let statuses = app.site.erase(&ids, wait).await?;
+    let statuses = app.site.erase_pseudonyms(pseudonyms, wait).await?;
     let receipt = |status: &ErasureStatus| Receipt {
         id: status.pseudonym,
         state: status.stage.into(),
@@ -135,7 +131,7 @@ pub async fn preview(
         patients = ids.len(),
         "erasures previewed"
     );
-    let pseudonyms = app.site.pseudonyms(&ids);
+    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let erasures = app.site.lookup(pseudonyms.clone()).await?;
     let gather = move || {
         let engine = app.site.engine();

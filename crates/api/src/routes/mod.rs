@@ -12,6 +12,7 @@ mod proof;
 mod records;
 mod recovery;
 pub mod status;
+mod systems;
 
 use tamsin_node::access::Role::{Admin, Audit, Erase, Load, Predict};
 use utoipa_axum::router::OpenApiRouter;
@@ -46,7 +47,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             lineage::version, lineage::contribution, lineage::shards, lineage::chain,
             model::model, status::network
         ),
-        lane!(&[Admin], 16 => members::invite, members::remove),
+        lane!(&[Admin], 16 => members::invite, members::remove, systems::declare),
         lane!(&[Erase, Audit], 256 =>
             proof::certificate, proof::printable, proof::head, proof::entry, proof::keys
         ),
@@ -54,6 +55,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
         lane!(&[Erase, Audit], 4 => export::export),
         lane!(&[Audit], 4 => proof::audit),
+        lane!(ANYONE, 64 => systems::list),
         lane!(ANYONE, 256 => status::status, status::identity, status::scrape),
     ]
 }

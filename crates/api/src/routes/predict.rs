@@ -77,9 +77,13 @@ pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Predictio
     responses((status = 200, description = "The risks, all from one version.", body = BatchPrediction))
 )]
 pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<Response> {
-    let (batch, room) = table(request, Labels::Optional).await?;
+    let (mut batch, room) = table(request, Labels::Optional).await?;
     pools::bulk(move || {
         let _room = room;
+        // Here an id only says which rows are one stay, so none is refused.
+        let systems = app.site.known_systems();
+        let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
+        batch.unite(patients.collect())?;
         let served = app.site.predict_batch(|model, must_give_way| {
             batch
                 .stays

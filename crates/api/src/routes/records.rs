@@ -5,7 +5,8 @@ use axum::extract::{Request, State};
 use tamsin_client::shapes::{
     LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff,
 };
-use tamsin_records::Labels;
+use tamsin_protocol::Pseudonym;
+use tamsin_records::{Batch, Labels};
 
 use crate::app::App;
 use crate::extract::{Object, Patients, Who, check_ids, table};
@@ -23,9 +24,11 @@ use crate::schemas::Table;
     responses((status = 200, description = "The records are durable.", body = LoadReply))
 )]
 pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadReply>> {
-    let (batch, room) = table(request, Labels::Required).await?;
+    let (mut batch, room) = table(request, Labels::Required).await?;
+    let pseudonyms = identify_stays(&app, &batch).await?;
+    let pseudonyms = batch.unite(pseudonyms)?;
     // A client that hangs up does not stop the writing, so it must not give back the room either.
-    let writing = tokio::spawn(async move { (app.site.load(batch).await, room).0 });
+    let writing = tokio::spawn(async move { (app.site.load(batch, pseudonyms).await, room).0 });
     let loaded = writing
         .await
         .expect("loading neither panics nor is cancelled")?;
@@ -34,6 +37,18 @@ pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadR
         unchanged: loaded.unchanged,
         suppressed: loaded.suppressed,
     }))
+}
+
+/// The pseudonym of each stay's patient. A refusal names the row of the table.
+async fn identify_stays(app: &App, batch: &Batch) -> Result<Vec<Pseudonym>> {
+    let ids: Vec<_> = (batch.stays.iter().map(|stay| stay.patient.clone())).collect();
+    app.site.identify(&ids).await.map_err(|error| match error {
+        tamsin_site::Error::Identifier { row: stay, rule } => Refusal::PatientCell {
+            row: batch.first_row_of(stay).expect("every stay has a row"),
+            rule,
+        },
+        other => other.into(),
+    })
 }
 
 /// Ask which patients must be sent again
@@ -55,7 +70,7 @@ pub async fn missing(
         "missing records looked up"
     );
     let pseudonyms = app.site.missing().await?;
-    let asked = pools::urgent(move || app.site.pseudonyms(&ids)).await;
+    let asked = app.site.identify_for_lookup(&ids).await?;
     let missing = asked
         .iter()
         .map(|pseudonym| pseudonyms.contains(pseudonym))
@@ -110,7 +125,8 @@ pub async fn placements(
         "placements looked up"
     );
     app.site.ensure_caught_up().await?;
-    let found = pools::urgent(move || app.site.placements(&ids)).await;
+    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
+    let found = pools::urgent(move || app.site.engine().placements(&pseudonyms)).await;
     let placements = found
         .iter()
         .map(|places| places.iter().map(shown).collect())

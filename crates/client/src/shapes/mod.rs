@@ -5,6 +5,7 @@ mod export;
 mod links;
 mod model;
 mod overview;
+mod systems;
 mod timestamp;
 
 use std::fmt;
@@ -18,6 +19,7 @@ pub use self::export::*;
 pub use self::links::*;
 pub use self::model::*;
 pub use self::overview::*;
+pub use self::systems::*;
 pub use self::timestamp::Timestamp;
 
 /// The largest request body.
@@ -38,7 +40,7 @@ pub struct Problem {
     pub status: u16,
     /// What went wrong this time, and what to do.
     pub detail: String,
-    /// The row to blame, counted from 1, if records were refused.
+    /// The row to blame, counted from 1, if records or a list of ids were refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub row: Option<u64>,
     /// The column to blame.
@@ -97,7 +99,7 @@ pub struct BatchPrediction {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(examples(json!({"patient_ids": ["MRN-0012345"]})))]
 pub struct PatientIds {
-    /// Each of 1 to 128 bytes, compared byte for byte.
+    /// Each a value of 1 to 128 bytes, bare or as `SYSTEM|VALUE`, and compared byte for byte.
     #[schema(max_items = 50_000)]
     pub patient_ids: Vec<String>,
 }

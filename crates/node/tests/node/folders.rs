@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 use tamsin_ledger::Backend;
 use tamsin_node::{InitOptions, Node};
 use tamsin_protocol::Keep;
-use tamsin_records::PatientId;
 use tempfile::TempDir;
 
 use crate::{Founded, options};
@@ -62,10 +61,9 @@ fn a_folder_moved_alone_has_all_that_was_planned() {
     );
     assert_eq!((&hub.spec, &hub.trust), (&options.spec, &site.trust));
     assert!(matches!(hub.ledger.backend, Backend::Member(member) if member.tls.key.exists()));
-    let patient = PatientId::new("p1").unwrap();
     assert_eq!(
-        site.pseudonym_key.pseudonym(&patient),
-        first.pseudonym_key.pseudonym(&patient)
+        site.pseudonym_key.pseudonym("shared", "p1"),
+        first.pseudonym_key.pseudonym("shared", "p1")
     );
     assert_ne!(site.secret, first.secret);
 }

@@ -5,7 +5,6 @@ use std::fs;
 use std::path::Path;
 
 use tamsin_node::{InitOptions, Node};
-use tamsin_records::PatientId;
 
 use crate::{Founded, options};
 
@@ -24,7 +23,7 @@ fn essence(folder: &Path) -> Result<String, String> {
     Ok(
         match Node::open(folder).map_err(|error| error.to_string())? {
             Node::Site(site) => {
-                let pseudonym = site.pseudonym_key.pseudonym(&PatientId::new("p1").unwrap());
+                let pseudonym = site.pseudonym_key.pseudonym("shared", "p1");
                 let keys = (
                     site.signing_key.to_bytes(),
                     site.secret,

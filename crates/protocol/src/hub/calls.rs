@@ -193,6 +193,18 @@ impl EntryBuilder<'_> {
             ConfigChange::Abandon | ConfigChange::Switch if plans.candidate.is_none() => {
                 Some("there is no candidate")
             }
+            ConfigChange::Declare(new) if self.state.systems().contains(new) => return Ok(()),
+            // The member that is away may know the name already. An erasure cannot wait for it, and
+            // need not: a system that takes any id makes no pseudonym differ.
+            ConfigChange::Declare(new) if self.state.lacks_a_member() && !new.is_by_use() => {
+                let reason = "nothing can be declared until every hospital that the recovery left \
+                              out is back or removed";
+                return Err(Reply::Unavailable(reason.into()));
+            }
+            ConfigChange::Declare(new) => {
+                let sites = self.state.members().count();
+                self.state.systems().objection(new, site, sites)
+            }
             _ => None,
         };
         if let Some(objection) = objection {

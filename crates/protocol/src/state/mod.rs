@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head, Tree};
 use timeline::as_of;
 
+use crate::systems::Declarations;
 use crate::{
     ConfigChange, Digest, Entry, Event, Genesis, Header, Incarnation, Invitation, LinkState,
     LogIndex, Millis, PatientLink, Publication, Revision, SiteId, SlotChange, TrainingPlans,
@@ -38,6 +39,7 @@ pub struct State {
     lease_ms: Millis,
     plans: TrainingPlans,
     revision: Revision,
+    systems: Declarations,
     /// The head just after the last change to the [`Configuration`](crate::Configuration).
     configured: Head,
     members: Vec<Member>,
@@ -71,6 +73,7 @@ impl State {
                 candidate: None,
             },
             revision: Revision::default(),
+            systems: Declarations::default(),
             configured: Head::default(),
             members: Vec::new(),
             invitations: BTreeMap::new(),
@@ -232,6 +235,7 @@ impl State {
                 self.member_mut(*site).removed = true
             }
             ConfigChange::Remove(_) => {}
+            ConfigChange::Declare(declaration) => self.systems.add(declaration, by),
             ConfigChange::Propose(plan) => self.revise().candidate = Some(plan.clone()),
             ConfigChange::Abandon => self.revise().candidate = None,
             ConfigChange::Switch => {
@@ -272,6 +276,11 @@ impl State {
     /// What sites train.
     pub fn plans(&self) -> &TrainingPlans {
         &self.plans
+    }
+
+    /// What has been declared of identifier systems.
+    pub fn systems(&self) -> &Declarations {
+        &self.systems
     }
 
     /// The processes that may hold a lease.

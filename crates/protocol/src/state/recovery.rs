@@ -48,8 +48,8 @@ impl State {
         self.erasures.assign(log_index);
     }
 
-    /// Admissions and removals only add up, and the later choice of model wins, so the order in
-    /// which configurations are shown does not matter.
+    /// Admissions, removals and declarations only add up, and the later choice of model wins, so
+    /// the order in which configurations are shown does not matter.
     pub(super) fn reinstate(&mut self, log_index: LogIndex, shown: &Configuration) {
         for admission in &shown.admissions {
             if let Some(site) = self.admit(admission) {
@@ -67,6 +67,9 @@ impl State {
                 false => self.excuse(site),
             }
         }
+        for (declaration, by) in shown.systems.iter() {
+            self.systems.add(declaration, by);
+        }
         if shown.revision > self.revision {
             (self.plans, self.revision) = (shown.plans.clone(), shown.revision);
         }
@@ -79,6 +82,7 @@ impl State {
                 .is_some_and(|site| self.belongs(site))
         };
         shown.revision > self.revision
+            || (shown.systems.iter()).any(|(declaration, _)| !self.systems.contains(declaration))
             || shown.removals.iter().any(still_belongs)
             || shown
                 .admissions
@@ -115,6 +119,7 @@ impl State {
             removals: removals.collect(),
             plans: self.plans.clone(),
             revision: self.revision,
+            systems: self.systems.clone(),
         }
     }
 

@@ -346,3 +346,32 @@ fn no_version_from_before_a_halt_is_served_after_it() {
     });
     assert!(log_indexes.min().unwrap() > resumed);
 }
+
+#[test]
+fn forms_that_two_histories_declared_are_both_kept() {
+    let upper = systems::Declaration {
+        name: systems::SHARED.into(),
+        meaning: systems::Meaning::System(systems::Form {
+            case: Some(systems::Case::Upper),
+            ..Default::default()
+        }),
+    };
+    let any = systems::Declaration::by_use(systems::SHARED);
+    let declare = |script: &mut Script, site, declaration: &systems::Declaration| {
+        let change = ConfigChange::Declare(declaration.clone());
+        script.call(site, Call::Reconfigure(change))
+    };
+    let mut lost = Script::founded(2);
+    let mut script = Script::started(2, &lost.entries, false);
+    assert_eq!(declare(&mut lost, HOLDER, &upper), Some(Reply::Done));
+    let late = declare(&mut lost, BYSTANDER, &any);
+    assert!(matches!(late, Some(Reply::Forbidden(_))));
+
+    // The only site that is up never heard of the declaration, so nothing shows the loss.
+    script.hello(BYSTANDER, 0, None);
+    script.pass(LEASE_MS + 500, &[]);
+    assert_eq!(declare(&mut script, BYSTANDER, &any), Some(Reply::Done));
+    script.show(lost.memory(HOLDER));
+    let kept = script.hub.state().systems().iter();
+    assert!(kept.map(|(declaration, _)| declaration).eq([&any, &upper]));
+}

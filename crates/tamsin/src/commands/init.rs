@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tamsin_node::{Host, InitOptions};
+use tamsin_node::{Host, IdScope, InitOptions};
 use tamsin_protocol::Keep;
 use tamsin_protocol::{HospitalName, Layout, SiteId, TrainingPlan};
 use tamsin_worker::Identity;
@@ -35,10 +35,15 @@ pub struct Args {
     base_port: u16,
     /// Put a node on another machine, named by DNS or IP. It then listens on every interface
     #[arg(long = "host", value_name = "NODE=ADDRESS", value_parser = node_and_host)]
+    #[arg(requires = "ids")]
     hosts: Vec<(String, Host)>,
     /// Give a hospital the name that people know it by. It cannot be changed later
     #[arg(long = "name", value_name = "SITE=NAME", value_parser = site_and_name)]
     names: Vec<(SiteId, HospitalName)>,
+    /// Whether a patient id is one person at every hospital, or each hospital numbers its own
+    /// patients. It cannot be changed later, and must be given with --host [default: shared]
+    #[arg(long, value_parser = id_scope())]
+    ids: Option<IdScope>,
     /// Keep the ledger in your own etcd cluster
     #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     etcd: Vec<String>,
@@ -70,6 +75,7 @@ pub fn run(args: Args) -> Result<()> {
         checkpoints,
         ..
     } = args;
+    let ids = args.ids.unwrap_or_default();
     let TrainingPlan { spec, layout } = args.plan.plan(None)?;
     let learner = tamsin_worker::learner(&spec, None)?;
     anyhow::ensure!(
@@ -83,6 +89,7 @@ pub fn run(args: Args) -> Result<()> {
         layout,
         checkpoints,
         spec,
+        ids,
         lease,
         base_port,
         hosts,
@@ -108,6 +115,10 @@ pub fn run(args: Args) -> Result<()> {
     );
     println!("  hubs     {hubs}");
     println!("  learner  {}", options.spec.learner);
+    match ids {
+        IdScope::Shared => println!("  ids      shared: an id is one person at every hospital"),
+        IdScope::Local => println!("  ids      local: each hospital numbers its own patients"),
+    }
     if options.hosts.is_empty() {
         println!("Start it with `tamsin up {dir}`.");
     } else {
@@ -121,6 +132,11 @@ pub fn run(args: Args) -> Result<()> {
 fn keep() -> impl TypedValueParser<Value = Keep> {
     PossibleValuesParser::new(["head", "every-slice"])
         .try_map(|name| toml::Value::from(name).try_into::<Keep>())
+}
+
+fn id_scope() -> impl TypedValueParser<Value = IdScope> {
+    PossibleValuesParser::new(["shared", "local"])
+        .try_map(|name| toml::Value::from(name).try_into::<IdScope>())
 }
 
 fn node_and_host(text: &str) -> Result<(String, Host)> {

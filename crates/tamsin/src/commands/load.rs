@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -265,7 +265,18 @@ impl<'a> Upload<'a> {
             Bytes::from(std::mem::replace(&mut self.body, CsvWriter::new(Vec::new())?).finish()?);
         let loaded = self.runtime.block_on(retry(PATIENCE, || {
             self.site.load(Format::Csv, body.clone())
-        }))?;
+        }));
+        // The site counts rows from the start of the request, which the user never sees.
+        let sent = self.total.stored + self.total.unchanged + self.total.suppressed;
+        let loaded = match loaded {
+            Err(error) if sent > 0 && error.status() == Some(422) => {
+                bail!(
+                    "{error} (its row 1 is record {}; those before are loaded)",
+                    sent + 1
+                )
+            }
+            other => other?,
+        };
         self.bar
             .inc(loaded.stored + loaded.unchanged + loaded.suppressed);
         self.total = add(self.total, loaded);

@@ -24,6 +24,7 @@ mod remove;
 mod run;
 mod status;
 mod synth;
+mod systems;
 mod token;
 mod training_plan;
 mod up;
@@ -54,6 +55,7 @@ commands! {
     Init => init,
     Run => run,
     Up => up,
+    Systems => systems,
     Load => load,
     Link => link,
     Missing => missing,

@@ -118,7 +118,12 @@ async fn each_route_admits_only_its_roles() {
     );
     check(
         "predict load erase audit",
-        &["GET /metrics", "GET /v1/me", "GET /v1/status"],
+        &[
+            "GET /metrics",
+            "GET /v1/me",
+            "GET /v1/status",
+            "GET /v1/systems",
+        ],
     );
     check(
         "predict",

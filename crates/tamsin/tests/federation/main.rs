@@ -13,6 +13,7 @@ mod failures;
 mod history;
 mod http;
 mod hub_disks;
+mod identifiers;
 mod interface;
 mod intruders;
 mod keys;

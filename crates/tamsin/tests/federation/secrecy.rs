@@ -312,7 +312,7 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
 
     // Every route that is not named here, present or future, is closed to the roles that may not
     // learn who holds whom.
-    let for_all = ["/v1/status", "/v1/me", "/metrics"];
+    let for_all = ["/v1/status", "/v1/me", "/v1/systems", "/metrics"];
     let for_predictors = [
         "/v1/predict",
         "/v1/predict/batch",
@@ -323,6 +323,7 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
         "/v1/sites",
         "/v1/model",
         "/v1/recovery",
+        "/v1/systems",
         "/v1/records/write-off",
     ];
     for (method, path, guarded) in routes(admin).await? {
@@ -343,7 +344,7 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
                 [401; 2],
                 "{path}"
             );
-            let open = for_all.contains(&&*path);
+            let open = method == Method::GET && for_all.contains(&&*path);
             assert_eq!(
                 status(&predictor).await != 403,
                 open || for_predictors.contains(&&*path),

@@ -1,0 +1,82 @@
+//! Identifier systems, and the forms of their ids.
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::systems::{Case, Declaration, Form, Meaning};
+use utoipa::ToSchema;
+
+/// What the name of an identifier system means. Give `same_as` or a form, not both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"name": "site-2", "pattern": "B-[0-9]{5}"})))]
+pub struct SystemDeclaration {
+    /// What stands before the `|` in an id: `shared`, `site-N`, or a new name such as a FHIR
+    /// system's URI.
+    pub name: String,
+    /// The system for which this is only another name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_as: Option<String>,
+    /// A regular expression that the whole of every value matches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pattern: Option<String>,
+    /// `upper` or `lower`: a value has no letter of the other case.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^(upper|lower)$")]
+    pub case: Option<Case>,
+    /// Leading zeros bring a value to this many characters, and it has no others. 1 forbids them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 128)]
+    pub pad_to: Option<u8>,
+}
+
+impl SystemDeclaration {
+    /// As the ledger has it; nothing if it gives both another name and a form.
+    pub fn to_ledger(self) -> Option<Declaration> {
+        let form = Form {
+            pattern: self.pattern,
+            case: self.case,
+            pad_to: self.pad_to,
+        };
+        let meaning = match self.same_as {
+            None => Meaning::System(form),
+            Some(system) if form == Form::default() => Meaning::SameAs(system),
+            Some(_) => return None,
+        };
+        let name = self.name;
+        Some(Declaration { name, meaning })
+    }
+}
+
+impl From<Declaration> for SystemDeclaration {
+    fn from(Declaration { name, meaning }: Declaration) -> Self {
+        let (same_as, form) = match meaning {
+            Meaning::System(form) => (None, form),
+            Meaning::SameAs(system) => (Some(system), Form::default()),
+        };
+        Self {
+            name,
+            same_as,
+            pattern: form.pattern,
+            case: form.case,
+            pad_to: form.pad_to,
+        }
+    }
+}
+
+/// The identifier systems of the federation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Systems {
+    /// The system that a bare id is in at this site: `shared`, or the site's own.
+    pub bare: String,
+    /// What is in the ledger, in order of name. It never changes.
+    pub declared: Vec<SystemDeclaration>,
+    /// The built-in systems that have been neither declared nor used. They take any id.
+    pub undeclared: Vec<String>,
+}
+
+impl Systems {
+    /// Whether an id may name this system.
+    pub fn knows(&self, name: &str) -> bool {
+        let declared = self.declared.iter().map(|system| &system.name);
+        declared.chain(&self.undeclared).any(|known| known == name)
+    }
+}

@@ -1,0 +1,246 @@
+//! Identifier systems, and what hospitals have declared about them.
+//!
+//! A form only refuses ids; it never rewrites one. A pseudonym therefore depends on nothing that a
+//! ledger can lose, and forms from two histories can simply be added up.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::SiteId;
+
+/// The system that bare ids are in, where the hospitals share one numbering.
+pub const SHARED: &str = "shared";
+
+const NAME_BYTES_MAX: usize = 128;
+const PATTERN_BYTES_MAX: usize = 256;
+/// How many names one hospital may add to the built-in ones. Every hello carries them all.
+const NAMES_A_SITE_MAX: usize = 8;
+
+/// What the name of a system means, for good.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Declaration {
+    /// What stands before the `|` in an id.
+    pub name: String,
+    /// What it means.
+    pub meaning: Meaning,
+}
+
+/// What a name is declared to be.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Meaning {
+    /// A system, whose values have this form.
+    System(Form),
+    /// Another name for this system, such as the URI by which FHIR knows a hospital's own.
+    SameAs(String),
+}
+
+/// What a system's values look like. The default allows any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Form {
+    /// A regular expression that the whole value matches.
+    pub pattern: Option<String>,
+    /// The case of its letters.
+    pub case: Option<Case>,
+    /// Leading zeros bring it to this many characters, and it has no others.
+    pub pad_to: Option<u8>,
+}
+
+/// The one case in which a system's letters are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Case {
+    Upper,
+    Lower,
+}
+
+/// The hospital whose own system has this name.
+fn owner(name: &str) -> Option<SiteId> {
+    // Only one spelling, since the name is hashed: `site-02` is nobody's.
+    name.parse()
+        .ok()
+        .filter(|site: &SiteId| site.0 > 0 && site.to_string() == name)
+}
+
+fn is_built_in(name: &str) -> bool {
+    name == SHARED || owner(name).is_some()
+}
+
+impl Declaration {
+    /// What the first use of a built-in system declares. No later form can then refuse an id that
+    /// is already held.
+    pub fn by_use(name: &str) -> Self {
+        Self {
+            name: name.into(),
+            meaning: Meaning::System(Form::default()),
+        }
+    }
+
+    pub(crate) fn is_by_use(&self) -> bool {
+        is_built_in(&self.name) && self.meaning == Meaning::System(Form::default())
+    }
+
+    fn is_well_named(&self) -> bool {
+        let name = &self.name;
+        let is_allowed = |byte: u8| byte.is_ascii_graphic() && byte != b'|';
+        let lower = name.to_ascii_lowercase();
+        let imitates_a_built_in = lower == SHARED || lower.starts_with("site-");
+        (1..=NAME_BYTES_MAX).contains(&name.len())
+            && name.bytes().all(is_allowed)
+            && (is_built_in(name) || !imitates_a_built_in)
+    }
+}
+
+/// Every declaration, with the hospital that made it.
+///
+/// A name has one, unless two histories of the ledger each gave it another before a recovery
+/// joined them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declarations(BTreeMap<Declaration, SiteId>);
+
+impl Declarations {
+    /// In order of name.
+    pub fn iter(&self) -> impl Iterator<Item = (&Declaration, SiteId)> {
+        self.0.iter().map(|(declaration, &by)| (declaration, by))
+    }
+
+    pub(crate) fn contains(&self, declaration: &Declaration) -> bool {
+        self.0.contains_key(declaration)
+    }
+
+    /// Adds one that is not here yet, whatever else its name means.
+    pub fn add(&mut self, declaration: &Declaration, by: SiteId) {
+        self.0.entry(declaration.clone()).or_insert(by);
+    }
+
+    fn meanings<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Meaning> {
+        let named = self.0.keys().filter(move |known| known.name == name);
+        named.map(|known| &known.meaning)
+    }
+
+    /// Why `by` may not add `new`, in a federation that has ever had this many `sites`.
+    pub(crate) fn objection(
+        &self,
+        new: &Declaration,
+        by: SiteId,
+        sites: usize,
+    ) -> Option<&'static str> {
+        let is_anothers = |name| owner(name).is_some_and(|site| site != by);
+        let is_system = |name| {
+            let has_form = |meaning: &Meaning| matches!(meaning, Meaning::System(_));
+            is_built_in(name) || self.meanings(name).any(has_form)
+        };
+        let added = self
+            .iter()
+            .filter(|&(known, site)| site == by && !is_built_in(&known.name));
+        Some(match &new.meaning {
+            _ if !new.is_well_named() => {
+                "a system's name is 1 to 128 ASCII characters without spaces or `|`, and does not \
+                 look like `shared` or `site-N`"
+            }
+            _ if self.meanings(&new.name).next().is_some() => {
+                "that system has been declared otherwise, or has been used, and never changes"
+            }
+            _ if owner(&new.name).is_some_and(|site| usize::from(site.0) > sites) => {
+                "there is no such site"
+            }
+            // Anyone may name a patient of a hospital that has declared nothing.
+            _ if new.is_by_use() => return None,
+            _ if is_anothers(&new.name) => "a hospital's own system is declared at that hospital",
+            _ if !is_built_in(&new.name) && added.count() >= NAMES_A_SITE_MAX => {
+                "a hospital may declare at most 8 names besides its own"
+            }
+            Meaning::System(form)
+                if form.pattern.as_ref().map_or(0, String::len) > PATTERN_BYTES_MAX =>
+            {
+                "a pattern has at most 256 bytes"
+            }
+            Meaning::SameAs(_) if is_built_in(&new.name) => {
+                "a built-in system cannot be another name for a system"
+            }
+            Meaning::SameAs(system) if is_anothers(system) => {
+                "another name for a hospital's own system is declared at that hospital"
+            }
+            Meaning::SameAs(system) if !is_system(system) => "there is no such system to name",
+            _ => return None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn upper(name: &str) -> Declaration {
+        let form = Form {
+            case: Some(Case::Upper),
+            ..Form::default()
+        };
+        Declaration {
+            name: name.into(),
+            meaning: Meaning::System(form),
+        }
+    }
+
+    fn same_as(name: &str, system: &str) -> Declaration {
+        Declaration {
+            name: name.into(),
+            meaning: Meaning::SameAs(system.into()),
+        }
+    }
+
+    /// What site-1, of three, is told.
+    #[track_caller]
+    fn check(known: &Declarations, new: Declaration, expected: Option<&str>) {
+        match (known.objection(&new, SiteId(1), 3), expected) {
+            (None, None) => {}
+            (Some(said), Some(part)) if said.contains(part) => {}
+            (said, _) => panic!("{new:?}: {said:?}"),
+        }
+    }
+
+    #[test]
+    fn a_hospital_declares_only_what_is_its_own_or_nobodys() {
+        let mut known = Declarations::default();
+        known.add(&upper("nhs"), SiteId(2));
+        known.add(&same_as("urn:oid:1", "nhs"), SiteId(2));
+        for name in ["site-1", SHARED, "http://example.org/mrn"] {
+            check(&known, upper(name), None);
+        }
+        for name in ["", "a|b", "a b", "Shared", "site-01", "site-0", "SITE-1"] {
+            check(&known, upper(name), Some("name is"));
+        }
+        check(&known, upper("site-2"), Some("at that hospital"));
+        check(&known, Declaration::by_use("site-2"), None);
+        check(&known, Declaration::by_use("site-4"), Some("no such site"));
+        check(&known, Declaration::by_use("nhs"), Some("never changes"));
+        for system in ["site-1", SHARED, "nhs"] {
+            check(&known, same_as("x", system), None);
+        }
+        check(&known, same_as("x", "site-2"), Some("at that hospital"));
+        check(&known, same_as("x", "urn:oid:1"), Some("no such system"));
+        check(&known, same_as("site-1", "nhs"), Some("built-in"));
+    }
+
+    #[test]
+    fn one_hospital_cannot_use_up_the_room_for_declarations() {
+        let mut known = Declarations::default();
+        for (by, expected) in [(2, None), (1, Some("at most 8"))] {
+            for number in 0..NAMES_A_SITE_MAX {
+                known.add(&upper(&format!("{by}-{number}")), SiteId(by));
+            }
+            check(&known, upper("one-more"), expected);
+        }
+        check(&known, upper("site-1"), None);
+        let form = Form {
+            pattern: Some("a".repeat(PATTERN_BYTES_MAX + 1)),
+            ..Form::default()
+        };
+        let long = Declaration {
+            meaning: Meaning::System(form),
+            ..upper("site-1")
+        };
+        check(&known, long, Some("at most 256"));
+    }
+}

@@ -1,0 +1,126 @@
+//! From patients' ids, as clients spell them, to pseudonyms. There is no other way to one.
+//!
+//! A declaration never changes, so what the site has once heard of a system stays true, and an id
+//! in a system that it knows costs no round trip.
+
+mod form;
+mod systems;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tamsin_protocol::systems::{Declaration, Meaning};
+use tamsin_protocol::{ConfigChange, Pseudonym};
+use tamsin_records::PatientId;
+use tokio::task::coop::consume_budget;
+
+use self::systems::Refusal;
+pub use self::systems::Systems;
+use crate::{Error, Site};
+
+/// A list of ids that the site has found nothing wrong with.
+#[derive(Default)]
+struct Identified {
+    pseudonyms: Vec<Pseudonym>,
+    /// The built-in systems among them whose form is still open.
+    undeclared: BTreeSet<String>,
+}
+
+impl Site {
+    /// The pseudonyms of `ids`, in order, for a request that will be remembered: a load, an erasure
+    /// or a link. A system that it is the first to use can have no form declared afterwards.
+    pub async fn identify(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
+        let identified = self.check_or_catch_up(ids).await?;
+        if identified.undeclared.is_empty() {
+            return Ok(identified.pseudonyms);
+        }
+        for name in &identified.undeclared {
+            let declare = ConfigChange::Declare(Declaration::by_use(name));
+            match self.reconfigure(declare).await {
+                // If another form came first, the hub has told of it ahead of its refusal.
+                Ok(()) | Err(Error::Invalid(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let identified = self.check(ids).await?;
+        match identified.undeclared.first() {
+            None => Ok(identified.pseudonyms),
+            Some(name) => Err(Error::unavailable(format!(
+                "the ledger has yet to take note of the system {name}"
+            ))),
+        }
+    }
+
+    /// The same for a question, which leaves nothing in the ledger.
+    pub async fn identify_for_lookup(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
+        Ok(self.check_or_catch_up(ids).await?.pseudonyms)
+    }
+
+    /// The identifier systems, as this site has last heard of them.
+    pub fn known_systems(&self) -> Arc<Systems> {
+        self.systems.load_full()
+    }
+
+    /// The identifier systems, as of some moment during the call.
+    pub async fn systems(&self) -> Result<Arc<Systems>, Error> {
+        // The hub tells of a new configuration before it answers any later question.
+        self.statuses(Vec::new(), None).await?;
+        Ok(self.known_systems())
+    }
+
+    /// Puts a declaration in the ledger. The same one again changes nothing.
+    pub async fn declare(&self, declaration: Declaration) -> Result<(), Error> {
+        let system = match &declaration.meaning {
+            Meaning::System(form) => {
+                form::validate(form).map_err(Error::Invalid)?;
+                &declaration.name
+            }
+            Meaning::SameAs(system) => system,
+        };
+        if self.known_systems().rules_out(system) {
+            return Err(Error::Invalid(
+                "this federation was founded with `--ids local`, and has no system `shared`".into(),
+            ));
+        }
+        self.reconfigure(ConfigChange::Declare(declaration)).await
+    }
+
+    /// A system that is unknown here may have been declared elsewhere a moment ago.
+    async fn check_or_catch_up(&self, ids: &[PatientId]) -> Result<Identified, Error> {
+        match self.check(ids).await {
+            Err(Refused(_, Refusal::UnknownSystem)) => {
+                self.systems().await?;
+                Ok(self.check(ids).await?)
+            }
+            checked => Ok(checked?),
+        }
+    }
+
+    async fn check(&self, ids: &[PatientId]) -> Result<Identified, Refused> {
+        let (systems, mut identified) = (self.known_systems(), Identified::default());
+        for (row, id) in ids.iter().enumerate() {
+            let (identifier, is_declared) = systems.check(id).map_err(|why| Refused(row, why))?;
+            if !is_declared && !identified.undeclared.contains(identifier.system) {
+                identified.undeclared.insert(identifier.system.into());
+            }
+            let key = &self.config.pseudonym_key;
+            let pseudonym = key.pseudonym(identifier.system, identifier.value);
+            identified.pseudonyms.push(pseudonym);
+            // This runs on the threads that serve predictions.
+            consume_budget().await;
+        }
+        Ok(identified)
+    }
+}
+
+/// The first row whose id is refused.
+struct Refused(usize, Refusal);
+
+impl From<Refused> for Error {
+    fn from(Refused(row, refusal): Refused) -> Self {
+        Self::Identifier {
+            row,
+            rule: refusal.to_string(),
+        }
+    }
+}

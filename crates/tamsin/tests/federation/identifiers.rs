@@ -1,0 +1,257 @@
+//! Whom an id names: identifier systems, and the forms that they declare.
+
+use std::fmt::Debug;
+
+use anyhow::Result;
+use serde_json::json;
+use tamsin_client::shapes::{LoadReply, Problem, State, SystemDeclaration};
+use tamsin_client::{Client, Error, retry};
+use tamsin_records::{Format, PatientId};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase};
+
+use crate::TAMSIN;
+use crate::support::{fenced, tamsin};
+
+async fn launch(sites: usize, ids: &str) -> Result<Cluster> {
+    Cluster::launch(TAMSIN, Spec::new(sites).with(["--ids", ids])).await
+}
+
+fn ids(ids: &[&str]) -> Vec<PatientId> {
+    ids.iter().map(|&id| PatientId::new(id).unwrap()).collect()
+}
+
+/// One stay's rows, each given as `patient_id,hour,HR`.
+fn table(rows: &[&str]) -> String {
+    let rows: String = rows.iter().map(|row| format!("{row},e1,0\n")).collect();
+    format!("patient_id,hour,HR,encounter_id,SepsisLabel\n{rows}")
+}
+
+async fn load(site: &Client, rows: &[&str]) -> Result<LoadReply, Error> {
+    retry(PATIENCE, || site.load(Format::Csv, table(rows))).await
+}
+
+async fn holds(site: &Client, id: &str) -> Result<bool> {
+    let ids = ids(&[id]);
+    Ok(!retry(PATIENCE, || site.placements(&ids)).await?[0].is_empty())
+}
+
+async fn try_to_erase(site: &Client, patients: &[&str]) -> Result<(), Error> {
+    let ids = ids(patients);
+    let receipts = retry(PATIENCE, || site.erase(&ids, State::Accepted)).await;
+    receipts.map(drop)
+}
+
+#[track_caller]
+fn refused<T: Debug>(result: Result<T, Error>, row: u64, rule: &str) -> Problem {
+    let Err(Error::Refused { problem, .. }) = result else {
+        panic!("{result:?}");
+    };
+    assert!(
+        (problem.status, problem.row) == (422, Some(row)) && problem.detail.contains(rule),
+        "{problem:?}"
+    );
+    *problem
+}
+
+#[tokio::test]
+async fn the_same_number_at_two_hospitals_is_two_people() -> Result<()> {
+    let cluster = launch(3, "local").await?;
+    let [first, second, third] = [1, 2, 3].map(|number| cluster.site(number));
+    let longest = "9".repeat(PatientId::BYTES_MAX);
+    load(first, &["100234,1,90"]).await?;
+    load(second, &["B-77120,1,91"]).await?;
+    load(second, &[&format!("site-2|{longest},1,91")]).await?;
+    load(third, &["100234,1,92"]).await?;
+
+    let erasures = erase(first, &ids(&["100234"])).await?;
+    complete(first, &erasures).await?;
+    assert!(!holds(first, "100234").await? && holds(third, "100234").await?);
+    assert_eq!(load(first, &["100234,2,90"]).await?.suppressed, 1);
+    assert_eq!(load(third, &["100234,2,92"]).await?.stored, 1);
+    assert_eq!(erase(third, &ids(&["site-1|100234"])).await?, erasures);
+
+    assert!(holds(second, "B-77120").await? && holds(second, &longest).await?);
+    let theirs = ids(&["site-2|B-77120", &format!("site-2|{longest}")]);
+    complete(third, &erase(third, &theirs).await?).await?;
+    assert!(!holds(second, "B-77120").await? && !holds(second, &longest).await?);
+
+    for unknown in ["shared|100234", "site-4|100234", "100234|x"] {
+        let result = try_to_erase(third, &["100234", unknown]).await;
+        assert!(!refused(result, 2, "unknown").detail.contains("100234"));
+    }
+    assert!(holds(third, "100234").await?);
+
+    // A newcomer numbers its own patients too, and the others can name them at once.
+    let fourth = cluster.admit("site-1").await?;
+    cluster.start("site-4")?;
+    assert_eq!(load(&fourth, &["100234,1,93"]).await?.stored, 1);
+    complete(first, &erase(first, &ids(&["site-4|100234"])).await?).await?;
+    assert!(!holds(&fourth, "100234").await? && holds(third, "100234").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_spellings_of_an_identifier_are_one_patient() -> Result<()> {
+    let cluster = launch(2, "local").await?;
+    let site = cluster.site(1);
+    let declare = |line: &str| tamsin(cluster.dir(), &format!("systems declare {line}"));
+    declare("site-2 urn:oid:2.999 --same-as site-1").fails(1, "at that hospital");
+    declare("site-1 urn:oid:2.999 --same-as site-1").succeeds();
+
+    let bare = ["7,3,140", "7,1,60", "7,2,100", "7,1,60"];
+    let mixed = [
+        "7,3,140",
+        "site-1|7,1,60",
+        "urn:oid:2.999|7,2,100",
+        "7,1,60",
+    ];
+    let loaded = load(site, &mixed).await?;
+    assert_eq!((loaded.stored, loaded.unchanged), (3, 1));
+    assert_eq!(load(site, &bare).await?.unchanged, 4);
+    let clash = load(site, &["8,1,60", "7,4,60", "site-1|7,4,61"]).await;
+    refused(clash, 3, "differs from row 2");
+
+    tamsin_testbed::load(site, &crate::support::stays(60)).await?;
+    cluster.settle().await?;
+    let risks = async |rows| {
+        let answer = retry(PATIENCE, || site.predict_batch(Format::Csv, table(rows))).await;
+        answer.unwrap().risks
+    };
+    assert_eq!(risks(&mixed).await, risks(&bare).await);
+    assert_ne!(risks(&bare).await[0], risks(&bare[..1]).await[0]);
+
+    let erasures = erase(cluster.site(2), &ids(&["urn:oid:2.999|7"])).await?;
+    complete(site, &erasures).await?;
+    assert_eq!(load(site, &mixed).await?.suppressed, 4);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_id_that_breaks_the_form_refuses_the_whole_request() -> Result<()> {
+    let cluster = launch(2, "shared").await?;
+    let (first, second) = (cluster.site(1), cluster.site(2));
+    let declare = |line: &str| tamsin(cluster.dir(), &format!("systems declare {line}"));
+    // Neither a question nor a refused request uses a system.
+    assert!(!holds(first, "P000016").await?);
+    refused(load(first, &["p1,1,90", "nhs|1,1,90"]).await, 2, "unknown");
+    declare("site-1 shared --pattern (").fails(1, "not usable");
+    for site in ["site-1", "site-2"] {
+        declare(&format!(r"{site} shared --case lower --pattern \w\d{{6}}")).succeeds();
+    }
+    declare("site-2 shared --case upper").fails(1, "never changes");
+    declare("site-2 nhs --pad-to 10").succeeds();
+
+    let rows = ["p000016,1,90", "p000016,2,90", "p17,1,90"];
+    let problem = refused(load(second, &rows).await, 3, r"match the pattern \w\d{6}");
+    assert_eq!(problem.column.as_deref(), Some("patient_id"));
+    assert_eq!(load(second, &rows[..2]).await?.stored, 2);
+    let typed = try_to_erase(first, &["p000016", "P000016"]).await;
+    assert!(!refused(typed, 2, "lower case").detail.contains("000016"));
+    let stripped = try_to_erase(first, &["nhs|123456789"]).await;
+    refused(stripped, 1, "to 10 characters");
+    refused(second.placements(&ids(&["P000016"])).await, 1, "lower case");
+    refused(second.missing(&ids(&["P000016"])).await, 1, "lower case");
+    assert!(holds(second, "shared|p000016").await?);
+
+    // Only its hospital gives a system a form, and only before anyone has used it.
+    declare("site-1 site-2 --case upper").fails(1, "at that hospital");
+    try_to_erase(first, &["site-2|b-1"]).await?;
+    declare("site-2 site-2 --case upper").fails(1, "has been used");
+    let listed = json!({
+        "bare": "shared",
+        "declared": [
+            {"name": "nhs", "pad_to": 10},
+            {"name": "shared", "pattern": r"\w\d{6}", "case": "lower"},
+            {"name": "site-2"},
+        ],
+        "undeclared": ["site-1"],
+    });
+    let list = tamsin(cluster.dir(), "systems list site-1 --json");
+    assert_eq!(list.json(), listed);
+
+    // What a site knows of a system, it knows without a hub.
+    cluster.kill("hub-1");
+    assert!(holds(second, "p000016").await?);
+    refused(try_to_erase(second, &["P000016"]).await, 1, "lower case");
+    Ok(())
+}
+
+#[tokio::test]
+async fn of_two_racing_declarations_or_uses_one_wins() -> Result<()> {
+    let cluster = launch(4, "local").await?;
+    let padded = async |site: usize, name: &str, width| {
+        let declaration = SystemDeclaration {
+            name: name.into(),
+            pad_to: Some(width),
+            ..SystemDeclaration::default()
+        };
+        let site = cluster.site(site);
+        retry(PATIENCE, || site.declare(&declaration)).await.is_ok()
+    };
+    for site in 1..=4 {
+        let (name, other) = (format!("national-{site}"), site % 4 + 1);
+        let (short, long) = tokio::join!(padded(site, &name, 2), padded(other, &name, 3));
+        assert_ne!(short, long);
+        for site in cluster.sites() {
+            let erased = try_to_erase(site, &[&format!("{name}|07")]).await;
+            assert_eq!(erased.is_ok(), short);
+        }
+
+        let (own, unpadded) = (format!("site-{site}"), format!("site-{site}|7,1,90"));
+        let rows = [unpadded.as_str()];
+        let (loaded, declared) =
+            tokio::join!(load(cluster.site(other), &rows), padded(site, &own, 3));
+        assert_ne!(loaded.is_ok(), declared, "{loaded:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn forms_outlive_the_ledger() -> Result<()> {
+    let cluster = launch(3, "local").await?;
+    let run = |line| tamsin(cluster.dir(), line);
+    run("systems declare site-2 site-2 --case upper").succeeds();
+    run("systems declare site-2 urn:mrn --same-as site-2").succeeds();
+    load(cluster.site(2), &["B-1,1,90"]).await?;
+    let before = run("systems list site-1 --json").json();
+
+    cluster.kill_all();
+    cluster.wipe("hub-1")?;
+    for node in ["hub-1", "site-1", "site-2"] {
+        cluster.start(node)?;
+    }
+    run("recover . --without site-3").succeeds();
+    assert_eq!(run("systems list site-1 --json").json(), before);
+    let site = cluster.site(1);
+    refused(try_to_erase(site, &["urn:mrn|b-1"]).await, 1, "upper case");
+
+    // The absent hospital may know a name that the others do not. No erasure waits for that.
+    let erasures = erase(site, &ids(&["urn:mrn|B-1", "site-3|unheard-of"])).await?;
+    fenced(site, erasures[1]).await?;
+    let national = SystemDeclaration {
+        name: "national".into(),
+        ..SystemDeclaration::default()
+    };
+    let early = site.declare(&national).await.unwrap_err();
+    assert!(early.to_string().contains("left out"), "{early}");
+
+    cluster.start("site-3")?;
+    run("recover site-3").succeeds();
+    complete(site, &erasures).await?;
+    assert!(!holds(cluster.site(2), "B-1").await?);
+    retry(PATIENCE, || site.declare(&national)).await?;
+    Ok(())
+}
+
+#[test]
+fn a_federation_across_machines_must_say_whose_ids_are_and_cannot_change_it() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let run = |line| tamsin(scratch.path(), line);
+    run("init net --sites 2 --host site-1=north.example").fails(2, "--ids");
+    run("init net --sites 2 --host site-1=north.example --ids local").succeeds();
+    let trust = scratch.path().join("net/site-2/trust.json");
+    let edited = std::fs::read_to_string(&trust)?.replace(r#""local""#, r#""shared""#);
+    std::fs::write(trust, edited)?;
+    run("run net/site-2").fails(1, "trust.json");
+    Ok(())
+}
