@@ -1,5 +1,7 @@
 //! The protocol keeps its promises, and the simulator would notice if it did not.
 
+use std::collections::HashSet;
+use std::mem::discriminant;
 use std::ops::Range;
 
 use tamsin_simulator::{Counts, Fault, Scenario, Violation, run, run_seeds};
@@ -7,8 +9,16 @@ use tamsin_simulator::{Counts, Fault, Scenario, Violation, run, run_seeds};
 fn run_all(seeds: Range<u64>) -> Counts {
     let (counts, failures) = run_seeds(seeds, || ());
     if let Some(first) = failures.first() {
+        // One bug can break several promises, and which the first seed meets is chance.
+        let mut kinds = HashSet::new();
+        let first_of_each_kind: String = failures
+            .iter()
+            .filter(|failure| kinds.insert(discriminant(&failure.violation)))
+            .map(|failure| format!("{failure}\n"))
+            .collect();
         panic!(
-            "{} seeds failed. {first}\nSee it with `tamsin-lab simulate --seed {}`",
+            "{} seeds failed.\n{first_of_each_kind}\
+             See the first with `tamsin-lab simulate --seed {}`",
             failures.len(),
             first.seed
         );
