@@ -48,3 +48,7 @@ Links get the same receipts as requests, and come back the same way. Three thing
 
 Nothing in the protocol, in 30,000 seeds with links; [four planted bugs](../docs/planted-bugs.md#links) show that it could have. Its
 one failure was its own: it judged a removed hospital's lost records before the scrub that it had scheduled.
+
+**It missed one,** which a second reader found. Approving a draft followed every link that was not withdrawn: into the erased person,
+and out again through their *other* drafts, whose ends were erased with no approval. The oracle had the same idea of a person as the
+code. Now a late link is followed only to its erased end, and the stricter oracle fails 1,804 of 10,000 seeds with the old rule.

@@ -153,9 +153,14 @@ impl Persons {
                 .collect::<Patients>()
         };
         forbid(ids(true) - self.asked, LinkViolation::Stranger)?;
+        // No erasure crosses a late link: its other end waits to be asked for.
+        let active = |start| closure(start, self.ends(|state| state == LinkState::Active));
         let persons = match restored {
-            true => closure(erased, self.ends(|state| state == LinkState::Active)),
-            false => closure(ids(true), self.ends(|state| state != LinkState::Withdrawn)),
+            true => active(erased),
+            false => {
+                let joined = closure(ids(true), self.ends(|state| state != LinkState::Withdrawn));
+                joined & active(ids(true) | erased)
+            }
         };
         let linked = closure(self.asked, self.made.iter().copied());
         forbid(ids(false) - (persons & linked), LinkViolation::Stranger)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::entry_builder::{EntryBuilder, Outcome};
 use super::quota::{Priority, Quotas};
-use crate::{ErasureRequest, Event, LinkState, Pseudonym, Reply, SiteId};
+use crate::{ErasureRequest, Event, Pseudonym, Reply, SiteId};
 
 /// One entry erases about this many identifiers at most, which keeps it well under its limit in
 /// bytes however many of them each request brings along.
@@ -61,7 +61,7 @@ impl EntryBuilder<'_> {
                     break;
                 }
                 None => {
-                    let others = self.unfinished(self.links.person(pseudonym));
+                    let others = self.unfinished(pseudonym);
                     let linked = others.len() > 1;
                     batch.push(ErasureRequest { linked, ..request });
                     if linked {
@@ -100,9 +100,7 @@ impl EntryBuilder<'_> {
             } else if resolved.contains(&pseudonym) {
                 continue;
             }
-            // A draft stays a draft: nobody has approved it just because the ledger was lost.
-            let follows = |to, state| state == LinkState::Active || self.is_erased(to);
-            let person = self.unfinished(self.links.reach(pseudonym, follows));
+            let person = self.unfinished(pseudonym);
             resolved.extend(person.iter().copied());
             let mut batch = Batch::default();
             self.add_person(&mut batch, person, erasure.accepted_ms);
@@ -111,8 +109,10 @@ impl EntryBuilder<'_> {
         }
     }
 
-    /// An erasure that is complete has nothing left to wait for, and its certificate stands alone.
-    fn unfinished(&self, person: BTreeSet<Pseudonym>) -> Vec<Pseudonym> {
+    /// The identifiers that the erasure of this one waits for. One that is complete has nothing
+    /// left to wait for, and its certificate stands alone.
+    fn unfinished(&self, pseudonym: Pseudonym) -> Vec<Pseudonym> {
+        let person = self.links.covered(pseudonym, |to| self.is_erased(to));
         let erasures = self.state.erasures();
         let is_open = |&member: &Pseudonym| erasures.get(member).is_none_or(|e| e.completed == 0);
         person.into_iter().filter(is_open).collect()

@@ -119,6 +119,18 @@ impl Graph<'_> {
         self.reach(pseudonym, |_, _| true)
     }
 
+    /// Those whom the erasure of `pseudonym` covers. A late link is followed only to its erased
+    /// end: the other is a draft, which waits for an approval of its own.
+    pub(crate) fn covered(
+        &self,
+        pseudonym: Pseudonym,
+        is_erased: impl Fn(Pseudonym) -> bool,
+    ) -> BTreeSet<Pseudonym> {
+        self.reach(pseudonym, |to, state| {
+            state == LinkState::Active || is_erased(to)
+        })
+    }
+
     /// Those that can be reached from `start`, if a link is taken only where `follows` allows.
     pub(crate) fn reach(
         &self,

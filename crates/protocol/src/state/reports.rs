@@ -47,7 +47,8 @@ impl State {
 
     /// What erasing `pseudonym` now would find.
     pub fn preview(&self, pseudonym: Pseudonym) -> Preview {
-        let person = self.links.graph().person(pseudonym);
+        let is_erased = |to| self.erasures.get(to).is_some();
+        let person = self.links.graph().covered(pseudonym, is_erased);
         let holders = (person.iter()).flat_map(|&member| self.erasures.waiting_for(member));
         Preview {
             identifiers: person.len() as u32,

@@ -149,6 +149,22 @@ fn a_late_link_is_a_draft_or_a_request_that_also_waits_for_the_first() {
 }
 
 #[test]
+fn approving_one_draft_leaves_the_others_to_the_same_person_waiting() {
+    let mut script = with_alias();
+    script.erase();
+    script.call(HOLDER, add(&[&[PATIENT, UNHELD], &[PATIENT, ALIAS]], false));
+    let preview = script.hub.state().preview(UNHELD);
+    script.call(HOLDER, Call::Erase(vec![UNHELD]));
+    assert_eq!(script.status(ALIAS), None);
+    let drafts = script.hub.state().late_links(SiteId(HOLDER));
+    assert_eq!(
+        Vec::from_iter(drafts.iter().map(|it| it.pseudonym)),
+        [ALIAS]
+    );
+    assert_eq!((preview.identifiers, preview.holders), (2, 1));
+}
+
+#[test]
 fn a_link_can_be_withdrawn_until_an_end_is_erased() {
     let mut script = with_alias();
     script.call(HOLDER, add(&[&[PATIENT, ALIAS, UNHELD]], false));
