@@ -48,6 +48,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [A disk that is not mounted](a-disk-that-is-not-mounted.md): its files seem to be gone, and are not.
 - [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
 - [Certificates and the roster snapshot](certificates-and-the-roll-call.md): proving who did not hold the patient.
+- [Who a FHIR Patient is](who-a-fhir-patient-is.md): which identifiers to link, and the certificate of a person.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.

@@ -15,7 +15,7 @@ pub const SHARED: &str = "shared";
 const NAME_BYTES_MAX: usize = 128;
 const PATTERN_BYTES_MAX: usize = 256;
 /// How many names one hospital may add to the built-in ones. Every hello carries them all.
-const NAMES_A_SITE_MAX: usize = 8;
+pub const NAMES_A_SITE_MAX: usize = 8;
 
 /// What the name of a system means, for good.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::{IDS_MAX, LinkReply};
+use tamsin_client::shapes::{self, IDS_MAX, LinkReply};
 use tamsin_client::{Client, Error, retry};
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
 use tamsin_records::PatientId;
@@ -43,7 +43,8 @@ pub struct Person {
 }
 
 impl Person {
-    fn place(&self) -> String {
+    /// The file and the line, for a message.
+    pub fn place(&self) -> String {
         format!("{}, line {}", self.path.display(), self.line)
     }
 }
@@ -65,6 +66,11 @@ fn renaming(text: &str) -> Result<(String, String)> {
 }
 
 impl Systems {
+    /// Whether neither flag was given.
+    pub fn is_empty(&self) -> bool {
+        self.renamed.is_empty() && self.ignored.is_empty()
+    }
+
     /// Drops the ids of ignored systems, and renames the systems of the others.
     pub fn apply(&self, persons: &mut [Person]) {
         let renamed: BTreeMap<_, _> = self.renamed.iter().cloned().collect();
@@ -113,6 +119,12 @@ impl Links {
     /// How many people there are.
     pub fn len(&self) -> usize {
         self.rows.len()
+    }
+
+    /// A site would refuse this person too, but only after it had taken the batches before.
+    pub fn first_with_unknown_system(&self, known: &shapes::Systems) -> Option<&Person> {
+        let is_unknown = |id: &Id| id.system.as_ref().is_some_and(|name| !known.knows(name));
+        (self.persons.iter()).find(|person| person.ids.iter().any(is_unknown))
     }
 
     /// Returns once all are durable.

@@ -5,11 +5,12 @@ mod index;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use tamsin_client::retry;
 
 use crate::linking::{Links, Systems};
-use crate::target::Target;
+use crate::target::{PATIENCE, Target};
 
 /// Say which identifiers are one person, from the CSV export of a master patient index
 ///
@@ -61,6 +62,15 @@ pub async fn run(args: Args) -> Result<()> {
     }
 
     let site = args.target.site().await?;
+    let known = retry(PATIENCE, || site.systems()).await?;
+    if let Some(person) = links.first_with_unknown_system(&known) {
+        bail!(
+            "{}: a system is not one that `tamsin systems list` shows. Declare it, or give \
+             `--system THEIRS=OURS`, or `--ignore-system THEIRS`, which also skips a column of \
+             names or dates; nothing was sent",
+            person.place()
+        );
+    }
     if args.withdraw {
         let still_linked = links.withdraw(&site).await?;
         if args.json {

@@ -1,6 +1,7 @@
 //! `tamsin load`.
 
-use std::cmp::Reverse;
+mod fhir;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -9,7 +10,6 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply};
 use tamsin_client::{Client, retry};
-use tamsin_fhir::{Mapping, read_export};
 use tamsin_records::{CsvWriter, Format, Labels, Record, Stay, check_files, list_files, scan};
 use tokio::runtime::Runtime;
 
@@ -23,7 +23,8 @@ const REQUEST_BYTES: usize = 8 << 20;
 ///
 /// Everything is checked before anything is sent, so bad input changes nothing. Loading again is
 /// harmless. Given a whole federation, each file or folder named site-1, site-2, ... goes to the
-/// site of that name.
+/// site of that name. A FHIR Patient's identifiers are linked first, so that erasing any of them
+/// erases the patient; with an admin's token, their systems are declared if they are new.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin load net/site-1 icu.parquet training_setA/
@@ -35,16 +36,11 @@ pub struct Args {
     /// Files, or folders of them, of any size
     #[arg(required = true)]
     paths: Vec<PathBuf>,
-    /// Read FHIR NDJSON, labelled by this CSV file of patient_id,encounter_id,sepsis_onset
-    #[arg(long, value_name = "FILE")]
-    fhir_labels: Option<PathBuf>,
-    /// Your own LOINC codes and units [default: the site folder's fhir.toml, or else those that
-    /// ship]
-    #[arg(long, value_name = "FILE", requires = "fhir_labels")]
-    fhir_mapping: Option<PathBuf>,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    fhir: fhir::Args,
 }
 
 /// What one site is to get.
@@ -55,17 +51,19 @@ enum Source {
 
 pub fn run(args: Args) -> Result<()> {
     let sites = args.target.sites()?;
-    let sources = match &args.fhir_labels {
+    let runtime = Runtime::new()?;
+    let sources = match args.fhir.labels()? {
         Some(labels) => {
             ensure!(
                 sites.len() == 1,
                 "an export belongs to one hospital; name its folder, such as DIR/site-1"
             );
-            let mapping = match &args.fhir_mapping {
-                Some(file) => Mapping::read(file)?,
-                None => Mapping::of_site(args.target.folder())?,
-            };
-            vec![Source::Stays(read_fhir(&args.paths, labels, &mapping)?)]
+            let import = args
+                .fhir
+                .import(&sites[0], args.target.folder(), &args.paths, labels);
+            vec![Source::Stays(
+                runtime.block_on(import).context("no record was loaded")?,
+            )]
         }
         None => share_out(&args.paths, &sites)?
             .into_iter()
@@ -80,7 +78,6 @@ pub fn run(args: Args) -> Result<()> {
         .sum::<Result<u64>>();
     bar.finish_and_clear();
     let bar = progress::bar("records loaded", Some(rows.context("nothing was loaded")?));
-    let runtime = Runtime::new()?;
     let upload = |(site, source): (&Client, &Source)| {
         let mut upload = Upload::new(site, &runtime, &bar)?;
         source.each(|record| upload.push(record))?;
@@ -156,47 +153,6 @@ fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
         "say whose records these are: name a site, such as DIR/site-1"
     );
     Ok(shares)
-}
-
-fn read_fhir(paths: &[PathBuf], labels: &Path, mapping: &Mapping) -> Result<Vec<Stay>> {
-    let mut files = Vec::new();
-    for path in paths {
-        match path.read_dir() {
-            Ok(entries) => {
-                let is_ndjson =
-                    |file: &PathBuf| file.extension().is_some_and(|ending| ending == "ndjson");
-                files.extend(
-                    entries
-                        .flatten()
-                        .map(|entry| entry.path())
-                        .filter(is_ndjson),
-                );
-            }
-            Err(_) => files.push(path.clone()),
-        }
-    }
-    ensure!(!files.is_empty(), "found no .ndjson file");
-    files.sort();
-    let export = read_export(&files, labels, mapping)?;
-    if export.unlabelled_observations > 0 {
-        eprintln!(
-            "Skipping {} observations of encounters that have no label.",
-            export.unlabelled_observations
-        );
-    }
-    if !export.skipped_codes.is_empty() {
-        eprintln!("Skipping values whose code is not in the mapping, or that are not numbers:");
-        let mut skipped = Vec::from_iter(export.skipped_codes);
-        skipped.sort_by_key(|(_, count)| Reverse(*count));
-        skipped
-            .iter()
-            .for_each(|(code, count)| eprintln!("{count:>10}  {code}"));
-        ensure!(
-            !export.stays.is_empty(),
-            "nothing was loaded: every value was skipped; add your codes to fhir.toml, and name it with --fhir-mapping"
-        );
-    }
-    Ok(export.stays)
 }
 
 impl Source {
