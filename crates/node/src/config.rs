@@ -14,7 +14,7 @@ use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId};
 use crate::access::Gate;
 use crate::checksums::Checksums;
 use crate::error::require_match;
-use crate::settings::{self, Webhook};
+use crate::settings::{self, Approval, Webhook};
 use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mirror, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
@@ -87,6 +87,8 @@ pub struct SiteConfig {
     pub access: Arc<Gate>,
     /// Where it reports erasures, if anywhere.
     pub webhook: Option<Webhook>,
+    /// When an erasure needs a second person, if ever.
+    pub approval: Option<Approval>,
 }
 
 impl SiteConfig {
@@ -189,6 +191,7 @@ impl SiteConfig {
             signing_key,
             hubs: settings.hubs,
             webhook: settings.webhook,
+            approval: settings.approval,
             folder,
         })
     }

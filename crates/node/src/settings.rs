@@ -36,6 +36,17 @@ pub struct Webhook {
     pub at_risk_after: Duration,
 }
 
+/// How much one person may erase at a site before a second must approve.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    /// So many patients,
+    pub above: u64,
+    /// in all of that person's requests of so long a time.
+    #[serde(default = "default_approval_window", with = "humantime_serde")]
+    pub within: Duration,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Site {
@@ -51,6 +62,7 @@ pub struct Site {
     pub training: Training,
     pub https: Https,
     pub webhook: Option<Webhook>,
+    pub approval: Option<Approval>,
 }
 
 #[derive(Deserialize)]
@@ -108,6 +120,10 @@ fn default_min_serving_share() -> f64 {
 
 fn default_at_risk_after() -> Duration {
     2 * DAY
+}
+
+fn default_approval_window() -> Duration {
+    DAY
 }
 
 fn default_certificate_lifetime() -> Duration {

@@ -4,6 +4,7 @@
 mod export;
 mod links;
 mod model;
+mod office;
 mod overview;
 mod systems;
 mod timestamp;
@@ -18,6 +19,7 @@ use utoipa::ToSchema;
 pub use self::export::*;
 pub use self::links::*;
 pub use self::model::*;
+pub use self::office::*;
 pub use self::overview::*;
 pub use self::systems::*;
 pub use self::timestamp::Timestamp;

@@ -52,6 +52,11 @@ lease = "{lease}"
 # threads = 4
 
 {https}
+# Demands a second person's approval when one person would erase more than so many patients within so long.
+# [approval]
+# above = 100
+# within = "24h"
+
 # Reports each erasure when it completes, and when it is at risk of running late.
 # [webhook]
 # url = "https://privacy.hospital.example/tamsin"

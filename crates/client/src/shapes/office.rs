@@ -1,0 +1,194 @@
+//! The privacy office's side of an erasure: who asked, drafts, and the audit trail.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tamsin_protocol::Pseudonym;
+use utoipa::ToSchema;
+
+use super::Timestamp;
+
+/// The most characters in a case reference.
+pub const REFERENCE_CHARS_MAX: usize = 128;
+
+/// A request to erase.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"patient_ids": ["MRN-0012345"], "reference": "DSR-42"})))]
+pub struct EraseRequest {
+    /// The patients, by any one identifier each.
+    #[schema(max_items = 50_000)]
+    pub patient_ids: Vec<String>,
+    /// The privacy office's name for the case. It is kept for good, so it must not name a patient.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(min_length = 1, max_length = 128)]
+    pub reference: Option<String>,
+}
+
+/// One request for an erasure, as the site that took it remembers it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Request {
+    /// The case reference, if one was given.
+    pub reference: Option<String>,
+    /// The name of the access token, or of the person who was signed in.
+    pub requested_by: String,
+    /// The second person, if one was needed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approved_by: Option<String>,
+    /// When it was sent.
+    pub requested_at: Timestamp,
+}
+
+/// Why something waits for a person.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DraftKind {
+    /// A list of more patients than one person may erase alone.
+    List,
+    /// An identifier that was linked to an erased person, by someone who could not erase it alone.
+    LateLink,
+}
+
+/// Erasures that wait for approval. They are not requested yet, and no deadline runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Draft {
+    /// Its name at this site.
+    pub id: String,
+    /// Why it waits.
+    pub kind: DraftKind,
+    /// How many patients it names.
+    pub patients: u64,
+    /// The case reference, if one was given.
+    pub reference: Option<String>,
+    /// Its author; null for a link that another hospital sent.
+    pub requested_by: Option<String>,
+    /// When it was made.
+    pub created_at: Timestamp,
+    /// Set if it was approved while no hub answered. Approve it again to finish.
+    pub approved_by: Option<String>,
+    /// For a late link, the erasure of the person that it was linked to.
+    #[schema(value_type = Option<String>)]
+    pub linked_to: Option<Pseudonym>,
+    /// For a late link, the site that sent it.
+    pub linked_at_site: Option<String>,
+    /// The ids that its erasures would have. Only when one draft is asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub erasures: Vec<Pseudonym>,
+}
+
+/// All that waits for approval at a site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Drafts {
+    /// Oldest first.
+    pub drafts: Vec<Draft>,
+}
+
+/// What was done, in the audit trail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Someone signed in.
+    SignedIn,
+    /// Someone signed out.
+    SignedOut,
+    /// A caller was turned away for want of a valid token or of the right to do something.
+    Refused,
+    /// Someone saw whether the network holds some patients.
+    Previewed,
+    /// Someone asked this site another question about some patients.
+    LookedUp,
+    /// Someone asked for erasures. It is written before the ledger hears of them.
+    ErasureRequested,
+    /// Someone sent links between identifiers.
+    Linked,
+    /// Someone asked for links to be withdrawn.
+    Unlinked,
+    /// A link to an erased person became a draft.
+    LateLinkHeld,
+    /// A list became a draft.
+    DraftOpened,
+    /// A second person approved a draft.
+    DraftApproved,
+    /// The ledger accepted an approved list.
+    DraftSubmitted,
+    /// A draft was cancelled.
+    DraftCancelled,
+    /// A certificate was given out.
+    CertificateIssued,
+    /// The requests of a period, or the trail itself, were exported.
+    Exported,
+    /// Missing records were given up.
+    WrittenOff,
+    /// Events were lost while no disk took them.
+    EventsDropped,
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// A line of the audit trail. It never holds a patient's id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// When, on this site's clock.
+    pub at: Timestamp,
+    /// The name of the access token or of the person; null for a stranger.
+    pub who: Option<String>,
+    /// What they did.
+    pub action: Action,
+    /// How many patients it concerned, or else how often it happened.
+    pub count: u64,
+    /// The case reference, if there is one.
+    pub reference: Option<String>,
+    /// The draft that it concerned.
+    pub draft: Option<String>,
+    /// More, in words.
+    pub detail: Option<String>,
+    /// The patients, by the ids that their erasures have or would have.
+    #[schema(value_type = Vec<String>)]
+    pub pseudonyms: Vec<Pseudonym>,
+}
+
+impl Event {
+    /// Something that `who` does now.
+    pub fn new(action: Action, who: &str) -> Self {
+        Self {
+            who: Some(who.into()),
+            ..Self::anonymous(action)
+        }
+    }
+
+    /// Something that happens now, by nobody known.
+    pub fn anonymous(action: Action) -> Self {
+        Self {
+            at: Timestamp::now(),
+            who: None,
+            action,
+            count: 1,
+            reference: None,
+            draft: None,
+            detail: None,
+            pseudonyms: Vec::new(),
+        }
+    }
+
+    /// The same, concerning these patients.
+    pub fn about(self, pseudonyms: Vec<Pseudonym>) -> Self {
+        Self {
+            count: pseudonyms.len() as u64,
+            pseudonyms,
+            ..self
+        }
+    }
+
+    /// The same, with some words that quote nothing of a request.
+    pub fn detail(self, detail: &str) -> Self {
+        Self {
+            detail: Some(detail.into()),
+            ..self
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! One copy of the audit trail: a SQLite database with a single table that only grows.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, params};
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use tamsin_client::shapes::Event;
+use tamsin_protocol::Pseudonym;
+
+const FILE: &str = "audit-trail.sqlite";
+const LOG_FILE: &str = "audit-trail.sqlite-wal";
+const FORMAT: i64 = 1;
+
+/// Room that is set aside for SQLite's write-ahead log. On a full disk the log cannot be moved
+/// into the database, so commits pile up in it: thousands of requests, or several of the longest
+/// lists.
+const RESERVE_BYTES: u64 = 12 << 20;
+
+/// Below this much free space the reserve may be all that is left.
+const FREE_BYTES_MIN: u64 = 8 << 20;
+
+/// A page of rows ends once it has this many bytes.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// Small pages make a commit small, so the reserve holds more of them. With an exclusive lock,
+/// SQLite needs no shared memory file, which it could not make on a full disk.
+const PRAGMAS: &str = "
+    PRAGMA page_size = 1024;
+    PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;";
+
+const SCHEMA: &str = "
+    CREATE TABLE events (
+        id INTEGER PRIMARY KEY,
+        at_ms INTEGER NOT NULL,
+        checksum BLOB NOT NULL,
+        json TEXT NOT NULL,
+        pseudonyms BLOB NOT NULL
+    ) STRICT;";
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error(transparent)]
+    Sqlite(#[from] rusqlite::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it has format {0}, and this release reads format {FORMAT}")]
+    Format(i64),
+    #[error("an event does not match its checksum")]
+    Checksum,
+}
+
+impl Fault {
+    /// Whether the file's contents are to blame, and not the disk's state or this release.
+    pub(crate) fn is_damage(&self) -> bool {
+        use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase, Unknown};
+        match self {
+            // A row of the wrong type has no code, and a garbled schema has the general one.
+            Self::Sqlite(error) => matches!(
+                error.sqlite_error_code(),
+                None | Some(DatabaseCorrupt | NotADatabase | Unknown)
+            ),
+            Self::Checksum => true,
+            Self::Io(_) | Self::Format(_) => false,
+        }
+    }
+}
+
+/// An event as it is stored.
+pub(crate) struct Row {
+    /// Grows with each event, and is the same in every copy.
+    pub id: i64,
+    at_ms: i64,
+    /// SQLite has none of its own.
+    checksum: [u8; 32],
+    json: String,
+    pseudonyms: Vec<u8>,
+}
+
+impl Row {
+    pub(crate) fn new(id: i64, mut event: Event) -> Self {
+        let pseudonyms = std::mem::take(&mut event.pseudonyms);
+        let mut row = Self {
+            id,
+            at_ms: event.at.0 as i64,
+            checksum: [0; 32],
+            json: serde_json::to_string(&event).expect("an event has only strings as keys"),
+            pseudonyms: pseudonyms.iter().flat_map(|each| each.0).collect(),
+        };
+        row.checksum = row.digest();
+        row
+    }
+
+    pub(crate) fn event(&self) -> Result<Event, Fault> {
+        let event = serde_json::from_str(&self.json).ok();
+        let event: Event = event.filter(|_| self.is_sound()).ok_or(Fault::Checksum)?;
+        let (pseudonyms, _) = self.pseudonyms.as_chunks();
+        Ok(Event {
+            pseudonyms: pseudonyms.iter().copied().map(Pseudonym).collect(),
+            ..event
+        })
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.checksum == self.digest()
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Self>() + self.json.len() + self.pseudonyms.len()
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        hasher
+            .update(&self.id.to_le_bytes())
+            .update(&self.at_ms.to_le_bytes())
+            .update(self.json.as_bytes())
+            .update(&self.pseudonyms);
+        hasher.finalize().into()
+    }
+}
+
+pub(crate) struct Database {
+    connection: Connection,
+    folder: PathBuf,
+}
+
+impl Database {
+    pub(crate) fn open(folder: &Path) -> Result<Self, Fault> {
+        fs::create_dir_all(folder)?;
+        let connection = Connection::open(folder.join(FILE))?;
+        // Closing would otherwise delete the log, and the reserve with it.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        connection.execute_batch(PRAGMAS)?;
+        match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            0 => {
+                let create = format!("BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT}; COMMIT;");
+                connection.execute_batch(&create)?;
+                (folder.ancestors().take(2)).try_for_each(|dir| File::open(dir)?.sync_all())?;
+            }
+            FORMAT => {}
+            other => return Err(Fault::Format(other)),
+        }
+        // This fails on a disk that is full already, and on file systems that set no room aside.
+        if let Ok(log) = File::options().write(true).open(folder.join(LOG_FILE)) {
+            _ = fallocate(log, FallocateFlags::KEEP_SIZE, 0, RESERVE_BYTES);
+        }
+        Ok(Self {
+            connection,
+            folder: folder.into(),
+        })
+    }
+
+    /// Moves the database in `folder`, which must be closed, to the folder `aside`.
+    pub(crate) fn move_files(folder: &Path, aside: &Path) -> io::Result<()> {
+        fs::create_dir_all(aside)?;
+        let present = [LOG_FILE, FILE].into_iter();
+        (present.filter(|name| folder.join(name).exists()))
+            .try_for_each(|name| fs::rename(folder.join(name), aside.join(name)))
+    }
+
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        statvfs(&self.folder).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < FREE_BYTES_MIN)
+    }
+
+    /// Adds the rows that it lacks, all or none, and returns once they are durable.
+    pub(crate) fn insert<'a>(&self, rows: impl IntoIterator<Item = &'a Row>) -> Result<(), Fault> {
+        let transaction = self.connection.unchecked_transaction()?;
+        let mut insert = (self.connection)
+            .prepare_cached("INSERT OR IGNORE INTO events VALUES (?, ?, ?, ?, ?)")?;
+        for row in rows {
+            let (id, at_ms) = (row.id, row.at_ms);
+            insert.execute(params![id, at_ms, row.checksum, row.json, row.pseudonyms])?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    /// Some of the rows of a period that follow the id `after`, in order. None only at the end.
+    pub(crate) fn page(&self, after: i64, period_ms: &Range<u64>) -> Result<Vec<Row>, Fault> {
+        let mut select = self.connection.prepare_cached(
+            "SELECT id, at_ms, checksum, json, pseudonyms FROM events
+             WHERE id > ? AND at_ms >= ? AND at_ms < ? ORDER BY id",
+        )?;
+        let [from, to] = [period_ms.start, period_ms.end].map(|ms| ms.min(i64::MAX as u64) as i64);
+        let mut found = select.query([after, from, to])?;
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while bytes < PAGE_BYTES
+            && let Some(row) = found.next()?
+        {
+            let row = Row {
+                id: row.get(0)?,
+                at_ms: row.get(1)?,
+                checksum: row.get(2)?,
+                json: row.get(3)?,
+                pseudonyms: row.get(4)?,
+            };
+            bytes += row.bytes();
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    /// Shows `visit` all rows that match their checksums, a page at a time. Having done so, it
+    /// fails if there were others.
+    pub(crate) fn scan(
+        &self,
+        mut visit: impl FnMut(&[Row]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let (mut after, mut outcome) = (0, Ok(()));
+        loop {
+            let mut rows = self.page(after, &(0..u64::MAX))?;
+            let count = rows.len();
+            // A damaged id could lead back to the same page.
+            match rows.last() {
+                None => return outcome,
+                Some(last) if last.id <= after => return Err(Fault::Checksum),
+                Some(last) => after = last.id,
+            }
+            rows.retain(Row::is_sound);
+            if rows.len() < count {
+                outcome = Err(Fault::Checksum);
+            }
+            visit(&rows)?;
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! Why the office will not do something.
+
+/// Why a step was refused, or could not be kept.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No disk took it, or none can be read. It is safe to try again.
+    #[error("this site cannot use its audit trail: {0}")]
+    Disk(String),
+    /// No draft has that id.
+    #[error("no such draft is known")]
+    UnknownDraft,
+    /// The approver is the draft's author.
+    #[error("a draft must be approved by another person than its author")]
+    OwnDraft,
+    /// The draft cannot be cancelled any more.
+    #[error("the draft was approved already")]
+    Approved,
+    /// The draft cannot be approved any more.
+    #[error("the draft was cancelled; send the list again to make a new one")]
+    Cancelled,
+    /// There is no room for another draft.
+    #[error("too many drafts are waiting; approve or cancel some, and try again")]
+    TooManyDrafts,
+}

@@ -1,0 +1,263 @@
+//! What a site keeps for its privacy office: the audit trail, who asked for each erasure, and the
+//! lists that wait for a second person. It never sees a patient's id.
+//!
+//! Only the trail is stored. The rest, the `register`, follows from it, so nothing can be asked for
+//! or approved that the trail does not show. A `writer` thread keeps the trail's `replicas`, each a
+//! SQLite `database`.
+
+mod database;
+mod error;
+mod register;
+mod replicas;
+#[cfg(test)]
+mod tests;
+mod throttle;
+mod writer;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+
+pub use error::Error;
+use register::Register;
+pub use register::{List, ListStage};
+pub use replicas::Page;
+use replicas::{Replicas, Urgency};
+pub use tamsin_client::shapes::{Action, Event};
+use tamsin_client::shapes::{Request, Timestamp};
+use tamsin_node::Approval;
+use tamsin_protocol::Pseudonym;
+use throttle::Throttle;
+use tokio::sync::{oneshot, watch};
+use writer::Task;
+
+/// The most lists that may wait at once.
+const OPEN_LISTS_MAX: usize = 10_000;
+
+/// A site's audit trail, and what follows from it. Clones share it.
+#[derive(Clone)]
+pub struct Office {
+    /// Held from a decision until its event is queued, so that the trail has events in the order
+    /// in which they were decided.
+    register: Arc<Mutex<Register>>,
+    throttle: Arc<Mutex<Throttle>>,
+    /// Each sender holds a place in a lane or is throttled, and the writer waits only for a disk.
+    tasks: mpsc::Sender<Task>,
+    trouble: watch::Receiver<Option<String>>,
+}
+
+/// What became of a request to erase.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Ruling {
+    /// It may go to the ledger.
+    Proceed,
+    /// It waits for a second person, as the draft with this id.
+    Draft(String),
+}
+
+/// The audit trail.
+impl Office {
+    /// Opens the trail, of which each of `disks` has a copy. Fails only for want of a thread.
+    pub fn open(disks: &[PathBuf], approval: Option<Approval>) -> std::io::Result<Self> {
+        let mut register = Register::new(approval);
+        let replicas = Replicas::open(disks, |event| register.apply(&event));
+        let ((tasks, queue), (report, trouble)) = (mpsc::channel(), watch::channel(None));
+        std::thread::Builder::new()
+            .name("audit-trail".into())
+            .spawn(move || writer::run(replicas, &queue, &report))?;
+        Ok(Self {
+            register: Arc::new(Mutex::new(register)),
+            throttle: Arc::default(),
+            tasks,
+            trouble,
+        })
+    }
+
+    /// Adds an event, and returns once it is durable.
+    pub async fn record(&self, event: Event) -> Result<(), Error> {
+        self.append(&mut lock(&self.register), event, Urgency::Awaited);
+        self.sync().await
+    }
+
+    /// Adds an event that is written within a moment, or when a full disk has room again.
+    pub fn note(&self, event: Event) {
+        self.append(&mut lock(&self.register), event, Urgency::Routine);
+    }
+
+    /// The same for an event that anyone can cause at will. Of a flood, only the count is kept.
+    pub fn note_sparingly(&self, event: Event) {
+        let due = lock(&self.throttle).admit(event);
+        due.into_iter().for_each(|event| self.note(event));
+    }
+
+    /// Notes that a caller, or a stranger, was turned away. `detail` must not quote their input.
+    pub fn refused(&self, who: Option<&str>, detail: &str) {
+        self.note_sparingly(Event {
+            who: who.map(String::from),
+            ..Event::anonymous(Action::Refused).detail(detail)
+        });
+    }
+
+    /// Returns once all that was recorded or decided so far is durable.
+    pub async fn sync(&self) -> Result<(), Error> {
+        self.ask(Task::Sync).await
+    }
+
+    /// A page of a period's events: the first if `after` is 0, else the one after that id.
+    pub async fn page(&self, after: i64, period_ms: Range<u64>) -> Result<Page, Error> {
+        if after == 0 {
+            let counts = lock(&self.throttle).flush();
+            counts.into_iter().for_each(|event| self.note(event));
+        }
+        let read = |reply| Task::Read {
+            after,
+            period_ms,
+            reply,
+        };
+        self.ask(read).await
+    }
+
+    /// What an operator should know about the trail's disks, if anything.
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.borrow().clone()
+    }
+
+    fn append(&self, register: &mut Register, event: Event, urgency: Urgency) {
+        register.apply(&event);
+        _ = self.tasks.send(Task::Append(event, urgency));
+    }
+
+    async fn ask<T>(
+        &self,
+        task: impl FnOnce(oneshot::Sender<Result<T, Error>>) -> Task,
+    ) -> Result<T, Error> {
+        let (reply, outcome) = oneshot::channel();
+        _ = self.tasks.send(task(reply));
+        (outcome.await).expect("the writer answers every task, and a panic ends the process")
+    }
+}
+
+/// Requests and drafts. A decision is made at once, and is durable after [`sync`](Self::sync).
+impl Office {
+    /// Whether this site ever asks for a second person.
+    pub fn demands_approval(&self) -> bool {
+        lock(&self.register).approval.is_some()
+    }
+
+    /// Whether `who` would need a second person to erase these now.
+    pub fn needs_approval(&self, who: &str, pseudonyms: &[Pseudonym]) -> bool {
+        lock(&self.register).needs_approval(who, pseudonyms, Timestamp::now())
+    }
+
+    /// Takes a request to erase, or makes a draft of it.
+    pub fn request(
+        &self,
+        who: &str,
+        reference: Option<String>,
+        pseudonyms: Vec<Pseudonym>,
+    ) -> Result<Ruling, Error> {
+        let mut event = Event::new(Action::ErasureRequested, who).about(pseudonyms);
+        event.reference = reference;
+        let mut register = lock(&self.register);
+        if !register.needs_approval(who, &event.pseudonyms, event.at) {
+            self.append(&mut register, event, Urgency::Awaited);
+            return Ok(Ruling::Proceed);
+        }
+        let is_same = |list: &List| {
+            (list.request.requested_by == who && list.request.reference == event.reference)
+                && *list.pseudonyms == *event.pseudonyms
+        };
+        if let Some((id, _)) = register.open_lists().find(|(_, list)| is_same(list)) {
+            return Ok(Ruling::Draft(id.clone()));
+        }
+        if register.open_lists().count() >= OPEN_LISTS_MAX {
+            return Err(Error::TooManyDrafts);
+        }
+        // Ids follow the clock, so that a site restored from a backup does not use one again.
+        let mut ids = (event.at.0..).map(|number| number.to_string());
+        let id = ids.find(|id| !register.lists.contains_key(id));
+        let id = id.expect("there are fewer lists than numbers");
+        (event.action, event.draft) = (Action::DraftOpened, Some(id.clone()));
+        self.append(&mut register, event, Urgency::Awaited);
+        Ok(Ruling::Draft(id))
+    }
+
+    /// The requests that this site took for an erasure, oldest first.
+    pub fn requests(&self, id: Pseudonym) -> Vec<Request> {
+        lock(&self.register).requests(id).cloned().collect()
+    }
+
+    /// The lists that still need somebody, with their ids, oldest first.
+    pub fn open_lists(&self) -> Vec<(String, List)> {
+        let register = lock(&self.register);
+        let lists = register.open_lists();
+        lists.map(|(id, list)| (id.clone(), list.clone())).collect()
+    }
+
+    /// How many of those there are.
+    pub fn open_list_count(&self) -> usize {
+        lock(&self.register).open_lists().count()
+    }
+
+    /// Approves a list, and gives its patients. Approving it again changes nothing.
+    pub fn approve(&self, id: &str, who: &str) -> Result<Arc<[Pseudonym]>, Error> {
+        let mut register = lock(&self.register);
+        let list = register.lists.get(id).ok_or(Error::UnknownDraft)?.clone();
+        match list.stage {
+            ListStage::Cancelled => return Err(Error::Cancelled),
+            ListStage::Waiting if list.request.requested_by == who => return Err(Error::OwnDraft),
+            ListStage::Waiting => {
+                let event = decision(Action::DraftApproved, who, id, &list);
+                let event = event.about(list.pseudonyms.to_vec());
+                self.append(&mut register, event, Urgency::Awaited);
+            }
+            ListStage::Approved | ListStage::Submitted => {}
+        }
+        Ok(list.pseudonyms)
+    }
+
+    /// Notes that the ledger has an approved list, which then needs nobody any more.
+    pub fn submitted(&self, id: &str, who: &str) {
+        let mut register = lock(&self.register);
+        let list = register.lists.get(id);
+        if let Some(list) = list.filter(|list| list.stage == ListStage::Approved) {
+            let event = decision(Action::DraftSubmitted, who, id, list);
+            self.append(&mut register, event, Urgency::Awaited);
+        }
+    }
+
+    /// Cancels a list. Cancelling it again changes nothing.
+    pub fn cancel(&self, id: &str, who: &str) -> Result<(), Error> {
+        let mut register = lock(&self.register);
+        let list = register.lists.get(id).ok_or(Error::UnknownDraft)?;
+        match list.stage {
+            ListStage::Approved | ListStage::Submitted => return Err(Error::Approved),
+            ListStage::Waiting => {
+                let event = decision(Action::DraftCancelled, who, id, list);
+                self.append(&mut register, event, Urgency::Awaited);
+            }
+            ListStage::Cancelled => {}
+        }
+        Ok(())
+    }
+
+    /// Who at this site linked `pseudonym` to an erased person, without the right to erase it.
+    pub fn link_senders(&self, pseudonym: Pseudonym) -> Vec<String> {
+        let register = lock(&self.register);
+        let senders = register.link_senders.get(&pseudonym);
+        senders.cloned().unwrap_or_default()
+    }
+}
+
+fn decision(action: Action, who: &str, id: &str, list: &List) -> Event {
+    Event {
+        count: list.pseudonyms.len() as u64,
+        reference: list.request.reference.clone(),
+        draft: Some(id.into()),
+        ..Event::new(action, who)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

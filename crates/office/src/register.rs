@@ -1,0 +1,199 @@
+//! What follows from the audit trail: who asked for each erasure, and which drafts there are.
+//! It has no I/O and no clock, and is built again from the trail at every start.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use tamsin_client::shapes::{Action, Event, Request, Timestamp};
+use tamsin_node::Approval;
+use tamsin_protocol::Pseudonym;
+
+/// An erasure shows this many of its requests. The trail has them all.
+const REQUESTS_SHOWN_MAX: usize = 16;
+
+/// A list that needed a second person.
+#[derive(Clone, Debug)]
+pub struct List {
+    /// Who sent it, under which reference, and who approved it.
+    pub request: Request,
+    /// In the order sent.
+    pub pseudonyms: Arc<[Pseudonym]>,
+    /// How far it has come.
+    pub stage: ListStage,
+}
+
+/// How far a [`List`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ListStage {
+    /// Nobody has decided.
+    Waiting,
+    /// Approved, but the ledger is not known to have it.
+    Approved,
+    /// The ledger has it.
+    Submitted,
+    /// It will not be erased.
+    Cancelled,
+}
+
+#[derive(Default)]
+pub(crate) struct Register {
+    pub approval: Option<Approval>,
+    /// Nearly every erasure is asked for once, so the first request has a map of its own.
+    first: HashMap<Pseudonym, Arc<Request>>,
+    later: HashMap<Pseudonym, Vec<Arc<Request>>>,
+    /// When each person lately erased patients with no approval, and how many.
+    erased_alone: HashMap<String, VecDeque<(Timestamp, u64)>>,
+    pub lists: BTreeMap<String, List>,
+    /// Who sent the links that wait as drafts in the ledger.
+    pub link_senders: HashMap<Pseudonym, Vec<String>>,
+}
+
+impl Register {
+    pub(crate) fn new(approval: Option<Approval>) -> Self {
+        Self {
+            approval,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn apply(&mut self, event: &Event) {
+        let Some(who) = &event.who else { return };
+        let request = || Request {
+            reference: event.reference.clone(),
+            requested_by: who.clone(),
+            approved_by: None,
+            requested_at: event.at,
+        };
+        let list = (event.draft.as_ref()).and_then(|id| self.lists.get_mut(id));
+        match (event.action, list) {
+            (Action::ErasureRequested, _) => {
+                let new = self.attribute(&event.pseudonyms, request());
+                self.count_against(who, event.at, new);
+            }
+            (Action::DraftOpened, None) => {
+                let list = List {
+                    request: request(),
+                    pseudonyms: event.pseudonyms.as_slice().into(),
+                    stage: ListStage::Waiting,
+                };
+                self.lists.extend(event.draft.clone().zip(Some(list)));
+            }
+            (Action::DraftApproved, Some(list)) => {
+                list.stage = ListStage::Approved;
+                list.request.approved_by = Some(who.clone());
+                let request = list.request.clone();
+                self.attribute(&event.pseudonyms, request);
+            }
+            // The ledger keeps the draft of a late link, so there is no list.
+            (Action::DraftApproved, None) => {
+                for pseudonym in &event.pseudonyms {
+                    let mut request = request();
+                    if let Some([sender, ..]) = self.link_senders.get(pseudonym).map(|all| &all[..])
+                    {
+                        request.requested_by = sender.clone();
+                        request.approved_by = Some(who.clone());
+                    }
+                    self.attribute(&[*pseudonym], request);
+                }
+            }
+            (Action::DraftSubmitted, Some(list)) => list.stage = ListStage::Submitted,
+            (Action::DraftCancelled, Some(list)) => {
+                (list.stage, list.pseudonyms) = (ListStage::Cancelled, Arc::default());
+            }
+            (Action::LateLinkHeld, _) => {
+                for pseudonym in &event.pseudonyms {
+                    let senders = self.link_senders.entry(*pseudonym).or_default();
+                    if !senders.contains(who) {
+                        senders.push(who.clone());
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The requests that this site took for an erasure, oldest first.
+    pub(crate) fn requests(&self, id: Pseudonym) -> impl Iterator<Item = &Request> {
+        let later = self.later.get(&id).into_iter().flatten();
+        (self.first.get(&id).into_iter().chain(later)).map(|request| &**request)
+    }
+
+    /// Whether `who` would pass their limit with these. Patients who were asked for here before do
+    /// not count, so that a request can always be repeated.
+    pub(crate) fn needs_approval(&self, who: &str, list: &[Pseudonym], now: Timestamp) -> bool {
+        let Some(approval) = self.approval else {
+            return false;
+        };
+        let new = list.iter().filter(|each| !self.first.contains_key(each));
+        let new = new.collect::<HashSet<_>>().len() as u64;
+        let lately = self.erased_alone.get(who).into_iter().flatten();
+        let lately = lately.filter(|(at, _)| is_within(approval, *at, now));
+        new > 0 && new + lately.map(|(_, count)| count).sum::<u64>() > approval.above
+    }
+
+    /// The lists that still need somebody, oldest first.
+    pub(crate) fn open_lists(&self) -> impl Iterator<Item = (&String, &List)> {
+        (self.lists.iter())
+            .filter(|(_, list)| matches!(list.stage, ListStage::Waiting | ListStage::Approved))
+    }
+
+    /// Returns for how many this was the first request.
+    fn attribute(&mut self, pseudonyms: &[Pseudonym], request: Request) -> u64 {
+        let request = Arc::new(request);
+        let is_repeat = |earlier: &Arc<Request>| {
+            earlier.requested_by == request.requested_by && earlier.reference == request.reference
+        };
+        let before = self.first.len();
+        for &pseudonym in pseudonyms {
+            match self.first.entry(pseudonym) {
+                Entry::Vacant(first) => _ = first.insert(request.clone()),
+                Entry::Occupied(first) if is_repeat(first.get()) => {}
+                Entry::Occupied(_) => {
+                    let later = self.later.entry(pseudonym).or_default();
+                    if 1 + later.len() < REQUESTS_SHOWN_MAX && !later.iter().any(is_repeat) {
+                        later.push(request.clone());
+                    }
+                }
+            }
+        }
+        (self.first.len() - before) as u64
+    }
+
+    fn count_against(&mut self, who: &str, now: Timestamp, patients: u64) {
+        let Some(approval) = self.approval.filter(|_| patients > 0) else {
+            return;
+        };
+        let lately = self.erased_alone.entry(who.into()).or_default();
+        lately.push_back((now, patients));
+        while (lately.pop_front_if(|(at, _)| !is_within(approval, *at, now))).is_some() {}
+    }
+}
+
+fn is_within(approval: Approval, then: Timestamp, now: Timestamp) -> bool {
+    u128::from(now.0.saturating_sub(then.0)) < approval.within.as_millis()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn the_limit_counts_each_persons_new_patients_within_the_window() {
+        let within = Duration::from_secs(1);
+        let mut register = Register::new(Some(Approval { above: 3, within }));
+        let list = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|&byte| Pseudonym([byte; 32])));
+        register.apply(&Event {
+            at: Timestamp(0),
+            ..Event::new(Action::ErasureRequested, "ann").about(list(&[1, 2]))
+        });
+        let needs = |who, bytes, ms| register.needs_approval(who, &list(bytes), Timestamp(ms));
+        assert!(!needs("ann", &[1, 2, 3, 3], 999));
+        assert!(needs("ann", &[3, 4], 999));
+        assert!(!needs("ann", &[3, 4, 5], 1000));
+        assert!(!needs("bob", &[3, 4, 5], 0));
+        assert!(needs("bob", &[3, 4, 5, 6], 0));
+    }
+}

@@ -1,0 +1,68 @@
+//! The copies of the trail, when one is lost, old or damaged.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::replicas::{Replicas, Urgency};
+use crate::{Action, Event};
+
+/// Starts on `disks`, adds an event for each of `names`, and gives the names that were there.
+fn run(disks: &[PathBuf], names: &[&str]) -> Vec<String> {
+    let mut found = Vec::new();
+    let mut replicas = Replicas::open(disks, |event| found.extend(event.who));
+    for name in names {
+        replicas.push(Event::new(Action::SignedIn, name), Urgency::Awaited);
+    }
+    replicas.write().unwrap();
+    found
+}
+
+fn two_disks() -> (tempfile::TempDir, [PathBuf; 2]) {
+    let root = tempfile::tempdir().unwrap();
+    let disks = ["data", "mirror"].map(|name| root.path().join(name));
+    (root, disks)
+}
+
+#[test]
+fn each_copy_gets_what_only_the_other_has() {
+    let (_root, disks) = two_disks();
+    run(&disks, &["ann"]);
+    run(&disks[..1], &["bob"]);
+    run(&disks[1..], &["cat"]);
+    assert_eq!(run(&disks, &[]), ["ann", "bob", "cat"]);
+    assert_eq!(run(&disks[1..], &[]), ["ann", "bob", "cat"]);
+}
+
+#[test]
+fn a_changed_event_is_never_believed_and_the_mirror_mends_it() {
+    let (_root, disks) = two_disks();
+    run(&disks, &["ann", "bob", "cat"]);
+    let file = disks[0].join("office/audit-trail.sqlite");
+    let forger = rusqlite::Connection::open(file).unwrap();
+    (forger.execute("UPDATE events SET json = replace(json, 'bob', 'eve')", [])).unwrap();
+    drop(forger);
+    assert_eq!(run(&disks[..1], &[]), ["ann", "cat"]);
+    assert_eq!(run(&disks, &[]), ["ann", "bob", "cat"]);
+}
+
+#[test]
+fn a_copy_that_is_no_database_is_replaced() {
+    let (_root, disks) = two_disks();
+    run(&disks, &["ann"]);
+    for file in fs::read_dir(disks[0].join("office")).unwrap() {
+        fs::write(file.unwrap().path(), [7; 4096]).unwrap();
+    }
+    assert_eq!(run(&disks, &["bob"]), ["ann"]);
+    assert_eq!(run(&disks[..1], &[]), ["ann", "bob"]);
+}
+
+#[test]
+fn one_disk_of_two_is_enough_and_none_is_a_failure() {
+    let (_root, disks) = two_disks();
+    fs::write(&disks[0], "not a folder").unwrap();
+    run(&disks, &["ann"]);
+    assert_eq!(run(&disks[1..], &[]), ["ann"]);
+    let mut replicas = Replicas::open(&disks[..1], drop);
+    replicas.push(Event::new(Action::SignedIn, "bob"), Urgency::Awaited);
+    assert!(replicas.write().is_err() && replicas.trouble().is_some());
+}

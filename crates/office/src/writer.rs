@@ -1,0 +1,68 @@
+//! The thread that owns the audit trail's disks. All who wait at one moment share one write.
+
+use std::ops::Range;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use tamsin_client::shapes::Event;
+use tokio::sync::{oneshot, watch};
+
+use crate::error::Error;
+use crate::replicas::{Page, Replicas, Urgency};
+
+/// How often events that nobody waits for are written. Certificates are fetched by the thousand,
+/// and a sync for each would get in the way of the requests to erase.
+const PERIOD: Duration = Duration::from_millis(250);
+
+/// Tasks are taken in order.
+pub(crate) enum Task {
+    Append(Event, Urgency),
+    /// Answers once every awaited event before it is durable.
+    Sync(oneshot::Sender<Result<(), Error>>),
+    Read {
+        after: i64,
+        period_ms: Range<u64>,
+        reply: oneshot::Sender<Result<Page, Error>>,
+    },
+}
+
+pub(crate) fn run(
+    mut replicas: Replicas,
+    tasks: &Receiver<Task>,
+    trouble: &watch::Sender<Option<String>>,
+) {
+    let mut written = Instant::now();
+    loop {
+        let first = match tasks.recv_timeout(PERIOD) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            first => first.ok(),
+        };
+        let (mut syncs, mut reads) = (Vec::new(), Vec::new());
+        for task in first.into_iter().chain(tasks.try_iter()) {
+            match task {
+                Task::Append(event, urgency) => replicas.push(event, urgency),
+                Task::Sync(reply) => syncs.push(reply),
+                Task::Read {
+                    after,
+                    period_ms,
+                    reply,
+                } => reads.push((after, period_ms, reply)),
+            }
+        }
+        if syncs.is_empty() && reads.is_empty() && written.elapsed() < PERIOD {
+            continue;
+        }
+        let outcome = replicas.write();
+        written = Instant::now();
+        let now = replicas.trouble();
+        if trouble.send_replace(now.clone()) != now {
+            now.inspect(|trouble| tracing::error!("{trouble}"));
+        }
+        for reply in syncs {
+            _ = reply.send(outcome.clone());
+        }
+        for (after, period_ms, reply) in reads {
+            _ = reply.send(replicas.page(after, &period_ms));
+        }
+    }
+}
