@@ -33,7 +33,7 @@ export function requestsPage(signal) {
 
   const search = attempt(message, async () => {
     const text = words.value.trim();
-    found = text ? [text, (await ask("/v1/erasures/preview", { patient_ids: [text] })).patients[0].id] : null;
+    found = text ? [text, (await ask("/v1/erasures/find", { patient_ids: [text] })).erasures[0]?.id ?? ""] : null;
     turnTo(0);
   });
   words.oninput = (event) => words.value || search(event);

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Router};
 use tamsin_node::access::{Caller, Gate};
 use tamsin_node::crowd::Standing;
+use tamsin_office::Office;
 
 use crate::lane::Lane;
 use crate::pace;
@@ -36,8 +38,9 @@ async fn admit(
     next: Next,
 ) -> Result<Response> {
     let caller = gate.check(bearer(&request).ok_or(Refusal::Unauthenticated)?)?;
+    let name = Extension(caller.clone());
     if !lane.is_open_to(&caller) {
-        return Err(Refusal::Forbidden(lane.role_names()));
+        return Ok((name, Refusal::Forbidden(lane.role_names())).into_response());
     }
     // At the limit of connections, those that never showed a valid token are closed first.
     if let Some(connection) = request.extensions().get::<Arc<Standing>>() {
@@ -48,7 +51,25 @@ async fn admit(
         caller,
         lane: lane.clone(),
     });
-    Ok(pace::deliver(next.run(request).await, lane, place))
+    let response = (name, next.run(request).await).into_response();
+    Ok(pace::deliver(response, lane, place))
+}
+
+/// Puts every 401 and 403 in the audit trail. It names the route as written in the code, so nothing
+/// that the caller sent can get there.
+pub async fn note_refusal(
+    State(office): State<Office>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let response = next.run(request).await;
+    if let status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) = response.status() {
+        let caller = response.extensions().get::<Arc<Caller>>();
+        let detail = format!("{} at {}", status.as_u16(), route.as_str());
+        office.refused(caller.map(|caller| caller.name.as_str()), &detail);
+    }
+    response
 }
 
 fn bearer(request: &Request) -> Option<&str> {

@@ -1,9 +1,10 @@
 //! The state that a site's routes share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tamsin_fhir::Mapping;
+use tamsin_office::Office;
 use tamsin_site::Site;
 
 use crate::metrics::Requests;
@@ -13,6 +14,9 @@ pub type App = Arc<AppState>;
 
 pub struct AppState {
     pub site: Site,
+    pub office: Office,
+    /// How many drafts the ledger keeps for this site, as last heard.
+    pub late_links: AtomicUsize,
     /// Which FHIR codes are which measurements, at this hospital.
     pub mapping: Mapping,
     pub requests: Requests,

@@ -15,6 +15,9 @@ pub enum Error {
     /// Its `fhir.toml` is wrong.
     #[error(transparent)]
     Mapping(#[from] MappingError),
+    /// The system refused it a thread.
+    #[error("cannot start a thread: {0}")]
+    Thread(std::io::Error),
     /// Its `[webhook]` settings are wrong.
     #[error("cannot use the webhook: {0}")]
     Webhook(String),

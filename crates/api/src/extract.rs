@@ -176,7 +176,7 @@ fn parse_object<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         let place = format!("line {}, character {}", error.line(), error.column());
         if error.is_data() {
             Refusal::Invalid(format!(
-                "a field is missing or has the wrong type at {place}; see /openapi.json"
+                "a field is missing, unknown or of the wrong type at {place}; see /openapi.json"
             ))
         } else {
             Refusal::Malformed(format!("the body is not JSON at {place}"))

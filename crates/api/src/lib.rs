@@ -17,9 +17,11 @@ mod pace;
 mod parquet_sandbox;
 mod pools;
 mod problem;
+mod reference;
 mod routes;
 mod schemas;
 mod server;
+mod spreadsheet;
 mod webhook;
 
 use std::sync::Arc;
@@ -34,13 +36,22 @@ pub use hub::serve_hub;
 pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
 use tamsin_fhir::Mapping;
+use tamsin_office::Office;
 use tamsin_site::Site;
 use tokio::net::TcpListener;
 
 /// Serves a site's clients and delivers its webhooks. Returns only if it cannot start.
 pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     let mapping = Mapping::of_site(&site.config().folder)?;
+    let config = site.config();
+    let disks = [Some(config.data_dir.clone()), config.mirror.clone()];
+    let office = Office::open(
+        &Vec::from_iter(disks.into_iter().flatten()),
+        config.approval,
+    );
     let app = Arc::new(AppState {
+        office: office.map_err(Error::Thread)?,
+        late_links: Default::default(),
         site,
         mapping,
         requests: Default::default(),
@@ -48,8 +59,9 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     });
     let config = app.site.config();
     if let Some(settings) = &config.webhook {
-        tokio::spawn(webhook::Notifier::new(&app.site, settings)?.run(app.webhook_failing.clone()));
+        tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
     }
+    tokio::spawn(routes::drafts::count_late_links(app.clone()));
 
     let mut router = Router::from(routes::public());
     for (lane, routes) in routes::lanes() {
@@ -57,6 +69,10 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     }
     let document = bytes::Bytes::from(openapi::document());
     let router = router
+        .route_layer(from_fn_with_state(
+            app.office.clone(),
+            admission::note_refusal,
+        ))
         .route_layer(from_fn_with_state(
             app.requests.clone(),
             metrics::time_request,

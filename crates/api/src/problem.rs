@@ -50,6 +50,13 @@ pub enum Refusal {
          shortly"
     )]
     Overloaded,
+    #[error(
+        "NOTHING WAS ERASED OR REQUESTED: that is more patients than one person may erase here, so \
+         the list waits as draft {0} until another person approves it"
+    )]
+    ApprovalRequired(String),
+    #[error(transparent)]
+    Office(#[from] tamsin_office::Error),
     #[error(transparent)]
     Site(#[from] tamsin_site::Error),
 }
@@ -75,6 +82,7 @@ impl From<BadToken> for Refusal {
 impl Refusal {
     /// The status, and the last part of the problem's type.
     fn classify(&self) -> (StatusCode, &'static str) {
+        use tamsin_office::Error as Office;
         use tamsin_protocol::LinkRefusal;
         use tamsin_records::Error as Records;
         use tamsin_site::Error as Site;
@@ -87,7 +95,9 @@ impl Refusal {
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Self::Site(Site::Removed) => (StatusCode::FORBIDDEN, "removed"),
             Self::NoRoute => (StatusCode::NOT_FOUND, "no-route"),
-            Self::Unknown(_) | Self::Site(Site::NotFound) => (StatusCode::NOT_FOUND, "unknown"),
+            Self::Unknown(_) | Self::Site(Site::NotFound) | Self::Office(Office::UnknownDraft) => {
+                (StatusCode::NOT_FOUND, "unknown")
+            }
             Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "wrong-method"),
             Self::TooSlow => (StatusCode::REQUEST_TIMEOUT, "too-slow"),
             Self::Site(Site::NotComplete) => (StatusCode::CONFLICT, "not-complete"),
@@ -106,8 +116,15 @@ impl Refusal {
             Self::PatientCell { .. } | Self::Site(Site::Identifier { .. }) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "bad-identifier")
             }
-            Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
-            Self::Site(Site::Unavailable { .. }) => {
+            Self::ApprovalRequired(_) => (StatusCode::CONFLICT, "approval-required"),
+            Self::Office(Office::OwnDraft) => (StatusCode::FORBIDDEN, "own-draft"),
+            Self::Office(Office::Approved | Office::Cancelled) => {
+                (StatusCode::CONFLICT, "draft-decided")
+            }
+            Self::Overloaded | Self::Office(Office::TooManyDrafts) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
+            }
+            Self::Site(Site::Unavailable { .. }) | Self::Office(Office::Disk(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }
         }
@@ -132,6 +149,10 @@ impl IntoResponse for Refusal {
             detail: self.to_string(),
             row,
             column,
+            draft: match self {
+                Self::ApprovalRequired(id) => Some(id),
+                _ => None,
+            },
         };
         let mut response = (status, [(CONTENT_TYPE, MEDIA_TYPE)], Json(problem)).into_response();
         let headers = response.headers_mut();

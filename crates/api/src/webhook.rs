@@ -18,10 +18,12 @@ use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tamsin_client::shapes::{Happening, Notice, Timestamp};
 use tamsin_node::Webhook;
+use tamsin_office::Office;
 use tamsin_protocol::overview::{Bookmark, Feed};
 use tamsin_protocol::{Answer, Digest, Query};
 use tamsin_site::Site;
 
+use crate::app::App;
 use crate::error::Error;
 use crate::routes::erasures::shown;
 
@@ -46,6 +48,7 @@ struct Bookmarks {
 
 pub struct Notifier {
     site: Site,
+    office: Office,
     client: reqwest::Client,
     url: Url,
     key: Hmac<Sha256>,
@@ -55,7 +58,8 @@ pub struct Notifier {
 }
 
 impl Notifier {
-    pub fn new(site: &Site, settings: &Webhook) -> Result<Self, Error> {
+    pub fn new(app: &App, settings: &Webhook) -> Result<Self, Error> {
+        let site = &app.site;
         let (folder, path) = (
             &site.config().folder,
             site.config().data_dir.join(BOOKMARKS_FILE),
@@ -82,6 +86,7 @@ impl Notifier {
         }
         Ok(Self {
             site: site.clone(),
+            office: app.office.clone(),
             client: client
                 .build()
                 .map_err(|error| Error::Webhook(error.to_string()))?,
@@ -135,7 +140,10 @@ impl Notifier {
             kind,
             timestamp,
             site,
-            erasures: erasures.iter().map(shown).collect(),
+            erasures: erasures
+                .iter()
+                .map(|status| shown(&self.office, status))
+                .collect(),
         })
         .await?;
         *self.bookmark(kind) = Some(reached);

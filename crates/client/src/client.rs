@@ -193,15 +193,7 @@ impl Client {
     /// Asks for up to [`IDS_MAX`] erasures. The site replies when all have reached `wait`, or after
     /// 30 s.
     pub async fn erase(&self, patients: &[PatientId], wait: State) -> Result<Vec<Receipt>, Error> {
-        let query = if wait == State::Accepted {
-            String::new()
-        } else {
-            format!("?wait={wait}")
-        };
-        Ok(self
-            .post::<Receipts>(&format!("/v1/erasures{query}"), &exposed(patients))
-            .await?
-            .erasures)
+        self.erase_under(None, patients, wait).await
     }
 
     /// Says that each list of ids is one person, and returns once that is durable. It takes up to
@@ -309,7 +301,7 @@ impl Client {
     }
 }
 
-fn exposed(patients: &[PatientId]) -> PatientIds {
+pub(crate) fn exposed(patients: &[PatientId]) -> PatientIds {
     PatientIds {
         patient_ids: patients
             .iter()
@@ -379,6 +371,7 @@ impl Client {
             detail: status.canonical_reason().unwrap_or_default().into(),
             row: None,
             column: None,
+            draft: None,
         });
         Err(Error::Refused {
             site: self.name.to_string(),

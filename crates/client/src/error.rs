@@ -51,6 +51,14 @@ impl Error {
         }
     }
 
+    /// The draft that a list became, if that is why it was not accepted.
+    pub fn draft(&self) -> Option<&str> {
+        match self {
+            Self::Refused { problem, .. } => problem.draft.as_deref(),
+            _ => None,
+        }
+    }
+
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable { .. }) || self.status() == Some(503)

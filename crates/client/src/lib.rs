@@ -3,6 +3,7 @@
 mod client;
 mod error;
 mod eventually;
+mod office;
 pub mod shapes;
 mod systems;
 

@@ -184,7 +184,7 @@ mod tests {
     fn the_limit_counts_each_persons_new_patients_within_the_window() {
         let within = Duration::from_secs(1);
         let mut register = Register::new(Some(Approval { above: 3, within }));
-        let list = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|&byte| Pseudonym([byte; 32])));
+        let list = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|&byte| Pseudonym([byte; 16])));
         register.apply(&Event {
             at: Timestamp(0),
             ..Event::new(Action::ErasureRequested, "ann").about(list(&[1, 2]))

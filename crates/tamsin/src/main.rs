@@ -1,6 +1,7 @@
 //! The `tamsin` command line. Each subcommand lives in a module of its own.
 
 mod commands;
+mod dates;
 mod ids;
 mod linking;
 mod target;

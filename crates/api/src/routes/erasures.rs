@@ -8,18 +8,18 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::{
-    self, DEADLINE_MS, Erasure, ErasurePage, Erasures, Lookup, PatientIds, PatientPreview, Preview,
-    Receipt, Receipts, Timestamp,
+    self, DEADLINE_MS, EraseRequest, Erasure, ErasurePage, Erasures, Lookup, Receipt, Receipts,
+    Timestamp,
 };
+use tamsin_office::{Office, Ruling};
 use tamsin_protocol::overview::PAGE_MAX;
 use tamsin_protocol::{Answer, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
-use super::records;
 use crate::app::App;
-use crate::extract::{Named, Object, Params, Patients, Who, limit_ids};
-use crate::pools;
+use crate::extract::{Named, Object, Params, Who, check_ids, limit_ids};
 use crate::problem::{Refusal, Result};
+use crate::{pools, reference};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -42,28 +42,54 @@ pub struct Options {
 /// Asking again for the same patient, at any site, gives the same id. An id that no hospital knows
 /// is accepted too. Every erased id is suppressed from later loads, for good.
 #[utoipa::path(
-    post, path = "/v1/erasures", tag = "erasures", params(Options), request_body = PatientIds,
-    responses((status = 202, description = "The requests are durable.", body = Receipts))
+    post, path = "/v1/erasures", tag = "erasures", params(Options), request_body = EraseRequest,
+    responses(
+        (status = 202, description = "The requests are durable.", body = Receipts),
+        (status = 409, description = "Nothing was requested: the list needs a second person, and waits as the problem's `draft`."),
+    )
 )]
 pub async fn erase(
     State(app): State<App>,
     Who(caller): Who,
     Params(options): Params<Options>,
-    Patients(ids, _room): Patients,
-) -> Result<(StatusCode, Response)> {
+    Object(request, _room): Object<EraseRequest>,
+) -> Result<Response> {
+    let ids = check_ids(request.patient_ids)?;
+    let reference = request.reference.map(|text| reference::check(&text, &ids));
+    let reference = reference.transpose()?;
     let pseudonyms = app.site.identify(&ids).await?;
-    // Logged before the outcome is known: a request whose sender hangs up may still take effect.
+    // Kept before the outcome is known: a request whose sender hangs up may still take effect.
+    let ruling = (app.office).request(&caller.name, reference, pseudonyms.clone())?;
+    let kept = app.office.sync().await;
+    if let Ruling::Draft(id) = ruling {
+        kept?;
+        return Err(Refusal::ApprovalRequired(id));
+    }
+    log(&caller.name, &pseudonyms).await;
+    if let Err(error) = kept {
+        // A broken disk here withholds the acknowledgement, but must keep no patient in the model.
+        app.site.erase_pseudonyms(pseudonyms, None).await?;
+        return Err(error.into());
+    }
+    acknowledge(&app, pseudonyms, options).await
+}
+
+async fn log(who: &str, pseudonyms: &[Pseudonym]) {
     for some in pseudonyms.chunks(IDS_PER_LOG_LINE) {
         let erasures: Vec<String> = some.iter().map(Pseudonym::to_string).collect();
-        tracing::info!(
-            who = caller.name,
-            erasures = erasures.join(" "),
-            "erasure requested"
-        );
+        tracing::info!(who, erasures = erasures.join(" "), "erasure requested");
         if some.len() == IDS_PER_LOG_LINE {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Gives the ledger requests that the audit trail has, and makes their 202.
+pub async fn acknowledge(
+    app: &App,
+    pseudonyms: Vec<Pseudonym>,
+    options: Options,
+) -> Result<Response> {
     let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
     let statuses = app.site.erase_pseudonyms(pseudonyms, wait).await?;
     let receipt = |status: &ErasureStatus| Receipt {
@@ -73,7 +99,7 @@ pub async fn erase(
     let reply = reply(statuses.len(), move || Receipts {
         erasures: statuses.iter().map(receipt).collect(),
     });
-    Ok((StatusCode::ACCEPTED, reply.await))
+    Ok((StatusCode::ACCEPTED, reply.await).into_response())
 }
 
 /// Follow one erasure
@@ -86,7 +112,10 @@ pub async fn erase(
 )]
 pub async fn erasure(State(app): State<App>, Named(id): Named<Pseudonym>) -> Result<Json<Erasure>> {
     let status = app.site.lookup(vec![id]).await?.pop().flatten();
-    Ok(Json(shown(&status.ok_or(Refusal::Unknown("erasure"))?)))
+    Ok(Json(shown(
+        &app.office,
+        &status.ok_or(Refusal::Unknown("erasure"))?,
+    )))
 }
 
 /// Follow many erasures
@@ -110,47 +139,12 @@ pub async fn lookup(
             .iter()
             .map(|pseudonym| pseudonym.and_then(|_| found.next().flatten()));
         Erasures {
-            erasures: statuses.map(|status| status.as_ref().map(shown)).collect(),
+            erasures: statuses
+                .map(|status| Some(shown(&app.office, &status?)))
+                .collect(),
         }
     };
     Ok(reply(ids.len(), erasures).await)
-}
-
-/// See what erasing patients would mean here, without requesting it
-#[utoipa::path(
-    post, path = "/v1/erasures/preview", tag = "erasures", request_body = PatientIds,
-    responses((status = 200, description = "What this site holds of each, and any earlier request.", body = Preview))
-)]
-pub async fn preview(
-    State(app): State<App>,
-    Who(caller): Who,
-    Patients(ids, _room): Patients,
-) -> Result<Response> {
-    tracing::info!(
-        who = caller.name,
-        patients = ids.len(),
-        "erasures previewed"
-    );
-    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
-    let erasures = app.site.lookup(pseudonyms.clone()).await?;
-    let gather = move || {
-        let engine = app.site.engine();
-        let patients = pseudonyms
-            .iter()
-            .zip(engine.placements(&pseudonyms))
-            .zip(erasures)
-            .map(|((&id, places), erasure)| PatientPreview {
-                id,
-                records: engine.holding(id).map_or(0, |holding| holding.rows()),
-                placements: places.iter().map(records::shown).collect(),
-                erasure: erasure.as_ref().map(shown),
-            });
-        Json(Preview {
-            patients: patients.collect(),
-        })
-        .into_response()
-    };
-    Ok(pools::urgent(gather).await)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -185,7 +179,10 @@ pub async fn list(
     {
         Answer::Page(page, total) => Ok(Json(ErasurePage {
             total,
-            erasures: page.iter().map(shown).collect(),
+            erasures: page
+                .iter()
+                .map(|status| shown(&app.office, status))
+                .collect(),
         })),
         other => Err(other.into()),
     }
@@ -200,7 +197,8 @@ async fn reply<T: Serialize>(count: usize, body: impl FnOnce() -> T + Send + 'st
     }
 }
 
-pub fn shown(status: &ErasureStatus) -> Erasure {
+/// An erasure as the ledger has it, with the requests for it that this site took.
+pub fn shown(office: &Office, status: &ErasureStatus) -> Erasure {
     let reasons = [
         (
             "removed from the federation, and yet to attest",
@@ -224,6 +222,11 @@ pub fn shown(status: &ErasureStatus) -> Erasure {
                     .join(", ")
             )
         });
+    let mut requests = office.requests(status.pseudonym).into_iter();
+    let (reference, requested_by, approved_by) = match requests.next() {
+        Some(first) => (first.reference, Some(first.requested_by), first.approved_by),
+        None => (None, None, None),
+    };
     Erasure {
         id: status.pseudonym,
         state: status.stage.into(),
@@ -233,5 +236,12 @@ pub fn shown(status: &ErasureStatus) -> Erasure {
         fenced_at: status.fenced_ms.map(Timestamp),
         completed_at: status.completed_ms.map(Timestamp),
         due_at: Timestamp(status.accepted_ms + DEADLINE_MS),
+        purged_at: status.purged_ms.map(Timestamp),
+        outcome: status.outcome.map(Into::into),
+        identifiers: status.identifiers,
+        reference,
+        requested_by,
+        approved_by,
+        later_requests: requests.collect(),
     }
 }

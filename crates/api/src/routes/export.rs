@@ -9,7 +9,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tamsin_client::shapes::{Account, Erasure, Percentiles, Timestamp};
+use tamsin_client::shapes::{Account, Erasure, Outcome, Percentiles, Timestamp};
+use tamsin_office::{Action, Event};
 use tamsin_protocol::{Answer, Query};
 use tamsin_site::Error;
 use utoipa::{IntoParams, ToSchema};
@@ -18,9 +19,10 @@ use super::erasures::shown;
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
+use crate::spreadsheet;
 
-const COLUMNS: &str =
-    "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for\n";
+const COLUMNS: &str = "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for,\
+                       outcome,purged_at,reference,requested_by,approved_by,later_references\n";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -56,7 +58,9 @@ pub async fn export(
     Who(caller): Who,
     Params(Period { from, to, format }): Params<Period>,
 ) -> Result<Response> {
-    tracing::info!(who = caller.name, %from, %to, "erasures exported");
+    let detail = format!("the requests from {from} to {to}");
+    let event = Event::new(Action::Exported, &caller.name).detail(&detail);
+    app.office.note(event);
     let mut pages = Box::pin(pages(app, from.0..to.0));
     // Once the reply has begun, a failure can only cut it short. One at the start should be a
     // proper refusal.
@@ -88,7 +92,10 @@ fn pages(app: App, accepted_ms: Range<u64>) -> impl Stream<Item = Result<Page, E
                 Answer::Received(page) => Ok(Some((
                     (
                         Timestamp(page.as_of_ms),
-                        page.erasures.iter().map(shown).collect(),
+                        page.erasures
+                            .iter()
+                            .map(|status| shown(&app.office, status))
+                            .collect(),
                     ),
                     page.next,
                 ))),
@@ -98,7 +105,6 @@ fn pages(app: App, accepted_ms: Range<u64>) -> impl Stream<Item = Result<Page, E
     })
 }
 
-/// No value here can hold a comma or a quote.
 fn line(erasure: &Erasure, now: Timestamp) -> String {
     let Erasure {
         id,
@@ -113,8 +119,20 @@ fn line(erasure: &Erasure, now: Timestamp) -> String {
         erasure.is_late(now),
         erasure.waiting_for.join(" "),
     );
+    let (outcome, purged_at) = (or_blank(erasure.outcome), or_blank(erasure.purged_at));
+    let later = erasure.later_requests.iter();
+    let later: Vec<_> = later.filter_map(|each| each.reference.as_deref()).collect();
+    // Only these are people's words. No other value can hold a comma or a quote.
+    let [reference, requested_by, approved_by, later] = [
+        &erasure.reference,
+        &erasure.requested_by,
+        &erasure.approved_by,
+        &Some(later.join(" | ")),
+    ]
+    .map(|text| spreadsheet::cell(text.as_deref().unwrap_or_default()));
     format!(
-        "{id},{state},{accepted_at},{fenced_at},{completed_at},{due_at},{wait_ms},{late},{sites}\n"
+        "{id},{state},{accepted_at},{fenced_at},{completed_at},{due_at},{wait_ms},{late},{sites},\
+         {outcome},{purged_at},{reference},{requested_by},{approved_by},{later}\n"
     )
 }
 
@@ -126,6 +144,7 @@ fn or_blank(value: Option<impl ToString>) -> String {
 struct Tally {
     as_of_ms: u64,
     received: u64,
+    not_found: u64,
     completed_late: u64,
     overdue: u64,
     waits_ms: Vec<u64>,
@@ -136,6 +155,7 @@ impl Tally {
         self.as_of_ms = now.0;
         for erasure in erasures {
             self.received += 1;
+            self.not_found += u64::from(erasure.outcome == Some(Outcome::NotFound));
             self.waits_ms.extend(erasure.wait_ms());
             let late = if erasure.completed_at.is_some() {
                 &mut self.completed_late
@@ -150,6 +170,7 @@ impl Tally {
         let Self {
             as_of_ms,
             received,
+            not_found,
             completed_late,
             overdue,
             waits_ms,
@@ -161,6 +182,7 @@ impl Tally {
             as_of,
             received,
             completed,
+            not_found,
             completed_late,
             overdue,
             waits: Percentiles::of(waits_ms),
@@ -188,6 +210,13 @@ mod tests {
             fenced_at: Some(Timestamp(accepted_ms)),
             completed_at: wait_ms.map(|wait_ms| Timestamp(accepted_ms + wait_ms)),
             due_at: Timestamp(accepted_ms + DEADLINE_MS),
+            purged_at: None,
+            outcome: None,
+            identifiers: 1,
+            reference: None,
+            requested_by: None,
+            approved_by: None,
+            later_requests: Vec::new(),
         }
     }
 
@@ -225,6 +254,8 @@ mod tests {
                 longest_ms: DEADLINE_MS + 1
             })
         );
-        assert!(line(&erasure(10, None), now).ends_with("Z,,1970-01-04T00:00:00.010Z,,true,\n"));
+        assert!(
+            line(&erasure(10, None), now).ends_with("Z,,1970-01-04T00:00:00.010Z,,true,,,,,,,\n")
+        );
     }
 }

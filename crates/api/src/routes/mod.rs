@@ -1,6 +1,7 @@
 //! Every route of a site, and who may call it.
 
 mod cds;
+pub mod drafts;
 pub mod erasures;
 mod export;
 mod lineage;
@@ -8,11 +9,13 @@ mod links;
 mod members;
 mod model;
 mod predict;
+mod preview;
 mod proof;
 mod records;
 mod recovery;
 pub mod status;
 mod systems;
+mod trail;
 
 use tamsin_node::access::Role::{Admin, Audit, Erase, Load, Predict};
 use utoipa_axum::router::OpenApiRouter;
@@ -41,8 +44,10 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Load, Erase], 256 => links::link, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => erasures::erase),
+        lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),
         lane!(&[Erase, Audit], 2048 =>
-            erasures::list, erasures::erasure, erasures::lookup, erasures::preview,
+            erasures::list, erasures::erasure, erasures::lookup, preview::find,
+            drafts::list, drafts::draft,
             records::placements, records::missing,
             lineage::version, lineage::contribution, lineage::shards, lineage::chain,
             model::model, status::network
@@ -53,7 +58,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         ),
         lane!(&[Admin], 16 => recovery::consent, records::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
-        lane!(&[Erase, Audit], 4 => export::export),
+        lane!(&[Erase, Audit], 4 => export::export, trail::export),
         lane!(&[Audit], 4 => proof::audit),
         lane!(ANYONE, 64 => systems::list),
         lane!(ANYONE, 256 => status::status, status::identity, status::scrape),

@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use serde::Deserialize;
+use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
 use tamsin_proof::{Certificate, Explanation, Signed};
 use tamsin_protocol::{LogIndex, Pseudonym, Wanted};
@@ -28,11 +29,15 @@ use crate::problem::Result;
 )]
 pub async fn certificate(
     State(app): State<App>,
+    Who(caller): Who,
     Named(id): Named<Pseudonym>,
 ) -> Result<impl IntoResponse> {
     Ok((
         [(CONTENT_TYPE, "application/json")],
-        issue(app, id, |certificate, _| certificate.to_json()).await?,
+        issue(app, &caller.name, id, |certificate, _| {
+            certificate.to_json()
+        })
+        .await?,
     ))
 }
 
@@ -47,24 +52,38 @@ pub async fn certificate(
 )]
 pub async fn printable(
     State(app): State<App>,
+    Who(caller): Who,
     Named(id): Named<Pseudonym>,
 ) -> Result<Html<String>> {
-    issue(app, id, Signed::printable).await.map(Html)
+    let mut notes = Vec::new();
+    for request in app.office.requests(id) {
+        notes.extend(request.reference.map(|text| ("Case reference", text)));
+        notes.push(("Requested by", request.requested_by));
+        notes.extend(request.approved_by.map(|name| ("Approved by", name)));
+    }
+    let write = move |certificate: &Signed<Certificate>, explanation: &Explanation| {
+        certificate.printable(explanation, &notes)
+    };
+    issue(app, &caller.name, id, write).await.map(Html)
 }
 
 /// Clients fetch certificates by the thousand, so the work gives way to predictions.
 async fn issue(
     app: App,
+    who: &str,
     id: Pseudonym,
-    write: fn(&Signed<Certificate>, &Explanation) -> String,
+    write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
 ) -> Result<String> {
     let evidence = app.site.proof(Wanted::Certificate(id)).await?;
+    let site = app.site.clone();
     let work = move || {
-        app.site
-            .certify(id, evidence)
+        site.certify(id, evidence)
             .map(|(certificate, explanation)| write(&certificate, &explanation))
     };
-    Ok(pools::bulk(work).await?)
+    let text = pools::bulk(work).await?;
+    let event = Event::new(Action::CertificateIssued, who).about(vec![id]);
+    app.office.note(event);
+    Ok(text)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -5,8 +5,9 @@ use axum::extract::{Request, State};
 use tamsin_client::shapes::{
     LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff,
 };
+use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
-use tamsin_records::{Batch, Labels};
+use tamsin_records::{Batch, Labels, PatientId};
 
 use crate::app::App;
 use crate::extract::{Object, Patients, Who, check_ids, table};
@@ -64,13 +65,8 @@ pub async fn missing(
     Who(caller): Who,
     Patients(ids, _room): Patients,
 ) -> Result<Json<Missing>> {
-    tracing::info!(
-        who = caller.name,
-        patients = ids.len(),
-        "missing records looked up"
-    );
+    let asked = look_up(&app, &caller.name, &ids, "missing records").await?;
     let pseudonyms = app.site.missing().await?;
-    let asked = app.site.identify_for_lookup(&ids).await?;
     let missing = asked
         .iter()
         .map(|pseudonym| pseudonyms.contains(pseudonym))
@@ -106,6 +102,10 @@ pub async fn write_off(
         patients = written_off,
         "missing records written off"
     );
+    app.office.note(Event {
+        count: written_off,
+        ..Event::new(Action::WrittenOff, &caller.name)
+    });
     Ok(Json(WrittenOff { written_off }))
 }
 
@@ -119,19 +119,22 @@ pub async fn placements(
     Who(caller): Who,
     Patients(ids, _room): Patients,
 ) -> Result<Json<Placements>> {
-    tracing::info!(
-        who = caller.name,
-        patients = ids.len(),
-        "placements looked up"
-    );
+    let pseudonyms = look_up(&app, &caller.name, &ids, "placements").await?;
     app.site.ensure_caught_up().await?;
-    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let found = pools::urgent(move || app.site.engine().placements(&pseudonyms)).await;
     let placements = found
         .iter()
         .map(|places| places.iter().map(shown).collect())
         .collect();
     Ok(Json(Placements { placements }))
+}
+
+/// The pseudonyms of patients whom `who` asks about, which the audit trail notes.
+async fn look_up(app: &App, who: &str, ids: &[PatientId], what: &str) -> Result<Vec<Pseudonym>> {
+    let pseudonyms = app.site.identify_for_lookup(ids).await?;
+    let event = Event::new(Action::LookedUp, who).about(pseudonyms.clone());
+    app.office.note(event.detail(what));
+    Ok(pseudonyms)
 }
 
 pub fn shown(place: &tamsin_unlearn::Placement) -> Placement {

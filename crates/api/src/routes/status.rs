@@ -8,6 +8,7 @@ use axum::extract::State;
 use tamsin_client::shapes::{
     Backlog, Identity, Network, Presence, ShardCounts, SiteOverview, Status, Timestamp, Waits,
 };
+use tamsin_office::{Action, Event};
 use tamsin_protocol::overview::{Period, Standing};
 use tamsin_protocol::{Answer, HospitalName, Query};
 
@@ -46,6 +47,9 @@ pub async fn readiness(State(app): State<App>) -> Result<&'static str> {
     responses((status = 200, description = "The token or the session is valid.", body = Identity))
 )]
 pub async fn identity(State(app): State<App>, Who(caller): Who) -> Result<Json<Identity>> {
+    // The console asks this when someone signs in with a token, and at each reload.
+    let event = Event::new(Action::SignedIn, &caller.name);
+    app.office.note_sparingly(event);
     let roles = caller.roles.iter().map(ToString::to_string).collect();
     let site = app.site.config().id;
     let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -93,7 +97,9 @@ async fn status_of(app: &App) -> Result<Status> {
         trouble: status
             .trouble
             .map(|trouble| trouble.to_string())
-            .or(engine.trouble),
+            .or(engine.trouble)
+            .or(app.office.trouble()),
+        drafts: (app.office.open_list_count() + app.late_links.load(Ordering::Relaxed)) as u64,
     })
 }
 
@@ -136,6 +142,7 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Whether the site's status names a trouble",
         status.trouble.is_some(),
     );
+    scrape.gauge("drafts", "Drafts that wait for approval", status.drafts);
     scrape.gauge("checkpoints", "Checkpoints on disk", status.checkpoints);
     scrape.gauge("checkpoint_bytes", "Their size", status.checkpoint_bytes);
     scrape.gauge(

@@ -18,6 +18,8 @@ pub struct Account {
     pub received: u64,
     /// Those of them that are complete, whenever that was.
     pub completed: u64,
+    /// Those of the complete that removed nothing, because nobody held the identifier.
+    pub not_found: u64,
     /// Those that were complete only after their 72 hours.
     pub completed_late: u64,
     /// Those that are still open after their 72 hours.

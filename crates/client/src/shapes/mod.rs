@@ -13,7 +13,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 pub use tamsin_protocol::overview::DEADLINE_MS;
-use tamsin_protocol::{Digest, Pseudonym, Stage};
+use tamsin_protocol::{Digest, Finding, Pseudonym, Stage};
 use utoipa::ToSchema;
 
 pub use self::export::*;
@@ -48,6 +48,9 @@ pub struct Problem {
     /// The column to blame.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub column: Option<String>,
+    /// The draft that a list became, if it needs a second person's approval.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft: Option<String>,
 }
 
 /// What became of the rows of a load, now durable.
@@ -190,6 +193,47 @@ pub struct Erasure {
     pub completed_at: Option<Timestamp>,
     /// 72 hours after `accepted_at`.
     pub due_at: Timestamp,
+    /// When every holder had signed that the records and tainted checkpoints were gone.
+    pub purged_at: Option<Timestamp>,
+    /// Whether anybody was found; null until it is complete.
+    pub outcome: Option<Outcome>,
+    /// How many identifiers the person had. All are erased.
+    pub identifiers: u32,
+    /// The case reference of the first request that this site took; null at other sites.
+    pub reference: Option<String>,
+    /// Who sent that request; null at other sites.
+    pub requested_by: Option<String>,
+    /// Who approved it, if it needed a second person.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approved_by: Option<String>,
+    /// Up to 15 more that this site took, from other people or under other references.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_requests: Vec<Request>,
+}
+
+/// What a complete erasure found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// Some hospital held the person, and no longer does.
+    Erased,
+    /// Nobody held any identifier of the person, so nothing was removed. The id may be mistyped.
+    NotFound,
+}
+
+impl From<Finding> for Outcome {
+    fn from(finding: Finding) -> Self {
+        match finding {
+            Finding::Erased => Self::Erased,
+            Finding::NotFound => Self::NotFound,
+        }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
 }
 
 /// The terms of an invitation.
@@ -339,6 +383,8 @@ pub struct Status {
     pub refusal: Option<String>,
     /// What keeps training or purging from going on, if anything does.
     pub trouble: Option<String>,
+    /// Drafts that wait for a person's approval here.
+    pub drafts: u64,
 }
 
 /// An operator's consent to going on with a ledger that was rolled back.

@@ -23,21 +23,48 @@ pub struct Identity {
     pub site_name: Option<String>,
 }
 
-/// What erasing some patients would mean at this site.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// What erasing some patients would do, across the network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Preview {
+    /// How many some hospital holds.
+    pub found: u64,
+    /// How many no hospital holds.
+    pub not_found: u64,
+    /// How many are erased already, or being erased.
+    pub already_requested: u64,
+    /// Hospitals whose patients are not known just now. They may hold those who are not found.
+    pub unknown_sites: Vec<String>,
+    /// Whether this list, from this caller, would now become a draft.
+    pub needs_approval: bool,
     /// In request order.
     pub patients: Vec<PatientPreview>,
 }
 
-/// What erasing one patient would mean at this site. Other holders are named only once it is
-/// requested.
+/// What a request to erase one patient would find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Forecast {
+    /// Some hospital holds the person.
+    Found,
+    /// No hospital holds any identifier of the person.
+    NotFound,
+    /// The person's erasure was requested before.
+    AlreadyRequested,
+}
+
+/// What erasing one patient would do. Other holders are named only once it is requested.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PatientPreview {
     /// The id that the erasure has, or would have.
     #[schema(value_type = String)]
     pub id: Pseudonym,
-    /// The patient's records here.
+    /// Whether anybody would be found.
+    pub forecast: Forecast,
+    /// How many identifiers the person has, this one included.
+    pub identifiers: u32,
+    /// How many hospitals hold any of them.
+    pub hospitals: u32,
+    /// The records here under this identifier.
     pub records: u32,
     /// Where they lie.
     pub placements: Vec<Placement>,

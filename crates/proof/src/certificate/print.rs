@@ -11,8 +11,9 @@ use crate::{Explanation, Signed};
 pub const PRINT_STYLE: &str = include_str!("print.css");
 
 impl Signed<Certificate> {
-    /// The page, given the explanation that verifying this certificate gave.
-    pub fn printable(&self, explanation: &Explanation) -> String {
+    /// The page, given the explanation that verifying this certificate gave. `notes` are labelled
+    /// facts from the issuer's own files, which the page sets apart since nothing proves them.
+    pub fn printable(&self, explanation: &Explanation, notes: &[(&str, String)]) -> String {
         let Certificate { summary, evidence } = &self.content;
         let not_found = summary.not_found();
         let title = match not_found {
@@ -62,6 +63,10 @@ impl Signed<Certificate> {
                             @if summary.holders.is_empty() { "no hospital" }
                             @else { (summary.holders.join(", ")) }
                         }
+                    }
+                    @if !notes.is_empty() {
+                        h2 { "From the issuer's files, and not part of the proof" }
+                        dl { @for (label, text) in notes { dt { (label) } dd { (text) } } }
                     }
                     (checkpoints(&evidence.holders))
                     @for (heading, points) in explanation.sections() {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tamsin_client::retry;
 use tamsin_client::shapes::{Account, Percentiles, Timestamp};
 
+use crate::dates::moment;
 use crate::target::{PATIENCE, Target};
 
 /// Account for the requests of a period: received, completed, waits, overdue
@@ -29,15 +30,6 @@ pub struct Args {
     /// Print the totals as JSON
     #[arg(long)]
     json: bool,
-}
-
-fn moment(text: &str) -> Result<Timestamp> {
-    let parsed = humantime::parse_rfc3339_weak(text)
-        .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
-    parsed
-        .ok()
-        .map(Timestamp::from)
-        .context("expected a day like 2027-01-31, or a moment like 2027-01-31T08:00:00Z")
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -73,6 +65,7 @@ pub async fn run(
     let Account {
         received,
         completed,
+        not_found,
         completed_late,
         overdue,
         waits,
@@ -82,6 +75,7 @@ pub async fn run(
     println!("Requests from {from} to {to}, as of {as_of}");
     println!("  received   {received}");
     println!("  completed  {completed} ({completed_late} after their 72 hours)");
+    println!("  not found  {not_found} of those removed nothing: nobody held the identifier");
     println!("  open       {} ({overdue} overdue)", received - completed);
     if let Some(Percentiles {
         median_ms,

@@ -5,6 +5,7 @@
 mod audit;
 mod completions;
 mod demo;
+mod drafts;
 mod erase;
 mod evaluate;
 mod export;
@@ -26,6 +27,7 @@ mod status;
 mod synth;
 mod systems;
 mod token;
+mod trail;
 mod training_plan;
 mod up;
 mod verify;
@@ -61,12 +63,14 @@ commands! {
     Missing => missing,
     Predict => predict,
     Erase => erase,
+    Drafts => drafts,
     Status => status,
     Verify => verify,
     Audit => audit,
     Evaluate => evaluate,
     Model => model,
     Export => export,
+    Trail => trail,
     Learner => learner,
     Token => token,
     Invite => invite,

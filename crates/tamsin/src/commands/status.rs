@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
-use tamsin_client::shapes::{DEADLINE_MS, Network, Presence, SiteOverview, Status, hospital_label};
+use tamsin_client::shapes::{
+    DEADLINE_MS, ErasurePage, Network, Outcome, Presence, SiteOverview, Status, hospital_label,
+};
 use tamsin_client::{Client, Error};
 
 use crate::exit::Exit;
@@ -19,7 +21,7 @@ const AT_RISK_MS: u64 = DEADLINE_MS * 2 / 3;
 /// Say whether anything is late, and why
 ///
 /// Exits with 4 if an erasure is overdue, near its deadline or waiting for a hospital that is away,
-/// or if a site that was asked is in trouble.
+/// or if a site that was asked is in trouble or has drafts that wait for approval.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -62,19 +64,36 @@ pub async fn run(args: Args) -> Result<()> {
     concerns.extend(statuses.iter().flat_map(site_concerns));
     concerns.extend(failures.iter().map(Error::to_string));
     let network = network.ok();
+    let not_found = match network {
+        Some(_) => not_found(informant).await,
+        None => None,
+    };
     if args.json {
         println!(
             "{}",
-            json!({ "concerns": concerns, "network": network, "sites": statuses })
+            json!({ "concerns": concerns, "network": network, "recently_not_found": not_found, "sites": statuses })
         );
     } else {
         print(&concerns, network.as_ref(), &statuses);
+        if let Some(count @ 1..) = not_found {
+            println!(
+                "\nNOT FOUND: {count} of the latest erasures removed nothing, because nobody held \
+                 the identifier. `tamsin export --csv` lists them."
+            );
+        }
     }
     if concerns.is_empty() {
         Ok(())
     } else {
         Err(Exit::NeedsAttention("the federation needs attention".into()).into())
     }
+}
+
+/// How many of the last thousand erasures found nobody.
+async fn not_found(site: &Client) -> Option<usize> {
+    let page: ErasurePage = site.get("/v1/erasures?limit=1000").await.ok()?;
+    let outcomes = page.erasures.iter().filter_map(|erasure| erasure.outcome);
+    Some(outcomes.filter(|&one| one == Outcome::NotFound).count())
 }
 
 fn network_concerns(network: &Network) -> Vec<String> {
@@ -141,6 +160,10 @@ fn site_concerns(status: &Status) -> Vec<String> {
     let concerns = [
         refusal.map(|reason| format!("{site} refuses predictions: {reason}.")),
         status.trouble.as_ref().map(|trouble| format!("{site} is in trouble: {trouble}.")),
+        (status.drafts > 0).then(|| {
+            let count = status.drafts;
+            format!("{site} has drafts that wait for approval ({count}); see `tamsin drafts list`.")
+        }),
         status.records_missing.then(|| {
             format!(
                 "{site} lacks records that it once confirmed. Load them again; `tamsin missing` says whose."

@@ -1,5 +1,7 @@
 //! `tamsin erase`.
 
+mod preview;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tamsin_client::shapes::{Erasure, IDS_MAX, State};
+use tamsin_client::shapes::{Erasure, IDS_MAX, Outcome, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
+use tamsin_records::PatientId;
 
 use crate::exit::Exit;
 use crate::progress;
@@ -17,12 +20,13 @@ use crate::target::{PATIENCE, Target};
 
 /// Erase patients from every hospital and from the model. This cannot be undone
 ///
-/// Prints each erasure's id and state, in the order asked. Asking again for the same patient is
+/// At a terminal, it first shows who would be found, and asks. It then prints each erasure's id and state, in the order asked. Asking again for the same patient is
 /// harmless, and is the way to see how far an erasure has come. Exits with 3 if the wait ends
-/// first; the erasures go on.
+/// first; the erasures go on. Exits with 4 if the list needs a second person, and is only a draft.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  tamsin erase net/site-1 MRN-0012345 --certificates proofs/
+  tamsin erase net/site-1 MRN-0012345 --reference DSR-42 --certificates proofs/
+  tamsin erase net/site-1 --file registry.txt --dry-run
   tamsin erase net/site-1 --file registry.txt --wait accepted")]
 pub struct Args {
     #[command(flatten)]
@@ -34,6 +38,15 @@ pub struct Args {
     /// history
     #[arg(long)]
     file: Option<PathBuf>,
+    /// Your name for the case. It is kept for good, so it must not name a patient
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+    /// Only show who would be found, across the network
+    #[arg(long, conflicts_with = "certificates")]
+    dry_run: bool,
+    /// Do not ask first
+    #[arg(long, short)]
+    yes: bool,
     /// The state to wait for
     #[arg(long, default_value = "complete", value_parser = state())]
     wait: State,
@@ -62,16 +75,21 @@ pub async fn run(args: Args) -> Result<()> {
             .with_context(|| format!("cannot create {}", folder.display()))?;
     }
     let site = args.target.site().await?;
-    let mut ids = Vec::new();
-    for some in patients.chunks(IDS_MAX) {
-        let receipts = retry(PATIENCE, || site.erase(some, State::Accepted)).await;
-        ids.extend(
-            receipts
-                .context("not all were accepted; run this again")?
-                .iter()
-                .map(|receipt| receipt.id),
-        );
+    if args.dry_run {
+        let preview = preview::fetch(&site, &patients).await?;
+        if args.json {
+            println!("{}", serde_json::to_string(&preview)?);
+        } else {
+            preview::print(&patients, &preview);
+        }
+        return Ok(());
     }
+    let is_interactive = preview::is_interactive();
+    if is_interactive && !args.yes {
+        let preview = preview::fetch(&site, &patients).await;
+        preview::confirm(&patients, &preview.context("nothing was erased")?)?;
+    }
+    let ids = request(&site, &patients, &args).await?;
     let erasures = watch(&site, &ids, args.wait, args.timeout)
         .await
         .context("all were accepted, and go on")?;
@@ -79,31 +97,76 @@ pub async fn run(args: Args) -> Result<()> {
     if args.json {
         println!("{}", serde_json::json!({ "erasures": erasures }));
     } else {
-        for Erasure {
-            id,
-            state,
-            waiting_for,
-            reason,
-            ..
-        } in &erasures
-        {
-            let label = if waiting_for.is_empty() {
-                ""
-            } else {
-                ", waiting for "
-            };
-            let reason = reason
-                .as_ref()
-                .map_or(String::new(), |reason| format!(" ({reason})"));
-            println!("{id}  {state}{label}{}{reason}", waiting_for.join(", "));
+        for erasure in &erasures {
+            println!("{}", line(erasure, is_interactive));
         }
+    }
+    let is_not_found = |erasure: &&Erasure| erasure.outcome == Some(Outcome::NotFound);
+    if let count @ 1.. = erasures.iter().filter(is_not_found).count() {
+        eprintln!(
+            "warning: {count} of {} NOT FOUND: no hospital held the identifier, so nothing was \
+             removed. Check the spelling, and which hospital's number it is",
+            erasures.len()
+        );
     }
     if let Some(folder) = &args.certificates {
         save_certificates(&site, &erasures, folder).await?;
     }
+    require_reached(&erasures, args.wait)
+}
+
+/// The ids of the erasures, once all are accepted.
+async fn request(site: &Client, patients: &[PatientId], args: &Args) -> Result<Vec<Pseudonym>> {
+    let (mut ids, mut drafts) = (Vec::new(), Vec::new());
+    let reference = args.reference.as_deref();
+    for some in patients.chunks(IDS_MAX) {
+        match retry(PATIENCE, || {
+            site.erase_under(reference, some, State::Accepted)
+        })
+        .await
+        {
+            Ok(receipts) => ids.extend(receipts.iter().map(|receipt| receipt.id)),
+            Err(error) => match error.draft() {
+                Some(draft) => drafts.push(draft.to_owned()),
+                None => return Err(error).context("not all were accepted; run this again"),
+            },
+        }
+    }
+    if drafts.is_empty() {
+        return Ok(ids);
+    }
+    if args.json {
+        println!("{}", serde_json::json!({ "drafts": drafts }));
+    }
+    let (count, drafts) = (patients.len() - ids.len(), drafts.join(" and draft "));
+    Err(Exit::NeedsAttention(format!(
+        "{count} were NOT requested: so many need a second person. They wait as draft {drafts}, \
+         for `tamsin drafts approve`"
+    ))
+    .into())
+}
+
+fn line(erasure: &Erasure, is_for_person: bool) -> String {
+    let mut line = format!("{}  {}", erasure.id, erasure.state);
+    if erasure.outcome == Some(Outcome::NotFound) {
+        line += ", but NOT FOUND: nobody held this identifier";
+    }
+    if !erasure.waiting_for.is_empty() {
+        line += &format!(", waiting for {}", erasure.waiting_for.join(", "));
+    }
+    line.extend(erasure.reason.as_ref().map(|reason| format!(" ({reason})")));
+    // A script that uses no references gets two plain columns.
+    match (&erasure.requested_by, &erasure.reference) {
+        (Some(who), Some(reference)) => line + &format!("  [{reference}, asked by {who}]"),
+        (Some(who), None) if is_for_person => line + &format!("  [asked by {who}]"),
+        _ => line,
+    }
+}
+
+fn require_reached(erasures: &[Erasure], wait: State) -> Result<()> {
     let behind: Vec<_> = erasures
         .iter()
-        .filter(|erasure| erasure.state < args.wait)
+        .filter(|erasure| erasure.state < wait)
         .collect();
     if behind.is_empty() {
         return Ok(());
@@ -113,7 +176,7 @@ pub async fn run(args: Args) -> Result<()> {
         .flat_map(|erasure| &erasure.waiting_for)
         .map(String::as_str)
         .collect();
-    let (count, wait, awaited) = (behind.len(), args.wait, Vec::from_iter(awaited).join(", "));
+    let (count, awaited) = (behind.len(), Vec::from_iter(awaited).join(", "));
     Err(Exit::TryAgain(format!(
         "{count} accepted but not yet {wait}; they go on by themselves, waiting for {awaited}"
     ))

@@ -1,0 +1,90 @@
+//! Questions about patients whom nobody has asked to erase yet. Each is in the audit trail before
+//! it is answered, since the answer says something of a person.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use tamsin_client::shapes::{Erasures, Forecast, PatientIds, PatientPreview, Preview};
+use tamsin_office::{Action, Event};
+
+use super::erasures::shown;
+use super::records;
+use crate::app::App;
+use crate::extract::{Patients, Who};
+use crate::pools;
+use crate::problem::Result;
+
+/// See who would be found, without requesting anything
+///
+/// It says how many hospitals hold each person, but not which.
+#[utoipa::path(
+    post, path = "/v1/erasures/preview", tag = "erasures", request_body = PatientIds,
+    responses((status = 200, description = "What erasing each would do, across the network.", body = Preview))
+)]
+pub async fn preview(
+    State(app): State<App>,
+    Who(caller): Who,
+    Patients(ids, _room): Patients,
+) -> Result<Response> {
+    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
+    let event = Event::new(Action::Previewed, &caller.name).about(pseudonyms.clone());
+    app.office.record(event).await?;
+    let (persons, unknown_sites) = app.site.preview(pseudonyms.clone()).await?;
+    let erasures = app.site.lookup(pseudonyms.clone()).await?;
+    let gather = move || {
+        let engine = app.site.engine();
+        let places = engine.placements(&pseudonyms);
+        let patients: Vec<_> = (pseudonyms.iter().zip(persons).zip(places).zip(erasures))
+            .map(|(((&id, person), places), erasure)| PatientPreview {
+                id,
+                forecast: forecast(&person),
+                identifiers: person.identifiers,
+                hospitals: person.holders,
+                records: engine.holding(id).map_or(0, |holding| holding.rows()),
+                placements: places.iter().map(records::shown).collect(),
+                erasure: erasure.map(|status| shown(&app.office, &status)),
+            })
+            .collect();
+        let count = |kind| patients.iter().filter(|one| one.forecast == kind).count() as u64;
+        Json(Preview {
+            found: count(Forecast::Found),
+            not_found: count(Forecast::NotFound),
+            already_requested: count(Forecast::AlreadyRequested),
+            unknown_sites: unknown_sites.iter().map(ToString::to_string).collect(),
+            needs_approval: app.office.needs_approval(&caller.name, &pseudonyms),
+            patients,
+        })
+        .into_response()
+    };
+    Ok(pools::urgent(gather).await)
+}
+
+fn forecast(person: &tamsin_protocol::Preview) -> Forecast {
+    match (person.erased, person.holders) {
+        (true, _) => Forecast::AlreadyRequested,
+        (false, 0) => Forecast::NotFound,
+        (false, _) => Forecast::Found,
+    }
+}
+
+/// Find patients' erasures by the patients' ids
+#[utoipa::path(
+    post, path = "/v1/erasures/find", tag = "erasures", request_body = PatientIds,
+    responses((status = 200, description = "Their erasures; null where none was requested.", body = Erasures))
+)]
+pub async fn find(
+    State(app): State<App>,
+    Who(caller): Who,
+    Patients(ids, _room): Patients,
+) -> Result<Response> {
+    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
+    let event = Event::new(Action::LookedUp, &caller.name).about(pseudonyms.clone());
+    app.office.record(event.detail("erasures")).await?;
+    let statuses = app.site.lookup(pseudonyms).await?;
+    let gather = move || {
+        let show = |status| shown(&app.office, &status);
+        let erasures = statuses.into_iter().map(|one| one.map(show)).collect();
+        Json(Erasures { erasures }).into_response()
+    };
+    Ok(pools::urgent(gather).await)
+}

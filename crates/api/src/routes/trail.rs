@@ -1,0 +1,92 @@
+//! The audit trail, a page at a time, so that no request to erase waits long for its disk.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use tamsin_client::shapes::Timestamp;
+use tamsin_office::{Action, Error, Event};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::app::App;
+use crate::extract::{Params, Who};
+use crate::problem::Result;
+use crate::{pools, spreadsheet};
+
+const COLUMNS: &str = "at,who,action,count,reference,draft,detail,pseudonym\n";
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Period {
+    /// The first moment, in UTC; by default the beginning.
+    #[param(inline, nullable = false)]
+    from: Option<Timestamp>,
+    /// The first moment after the period, in UTC; by default now.
+    #[param(inline, nullable = false)]
+    to: Option<Timestamp>,
+    /// `jsonl` gives a line for each event, and `csv` one for each patient of each event.
+    #[param(inline, nullable = false)]
+    format: Option<Format>,
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Format {
+    Jsonl,
+    Csv,
+}
+
+/// Export this site's audit trail
+///
+/// Who signed in, was refused, looked up, linked, erased or approved, and when. Oldest first.
+#[utoipa::path(
+    get, path = "/v1/audit-trail", tag = "operations", params(Period),
+    responses((status = 200, description = "The period's events.", content((Event = "application/jsonl"), (String = "text/csv"))))
+)]
+pub async fn export(
+    State(app): State<App>,
+    Who(caller): Who,
+    Params(Period { from, to, format }): Params<Period>,
+) -> Result<Response> {
+    let event = Event::new(Action::Exported, &caller.name).detail("the audit trail");
+    app.office.record(event).await?;
+    let (media_type, heading, write): (_, _, fn(&Event) -> String) = match format {
+        Some(Format::Csv) => ("text/csv", COLUMNS, csv_lines),
+        Some(Format::Jsonl) | None => ("application/jsonl", "", json_line),
+    };
+    // The second of grace takes in the counts of refusals, which the first page has written.
+    let to_ms = to.map_or(Timestamp::now().0 + 1000, |to| to.0);
+    let period_ms = from.map_or(0, |from| from.0)..to_ms;
+    let pages = stream::try_unfold(0, move |after| {
+        let (app, period_ms) = (app.clone(), period_ms.clone());
+        async move {
+            let page = app.office.page(after, period_ms).await?;
+            let text = pools::bulk(move || page.events.iter().map(write).collect::<String>());
+            Ok::<_, Error>(Some(text.await).zip(page.last_id))
+        }
+    });
+    let mut pages = Box::pin(pages.fuse());
+    // Once the reply has begun, a failure can only cut it short.
+    let first = heading.to_owned() + &pages.try_next().await?.unwrap_or_default();
+    let body = Body::from_stream(stream::iter([Ok(first)]).chain(pages));
+    Ok(([(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+fn json_line(event: &Event) -> String {
+    serde_json::to_string(event).expect("an event has only strings as keys") + "\n"
+}
+
+fn csv_lines(event: &Event) -> String {
+    let [who, reference, draft, detail] =
+        [&event.who, &event.reference, &event.draft, &event.detail]
+            .map(|text| spreadsheet::cell(text.as_deref().unwrap_or_default()));
+    let (at, action, count) = (event.at, event.action, event.count);
+    let start = format!("{at},{who},{action},{count},{reference},{draft},{detail},");
+    if event.pseudonyms.is_empty() {
+        return start + "\n";
+    }
+    let line = |pseudonym| format!("{start}{pseudonym}\n");
+    event.pseudonyms.iter().map(line).collect()
+}

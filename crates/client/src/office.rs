@@ -1,0 +1,64 @@
+//! The privacy office's calls: references, previews, drafts and the audit trail.
+
+use reqwest::Method;
+use tamsin_records::PatientId;
+
+use crate::client::exposed;
+use crate::shapes::*;
+use crate::{Client, Error};
+
+impl Client {
+    /// Like [`erase`](Self::erase), under a case reference. If the list needs a second person, the
+    /// error names its [draft](Error::draft).
+    pub async fn erase_under(
+        &self,
+        reference: Option<&str>,
+        patients: &[PatientId],
+        wait: State,
+    ) -> Result<Vec<Receipt>, Error> {
+        let request = EraseRequest {
+            patient_ids: exposed(patients).patient_ids,
+            reference: reference.map(String::from),
+        };
+        let path = format!("/v1/erasures?wait={wait}");
+        Ok(self.post::<Receipts>(&path, &request).await?.erasures)
+    }
+
+    /// What erasing up to [`IDS_MAX`] patients would do. It requests nothing.
+    pub async fn preview(&self, patients: &[PatientId]) -> Result<Preview, Error> {
+        self.post("/v1/erasures/preview", &exposed(patients)).await
+    }
+
+    /// The erasures of up to [`IDS_MAX`] patients, in order.
+    pub async fn find(&self, patients: &[PatientId]) -> Result<Vec<Option<Erasure>>, Error> {
+        let found: Erasures = self.post("/v1/erasures/find", &exposed(patients)).await?;
+        Ok(found.erasures)
+    }
+
+    /// What waits for approval at this site, oldest first.
+    pub async fn drafts(&self) -> Result<Vec<Draft>, Error> {
+        Ok(self.get::<Drafts>("/v1/drafts").await?.drafts)
+    }
+
+    /// Approves another person's draft, which requests its erasures.
+    pub async fn approve_draft(&self, id: &str) -> Result<Vec<Receipt>, Error> {
+        let request = self.request(Method::POST, &format!("/v1/drafts/{id}/approve"));
+        Ok(self.json::<Receipts>(request).await?.erasures)
+    }
+
+    /// Cancels a draft.
+    pub async fn cancel_draft(&self, id: &str) -> Result<(), Error> {
+        let request = self.request(Method::POST, &format!("/v1/drafts/{id}/cancel"));
+        self.send(request).await.map(drop)
+    }
+
+    /// This site's audit trail from `from` until now, oldest first.
+    pub async fn audit_trail(&self, from: Timestamp) -> Result<Vec<Event>, Error> {
+        let lines = (self.get_bytes(&format!("/v1/audit-trail?from={from}"))).await?;
+        let events = serde_json::Deserializer::from_slice(&lines).into_iter();
+        (events.collect::<Result<_, _>>()).map_err(|error| Error::Garbled {
+            site: self.name().into(),
+            reason: error.to_string(),
+        })
+    }
+}

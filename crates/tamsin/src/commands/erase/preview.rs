@@ -1,0 +1,86 @@
+//! What a list would do, shown before anything is requested.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Result, ensure};
+use tamsin_client::shapes::{Forecast, IDS_MAX, PatientPreview, Preview};
+use tamsin_client::{Client, retry};
+use tamsin_records::PatientId;
+
+use crate::target::PATIENCE;
+
+/// Before a question, a longer list would push the totals off the screen.
+const LINES_BEFORE_ASKING: usize = 20;
+
+/// One preview of a list of any length.
+pub async fn fetch(site: &Client, patients: &[PatientId]) -> Result<Preview> {
+    let mut whole = Preview::default();
+    for some in patients.chunks(IDS_MAX) {
+        let part = retry(PATIENCE, || site.preview(some)).await?;
+        whole.found += part.found;
+        whole.not_found += part.not_found;
+        whole.already_requested += part.already_requested;
+        whole.needs_approval |= part.needs_approval;
+        whole.unknown_sites = part.unknown_sites;
+        whole.patients.extend(part.patients);
+    }
+    Ok(whole)
+}
+
+pub fn print(patients: &[PatientId], preview: &Preview) {
+    for (id, patient) in patients.iter().zip(&preview.patients) {
+        println!("{}", line(id, patient));
+    }
+    println!("{}", totals(preview));
+}
+
+/// Whether a person is there to answer. A script that pipes anything is never asked.
+pub fn is_interactive() -> bool {
+    io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal()
+}
+
+/// Fails unless the person says yes.
+pub fn confirm(patients: &[PatientId], preview: &Preview) -> Result<()> {
+    let mut rows: Vec<_> = patients.iter().zip(&preview.patients).collect();
+    rows.sort_by_key(|(_, patient)| patient.forecast != Forecast::NotFound);
+    for (id, patient) in rows.iter().take(LINES_BEFORE_ASKING) {
+        println!("{}", line(id, patient));
+    }
+    if rows.len() > LINES_BEFORE_ASKING {
+        let more = rows.len() - LINES_BEFORE_ASKING;
+        println!("... and {more} more, which --dry-run lists");
+    }
+    println!("{}", totals(preview));
+    print!("This cannot be undone, and none of these ids can be loaded again. Go on? [y/N] ");
+    io::stdout().flush()?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    let agrees = ["y", "yes"].contains(&answer.trim().to_lowercase().as_str());
+    ensure!(agrees, "nothing was erased");
+    Ok(())
+}
+
+fn line(id: &PatientId, patient: &PatientPreview) -> String {
+    let (hospitals, identifiers) = (patient.hospitals, patient.identifiers);
+    let forecast = match patient.forecast {
+        Forecast::Found => format!("found (hospitals: {hospitals}, identifiers: {identifiers})"),
+        Forecast::NotFound => "NOT FOUND: no hospital holds this identifier".into(),
+        Forecast::AlreadyRequested => "already requested".into(),
+    };
+    format!("{}  {forecast}", id.expose().escape_debug())
+}
+
+fn totals(preview: &Preview) -> String {
+    let mut text = format!(
+        "{} found, {} not found, {} already requested.",
+        preview.found, preview.not_found, preview.already_requested
+    );
+    if !preview.unknown_sites.is_empty() {
+        let sites = preview.unknown_sites.join(", ");
+        text += &format!("\nThose not found may be held by {sites}, whose patients are not known.");
+    }
+    if preview.needs_approval {
+        text += "\nSo many need a second person: the list would become a draft.";
+    }
+    text
+}
