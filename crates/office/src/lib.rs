@@ -79,6 +79,13 @@ impl Office {
         self.sync().await
     }
 
+    /// The same, unless the disk is full. Then the event waits in memory, because the room that is
+    /// set aside is for erasures.
+    pub async fn record_if_room(&self, event: Event) -> Result<(), Error> {
+        self.note(event);
+        self.sync().await
+    }
+
     /// Adds an event that is written within a moment, or when a full disk has room again.
     pub fn note(&self, event: Event) {
         self.append(&mut lock(&self.register), event, Urgency::Routine);

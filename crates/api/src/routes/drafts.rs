@@ -95,7 +95,7 @@ pub async fn approve(
     }
     office.sync().await?;
     let reply = acknowledge(&app, vec![pseudonym], options).await?;
-    _ = late_links(&app).await;
+    recount(&app).await;
     Ok(reply)
 }
 
@@ -121,7 +121,7 @@ pub async fn cancel(
         let event = decision(Action::DraftCancelled, &caller.name, pseudonym);
         app.office.record(event).await?;
         app.site.dismiss_late_link(pseudonym).await?;
-        _ = late_links(&app).await;
+        recount(&app).await;
     } else {
         app.office.cancel(&id, &caller.name)?;
         app.office.sync().await?;
@@ -132,12 +132,17 @@ pub async fn cancel(
 /// Keeps the count of late links fresh, so that a status need not wait for a hub.
 pub async fn count_late_links(app: App) {
     loop {
-        _ = late_links(&app).await;
+        recount(&app).await;
         tokio::time::sleep(COUNT_EVERY).await;
     }
 }
 
-pub async fn late_links(app: &App) -> Result<Vec<LateLink>> {
+/// If no hub answers, the last count stands.
+pub async fn recount(app: &App) {
+    _ = late_links(app).await;
+}
+
+async fn late_links(app: &App) -> Result<Vec<LateLink>> {
     let links = app.site.late_links().await?;
     app.late_links.store(links.len(), Ordering::Relaxed);
     Ok(links)

@@ -6,10 +6,12 @@ use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{LinkReply, Links, Receipt, WithdrawReply};
 use tamsin_node::access::Role;
+use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 use tamsin_site::Error;
 
+use super::drafts;
 use crate::app::App;
 use crate::extract::{Object, Who, limit_ids};
 use crate::problem::Result;
@@ -30,9 +32,21 @@ pub async fn link(
     Object(links, _room): Object<Links>,
 ) -> Result<Json<LinkReply>> {
     let persons = persons(&app, links).await?;
-    let may_erase = caller.may(Role::Erase);
-    tracing::info!(who = caller.name, persons = persons.len(), "links sent");
+    let (office, who) = (&app.office, &caller.name);
+    let may_erase = caller.may(Role::Erase) && !office.demands_approval();
+    let event = Event::new(Action::Linked, who).about(persons.concat());
+    office.record_if_room(event).await?;
     let linked = app.site.link(persons, may_erase).await?;
+    if !linked.erasures.is_empty() {
+        let opened = linked.erasures.iter().map(|status| status.pseudonym);
+        let event = Event::new(Action::ErasureRequested, who).about(opened.collect());
+        office.record(event.detail("by a link")).await?;
+    }
+    if !linked.drafts.is_empty() {
+        let event = Event::new(Action::LateLinkHeld, who).about(linked.drafts.clone());
+        office.record(event).await?;
+        drafts::recount(&app).await;
+    }
     let erasures = linked.erasures.iter().map(|status| Receipt {
         id: status.pseudonym,
         state: status.stage.into(),
@@ -60,11 +74,8 @@ pub async fn withdraw(
     Object(links, _room): Object<Links>,
 ) -> Result<Json<WithdrawReply>> {
     let persons = persons(&app, links).await?;
-    tracing::info!(
-        who = caller.name,
-        persons = persons.len(),
-        "links withdrawn"
-    );
+    let event = Event::new(Action::Unlinked, &caller.name).about(persons.concat());
+    app.office.record_if_room(event).await?;
     let rows = app.site.unlink(persons).await?;
     Ok(Json(WithdrawReply {
         still_linked: rows.into_iter().map(|row| row as u64 + 1).collect(),

@@ -135,7 +135,15 @@ async fn each_route_admits_only_its_roles() {
     );
     check("load", &["POST /v1/records"]);
     check("load erase", &["POST /v1/links", "POST /v1/links/withdraw"]);
-    check("erase", &["POST /v1/erasures"]);
+    check(
+        "erase",
+        &[
+            "POST /v1/drafts/{id}/approve",
+            "POST /v1/drafts/{id}/cancel",
+            "POST /v1/erasures",
+            "POST /v1/erasures/preview",
+        ],
+    );
     // All else can show which hospitals hold a patient, or is for admins.
     assert!(
         admitted

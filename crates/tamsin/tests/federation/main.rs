@@ -20,6 +20,7 @@ mod intruders;
 mod keys;
 mod links;
 mod membership;
+mod office;
 mod recovery;
 mod resharding;
 mod secrecy;
