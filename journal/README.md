@@ -27,6 +27,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
 - [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.
 - [The console and webhooks](console-and-webhooks.md): paged at the hub, with a bookmark for an outbox.
+- [The audit trail is the only thing stored](the-audit-trail.md): references, who asked and drafts all follow from it.
 
 ## The protocol and the ledger
 
@@ -51,6 +52,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Who a FHIR Patient is](who-a-fhir-patient-is.md): which identifiers to link, and the certificate of a person.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.
+- [What a preview gives away](what-a-preview-gives-away.md): the look-up that catches a typing error is a membership oracle.
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.
 - [A name that pins the keys](a-name-that-pins-the-keys.md): one flipped bit made erasures erase nobody.
 - [Invitations](invitations.md): letting a hospital in without trusting the hubs.

@@ -65,6 +65,8 @@ def test_webhooks_outlast_a_receiver_that_is_down_and_a_crash(federation, receiv
 
     first = net.erase("site-1", ["first"])
     eventually(lambda: completed() == first)
+    (told,) = receiver.told("erasure.complete")
+    assert (told["outcome"], told["requested_by"]) == ("not_found", "admin")
 
     receiver.is_down = True
     many = net.erase("site-1", [f"many-{number}" for number in range(1200)], wait="complete")

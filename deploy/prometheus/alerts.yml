@@ -70,6 +70,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has less than a tenth of its disk free."
 
+      # No deadline runs for a draft, so nothing else would say that it is forgotten.
+      - alert: TamsinDraftsWaiting
+        expr: tamsin_drafts > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has erasures that wait for approval."
+
       - alert: TamsinWebhookFailing
         expr: tamsin_webhook_failing == 1
         for: 30m

@@ -4,8 +4,10 @@ Nothing here imports a numerical library, so that a worker can configure them be
 """
 
 from tamsin.client import (
+    ApprovalRequired,
     Client,
     Erasure,
+    Forecast,
     Linked,
     Loaded,
     Prediction,
@@ -17,8 +19,10 @@ from tamsin.client import (
 from tamsin.learner import Learner, Slice
 
 __all__ = [
+    "ApprovalRequired",
     "Client",
     "Erasure",
+    "Forecast",
     "Learner",
     "Linked",
     "Loaded",

@@ -38,6 +38,14 @@ class Unavailable(TamsinError):
     """Not done, and safe to try again."""
 
 
+class ApprovalRequired(TamsinError):
+    """Not requested: the list waits as `draft` until another person approves it."""
+
+    def __init__(self, reason: str, draft: str) -> None:
+        super().__init__(reason)
+        self.draft = draft
+
+
 @dataclass(frozen=True)
 class Loaded:
     """What became of the rows. Those of erased patients are suppressed."""
@@ -63,10 +71,25 @@ class Predictions:
 
 @dataclass(frozen=True)
 class Erasure:
+    """`outcome` is "not_found" if nobody held the id. Only the site that took the request knows who asked."""
+
     id: str
     state: State
     waiting_for: list[str]
     due_at: datetime
+    purged_at: datetime | None
+    outcome: Literal["erased", "not_found"] | None
+    reference: str | None
+    requested_by: str | None
+
+
+@dataclass(frozen=True)
+class Forecast:
+    """What erasing one patient would find, across the network."""
+
+    forecast: Literal["found", "not_found", "already_requested"]
+    identifiers: int
+    hospitals: int
 
 
 @dataclass(frozen=True)
@@ -129,13 +152,35 @@ class Client:
         return Predictions(reply["risks"], reply["model_version"])
 
     def erase(
-        self, patient_ids: Sequence[str], *, wait: State = "complete", timeout: float = 600
+        self,
+        patient_ids: Sequence[str],
+        *,
+        reference: str | None = None,
+        wait: State = "complete",
+        timeout: float = 600,
     ) -> list[Erasure]:
         """Asks for patients to be erased, and waits. After a `TimeoutError` the requests still stand."""
         if isinstance(patient_ids, str):
             raise TypeError("patient_ids must be a list of ids, not one id")
-        receipts = self._in_batches("/v1/erasures", "patient_ids", patient_ids)
+        receipts = self._in_batches("/v1/erasures", "patient_ids", patient_ids, reference=reference)
         return self.wait([receipt["id"] for receipt in receipts], state=wait, timeout=timeout)
+
+    def preview(self, patient_ids: Sequence[str]) -> list[Forecast]:
+        """What erasing each would find. It requests nothing, and goes in the site's audit trail."""
+        found = self._in_batches("/v1/erasures/preview", "patient_ids", patient_ids, reply="patients")
+        return [Forecast(one["forecast"], one["identifiers"], one["hospitals"]) for one in found]
+
+    def drafts(self) -> list[dict[str, Any]]:
+        """What waits for approval at this site, oldest first."""
+        return list(self._call("GET", "/v1/drafts").json()["drafts"])
+
+    def approve_draft(self, draft: str) -> list[str]:
+        """Approves another person's draft. Returns the ids of its erasures, to `wait` for."""
+        return [one["id"] for one in self._call("POST", f"/v1/drafts/{draft}/approve").json()["erasures"]]
+
+    def cancel_draft(self, draft: str) -> None:
+        """Drops a draft. Nobody in it is erased."""
+        self._call("POST", f"/v1/drafts/{draft}/cancel")
 
     def link(self, persons: Iterable[Sequence[str]]) -> Linked:
         """Says that each list of ids is one person, so that erasing any of them erases all."""
@@ -155,7 +200,14 @@ class Client:
         return [
             found
             and Erasure(
-                found["id"], found["state"], found["waiting_for"], datetime.fromisoformat(found["due_at"])
+                found["id"],
+                found["state"],
+                found["waiting_for"],
+                datetime.fromisoformat(found["due_at"]),
+                found["purged_at"] and datetime.fromisoformat(found["purged_at"]),
+                found["outcome"],
+                found["reference"],
+                found["requested_by"],
             )
             for found in self._in_batches("/v1/erasures/lookup", "ids", ids)
         ]
@@ -196,11 +248,15 @@ class Client:
                 return
         raise TimeoutError(f"{status['site']} has not settled: {status['trouble'] or 'it is still training'}")
 
-    def _in_batches(self, route: str, key: str, ids: Sequence[str], reply: str = "erasures") -> list[Any]:
+    def _in_batches(
+        self, route: str, key: str, ids: Sequence[str], reply: str = "erasures", **fields: Any
+    ) -> list[Any]:
         ids = list(ids)
         batches = (ids[start : start + _MAX_IDS] for start in range(0, len(ids), _MAX_IDS))
         return [
-            item for batch in batches for item in self._call("POST", route, json={key: batch}).json()[reply]
+            item
+            for batch in batches
+            for item in self._call("POST", route, json={key: batch, **fields}).json()[reply]
         ]
 
     def _send_links(self, route: str, persons: Iterable[Sequence[str]]) -> Iterator[tuple[int, Any]]:
@@ -240,6 +296,8 @@ class Client:
                 return reply
             is_problem = reply.headers.get("Content-Type") == "application/problem+json"
             reason = reply.json()["detail"] if is_problem else f"HTTP {reply.status_code}"
+            if is_problem and "draft" in reply.json():
+                raise ApprovalRequired(reason, reply.json()["draft"])
             if reply.status_code != 503:
                 raise TamsinError(reason)
             time.sleep(float(reply.headers.get("Retry-After", 0)))

@@ -131,6 +131,7 @@ pub async fn placements(
 
 /// The pseudonyms of patients whom `who` asks about, which the audit trail notes.
 async fn look_up(app: &App, who: &str, ids: &[PatientId], what: &str) -> Result<Vec<Pseudonym>> {
+    tracing::info!(who, patients = ids.len(), "{what} looked up");
     let pseudonyms = app.site.identify_for_lookup(ids).await?;
     let event = Event::new(Action::LookedUp, who).about(pseudonyms.clone());
     app.office.note(event.detail(what));

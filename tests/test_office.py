@@ -1,0 +1,54 @@
+"""The privacy office at a terminal, and from Python."""
+
+import os
+import pty
+import subprocess
+
+import pytest
+import tamsin
+from federation import TAMSIN
+from federation import tamsin as run
+
+
+def at_a_terminal(answer, *arguments):
+    """The exit code, and all that was shown."""
+    ours, theirs = pty.openpty()
+    os.write(ours, answer.encode())
+    done = subprocess.run([TAMSIN, *arguments], stdin=theirs, stdout=theirs, stderr=theirs, timeout=120)
+    shown = os.read(ours, 1 << 16).decode()
+    os.close(ours)
+    os.close(theirs)
+    return done.returncode, shown
+
+
+def test_a_person_sees_the_preview_and_is_asked_first(federation):
+    net = federation(2).start()
+    net.load("site-2", ["p000016"])
+    site = tamsin.Client.from_cluster(net.folder)
+    command = ["erase", net.folder / "site-1", "p000016", "P000016", "--reference", "DSR-42"]
+
+    code, shown = at_a_terminal("\n", *command)
+    assert code == 1 and "P000016  NOT FOUND" in shown and "1 found, 1 not found" in shown
+    assert site.preview(["p000016"]) == [tamsin.Forecast("found", identifiers=1, hospitals=1)]
+
+    code, shown = at_a_terminal("y\n", *command)
+    assert code == 0 and "complete  [DSR-42, asked by admin]" in shown and "1 of 2 NOT FOUND" in shown
+
+
+def test_the_python_client_raises_for_a_draft(federation):
+    net = federation(1)
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write("[approval]\nabove = 1\n")
+    admin = tamsin.Client.from_cluster(net.start().folder)
+    token = run("token", "create", net.folder / "site-1", "ann", "--role", "erase").strip()
+    ann = tamsin.Client(net.url("site-1"), token=token, ca=net.folder / "ca.pem")
+
+    for patients in [["a", "b"], ["c", "d"]]:
+        with pytest.raises(tamsin.ApprovalRequired) as refusal:
+            ann.erase(patients, reference="DSR-42")
+    first, second = [draft["id"] for draft in admin.drafts()]
+    assert second == refusal.value.draft
+    ann.cancel_draft(first)
+    erasure, _ = admin.wait(admin.approve_draft(second))
+    assert (erasure.outcome, erasure.reference, erasure.requested_by) == ("not_found", "DSR-42", "ann")
+    assert admin.drafts() == []
