@@ -21,7 +21,7 @@ pub struct ProofTask {
 }
 
 enum Task {
-    Certificate(ErasureEntries),
+    Certificate(Box<ErasureEntries>),
     Head { since: Option<u64> },
     Entry(Stub),
     Keys,
@@ -37,7 +37,7 @@ impl ProofTask {
                 state.erasures().get(pseudonym).ok_or(Answer::NotFound)?;
                 let entries = ErasureEntries::new(state, pseudonym).ok_or(Answer::NotComplete)?;
                 let log_index = entries.last_index();
-                (Task::Certificate(entries), log_index)
+                (Task::Certificate(Box::new(entries)), log_index)
             }
             Wanted::Head { since } if since <= Some(state.last_index()) => {
                 (Task::Head { since }, state.last_index())

@@ -276,6 +276,7 @@ async fn a_master_patient_index_is_read_from_its_export() -> Result<()> {
                  E1,STMARY,B-77120\nE1,INSURER,7\nE2,INSURER,7\nE3,STMARY,B-77121\n";
     let flags = " --system STMARY=site-2 --ignore-system INSURER --json";
     run(index, " --ignore-system INSURER").fails(1, "mpi.csv, line 3");
+    run(index, " --system STMARY=site-2").fails(1, "line 3: this person and that of line 2 share");
     assert_eq!(run(index, flags).json()["persons"], 2);
     run("site-1,site-3\n100235,100236\n", " --withdraw").succeeds();
 

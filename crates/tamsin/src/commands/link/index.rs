@@ -41,6 +41,27 @@ pub struct Index {
     pub persons: Vec<Person>,
     /// Cells such as `UNKNOWN`, which would make one person of all who have them.
     pub placeholders: u64,
+    /// Whether the file says that its people are all different, by giving each an enterprise id.
+    are_distinct: bool,
+}
+
+impl Index {
+    /// Refuses an id that would join two people whom the index keeps apart.
+    pub fn check_distinct(&self) -> Result<()> {
+        let mut first_lines = BTreeMap::new();
+        for person in self.persons.iter().filter(|_| self.are_distinct) {
+            for id in &person.ids {
+                let first = *first_lines.entry(id).or_insert(person.line);
+                ensure!(
+                    first == person.line,
+                    "{}: this person and that of line {first} share an identifier; remove it, or \
+                     give `--ignore-system` if families share those of its system",
+                    person.place()
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 enum Shape {
@@ -50,8 +71,11 @@ enum Shape {
         system: usize,
         value: usize,
     },
-    /// A line for each person, and a column for each system. None for the enterprise id.
-    Wide(Vec<Option<String>>),
+    /// A line for each person, and a column for each system, besides any for the enterprise id.
+    Wide {
+        person: Option<usize>,
+        systems: Vec<String>,
+    },
     /// A line for each person, with ids as the API takes them, and no heading.
     Lists,
 }
@@ -79,12 +103,10 @@ impl Shape {
                 (one, _) => Ok(one),
             }
         };
-        let (person, Some(system)) = (find(&PERSON)?, find(&SYSTEM)?) else {
-            let is_system = |heading: &&str| !PERSON.contains(&plain(heading).as_str());
-            let systems = first
-                .iter()
-                .map(|cell| Some(cell).filter(is_system).map(String::from));
-            return Ok(Self::Wide(systems.collect()));
+        let person = find(&PERSON)?;
+        let Some(system) = find(&SYSTEM)? else {
+            let systems = first.iter().map(String::from).collect();
+            return Ok(Self::Wide { person, systems });
         };
         let (person, value) = person
             .zip(find(&VALUE)?)
@@ -108,21 +130,20 @@ impl Shape {
                 system,
                 value,
             } => {
-                let (person, system, value) = (&record[person], &record[system], &record[value]);
-                ensure!(
-                    !is_placeholder(person),
-                    "the enterprise id is empty or a placeholder"
-                );
+                let (system, value) = (&record[system], &record[value]);
                 ensure!(
                     !system.is_empty() || value.is_empty(),
                     "the system is empty"
                 );
-                (Some(person), vec![id(Some(system), value)])
+                (Some(&record[person]), vec![id(Some(system), value)])
             }
-            Self::Wide(ref systems) => {
-                let cells = systems.iter().zip(record);
-                let ids = cells.filter_map(|(system, cell)| Some(id(Some(system.as_ref()?), cell)));
-                (None, ids.collect())
+            Self::Wide {
+                person,
+                ref systems,
+            } => {
+                let columns = (0..systems.len()).filter(|&column| Some(column) != person);
+                let ids = columns.map(|column| id(Some(&systems[column]), &record[column]));
+                (person.map(|column| &record[column]), ids.collect())
             }
             Self::Lists => {
                 let split = |cell: &str| match cell.split_once('|') {
@@ -167,6 +188,11 @@ pub fn parse(path: &Path, text: &str) -> Result<Index> {
             place()
         );
         let (enterprise_id, mut ids) = shape.read(&record).with_context(place)?;
+        ensure!(
+            !enterprise_id.is_some_and(is_placeholder),
+            "{}: the enterprise id is empty or a placeholder",
+            place()
+        );
         ids.retain(|id| !id.value.is_empty());
         index.placeholders += ids.extract_if(.., |id| is_placeholder(&id.value)).count() as u64;
 
@@ -181,6 +207,7 @@ pub fn parse(path: &Path, text: &str) -> Result<Index> {
             index.persons[at].ids.extend(ids);
         }
     }
+    index.are_distinct = !by_enterprise_id.is_empty();
     Ok(index)
 }
 

@@ -50,6 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     args.systems.apply(&mut index.persons);
+    index.check_distinct().context("nothing was sent")?;
     let listed = index.persons.len();
     let links = Links::new(index.persons).context("nothing was sent")?;
     let persons = links.len();
