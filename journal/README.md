@@ -56,6 +56,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.
 - [A name that pins the keys](a-name-that-pins-the-keys.md): one flipped bit made erasures erase nobody.
 - [Invitations](invitations.md): letting a hospital in without trusting the hubs.
+- [Signing in](signing-in.md): OpenID Connect with no table of attempts and no cache; and where hospitals' names are kept.
 - [Hostile Parquet](hostile-parquet.md): a kilobyte could stop a hospital; and what else the fuzzers found.
 
 ## Testing

@@ -44,6 +44,8 @@ second hospital asking for the same patient would have heard nothing. Each site 
 
 ## No framework, no cookie
 
+*Since [signing in](signing-in.md), a person who comes through an identity provider has a cookie. Tokens are as described here.*
+
 The console is nine small ES modules over the public JSON routes, so it needs no build step and can do nothing that
 the API cannot. The token stays in the tab's session storage and travels in a header. That leaves no cookie to forge a
 request with, and revoking a token signs its bearer out within a second. The cost: a plain link cannot carry the token, so

@@ -1,37 +1,20 @@
 // Signs in, and shows the page that the address names.
 
-import { h, show } from "./dom.js";
 import { erasePage } from "./erase.js";
 import { networkPage } from "./network.js";
 import { requestsPage } from "./requests.js";
-import { ask, attempt, notify, session } from "./site.js";
+import { hasRole, signedIn } from "./sign-in.js";
+import { notify, session } from "./site.js";
 
 const PAGES = { "#requests": requestsPage, "#erase": erasePage, "#network": networkPage };
 const main = document.querySelector("main");
-const hasRole = (caller, ...roles) => caller.roles.some((role) => role === "admin" || roles.includes(role));
 let leaving = new AbortController();
 
-function signIn() {
-  const token = h("input", { id: "token", type: "password", required: true, autocomplete: "current-password" });
-  const message = h("p.error", { role: "alert" });
-  const onsubmit = attempt(message, async () => {
-    const caller = await ask("/v1/me", null, token.value.trim())
-      .catch(() => Promise.reject(new Error("the site did not accept that token")));
-    if (!hasRole(caller, "erase", "audit")) throw new Error("the console needs the role erase or audit");
-    session.begin(token.value.trim());
-    enter(caller);
-  });
-  show(main, h("form.card.sign-in", { onsubmit },
-    h("h1", "Sign in"),
-    h("p.note", "Your site's operator gives you a token. What you erase or look up is logged under its name."),
-    h("label", { for: "token" }, "Access token"), token, message, h("button.primary", "Sign in")));
-  token.focus();
-}
-
 function enter(caller) {
-  document.getElementById("site").textContent = caller.site;
-  document.getElementById("caller").textContent = caller.name;
-  document.getElementById("sign-out").onclick = session.end;
+  document.getElementById("site").textContent = caller.site_name ?? caller.site;
+  Object.assign(document.getElementById("caller"), { textContent: caller.display_name ?? caller.name, title: `Recorded as ${caller.name}` });
+  document.getElementById("sign-out").onclick = () =>
+    session.signOut().catch((error) => notify(`You are still signed in: ${error.message}.`));
   if (!hasRole(caller, "erase")) {
     document.querySelector('nav a[href="#erase"]').remove();
     delete PAGES["#erase"];
@@ -54,5 +37,4 @@ function open(caller) {
   main.focus({ preventScroll: true });
 }
 
-if (session.token) ask("/v1/me").then(enter, signIn);
-else signIn();
+signedIn(main).then(enter, (error) => notify(`Please reload this page: ${error.message}.`));

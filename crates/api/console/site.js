@@ -1,4 +1,5 @@
-// Talks to the site. The token travels in a header and lives only as long as the tab, so there is no cookie to abuse.
+// Talks to the site. An access token lives only as long as the tab. A person's session is a cookie that no script can
+// read, and the site honours it only beside a header that no other page can send.
 
 const TOKEN = "tamsin.token";
 const REFRESH_MS = 1000;
@@ -11,19 +12,24 @@ export const session = {
     sessionStorage.removeItem(TOKEN);
     location.reload();
   },
+  async signOut() {
+    if (!session.token) await request("/console/sign-out", {});
+    session.end();
+  },
 };
 
 /** Resolves to the response, or rejects with the site's explanation. */
 export async function request(path, body, token = session.token) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+    headers: { ...(token !== null && { Authorization: `Bearer ${token}` }), "Tamsin-Console": "1", "Content-Type": "application/json" },
     body: body && JSON.stringify(body),
     cache: "no-store",
   }).catch(() => Promise.reject(new Error("the site does not answer")));
   if (response.status === 401 && token === session.token) session.end();
-  if (!response.ok) throw new Error((await response.json()).detail);
-  return response;
+  if (response.ok) return response;
+  const problem = await response.json();
+  throw Object.assign(new Error(problem.detail), { kind: problem.type.split(":").pop(), problem });
 }
 
 export const ask = async (...what) => (await request(...what)).json();

@@ -1,4 +1,5 @@
-//! The checks before any guarded route: a valid access token, the right role, a place in the lane.
+//! The checks before any guarded route: a valid access token or session, the right role, a place in
+//! the lane.
 
 use std::sync::Arc;
 
@@ -8,10 +9,11 @@ use axum::http::header::AUTHORIZATION;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
-use tamsin_node::access::{Caller, Gate};
+use tamsin_node::access::Caller;
 use tamsin_node::crowd::Standing;
 use tamsin_office::Office;
 
+use crate::app::App;
 use crate::lane::Lane;
 use crate::pace;
 use crate::problem::{Refusal, Result};
@@ -26,18 +28,18 @@ pub struct Pass {
 /// Lets requests reach `routes` only through `lane`.
 pub fn guard<S: Clone + Send + Sync + 'static>(
     lane: Lane,
-    gate: Arc<Gate>,
+    app: App,
     routes: Router<S>,
 ) -> Router<S> {
-    routes.route_layer(from_fn_with_state((gate, Arc::new(lane)), admit))
+    routes.route_layer(from_fn_with_state((app, Arc::new(lane)), admit))
 }
 
 async fn admit(
-    State((gate, lane)): State<(Arc<Gate>, Arc<Lane>)>,
+    State((app, lane)): State<(App, Arc<Lane>)>,
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let caller = gate.check(bearer(&request).ok_or(Refusal::Unauthenticated)?)?;
+    let caller = identify(&app, &request)?;
     let name = Extension(caller.clone());
     if !lane.is_open_to(&caller) {
         return Ok((name, Refusal::Forbidden(lane.role_names())).into_response());
@@ -70,6 +72,14 @@ pub async fn note_refusal(
         office.refused(caller.map(|caller| caller.name.as_str()), &detail);
     }
     response
+}
+
+fn identify(app: &App, request: &Request) -> Result<Arc<Caller>> {
+    match (bearer(request), &app.sign_in) {
+        (Some(token), _) => Ok(app.site.config().access.check(token)?),
+        (None, Some(sign_in)) => sign_in.check(request.headers()),
+        (None, None) => Err(Refusal::Unauthenticated),
+    }
 }
 
 fn bearer(request: &Request) -> Option<&str> {

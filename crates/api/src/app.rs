@@ -8,6 +8,7 @@ use tamsin_office::Office;
 use tamsin_site::Site;
 
 use crate::metrics::Requests;
+use crate::sign_in::SignIn;
 
 /// What every route of a site can reach.
 pub type App = Arc<AppState>;
@@ -19,6 +20,8 @@ pub struct AppState {
     pub late_links: AtomicUsize,
     /// Which FHIR codes are which measurements, at this hospital.
     pub mapping: Mapping,
+    /// Absent if the site has no identity provider.
+    pub sign_in: Option<Arc<SignIn>>,
     pub requests: Requests,
     pub webhook_failing: Arc<AtomicBool>,
 }

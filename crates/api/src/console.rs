@@ -24,7 +24,7 @@ macro_rules! embed {
     };
 }
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: &[(&str, &str, &str)] = &[
     ("", PAGE, include_str!("../console/index.html")),
     embed!("console.css", "text/css; charset=utf-8"),
     embed!("icon.svg", "image/svg+xml"),
@@ -36,6 +36,7 @@ const FILES: [(&str, &str, &str); 12] = [
     embed!("network.js", SCRIPT),
     embed!("registry.js", SCRIPT),
     embed!("requests.js", SCRIPT),
+    embed!("sign-in.js", SCRIPT),
     embed!("site.js", SCRIPT),
 ];
 
@@ -54,7 +55,7 @@ pub fn routes() -> Router {
     let mut router = Router::new()
         .route("/", to_console())
         .route("/console", to_console());
-    for (name, media_type, text) in FILES {
+    for &(name, media_type, text) in FILES {
         let headers = [
             (CONTENT_TYPE, media_type),
             (X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -18,6 +18,9 @@ pub enum Error {
     /// The system refused it a thread.
     #[error("cannot start a thread: {0}")]
     Thread(std::io::Error),
+    /// Its `[oidc]` settings are wrong.
+    #[error("cannot use the identity provider: {0}")]
+    Oidc(String),
     /// Its `[webhook]` settings are wrong.
     #[error("cannot use the webhook: {0}")]
     Webhook(String),

@@ -1,6 +1,6 @@
 //! A node's HTTP interface: routes, console, metrics and webhooks.
 //!
-//! A request passes the `server` (TLS, connections), `admission` (token, role, a place in its
+//! A request passes the `server` (TLS, connections), `admission` (token or `sign_in`, role, a place in its
 //! `lane`), `extract` (a bounded, checked body) and one of the `routes`, which asks the [`Site`].
 //! Any of them may answer with a `problem`.
 
@@ -13,6 +13,7 @@ mod hub;
 mod lane;
 mod metrics;
 mod openapi;
+mod outbound;
 mod pace;
 mod parquet_sandbox;
 mod pools;
@@ -21,6 +22,7 @@ mod reference;
 mod routes;
 mod schemas;
 mod server;
+mod sign_in;
 mod spreadsheet;
 mod webhook;
 
@@ -35,6 +37,7 @@ pub use error::Error;
 pub use hub::serve_hub;
 pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
+use sign_in::SignIn;
 use tamsin_fhir::Mapping;
 use tamsin_office::Office;
 use tamsin_site::Site;
@@ -48,9 +51,13 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     let office = Office::open(
         &Vec::from_iter(disks.into_iter().flatten()),
         config.approval,
-    );
+    )
+    .map_err(Error::Thread)?;
+    let sign_in =
+        (config.oidc.as_ref()).map(|settings| SignIn::new(config, settings, office.clone()));
     let app = Arc::new(AppState {
-        office: office.map_err(Error::Thread)?,
+        sign_in: sign_in.transpose()?.map(Arc::new),
+        office,
         late_links: Default::default(),
         site,
         mapping,
@@ -65,7 +72,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
 
     let mut router = Router::from(routes::public());
     for (lane, routes) in routes::lanes() {
-        router = router.merge(admission::guard(lane, config.access.clone(), routes.into()));
+        router = router.merge(admission::guard(lane, app.clone(), routes.into()));
     }
     let document = bytes::Bytes::from(openapi::document());
     let router = router
@@ -82,6 +89,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
             "/openapi.json",
             get(([(CONTENT_TYPE, "application/json")], document)),
         )
-        .merge(console::routes());
+        .merge(console::routes())
+        .merge(sign_in::routes(app.sign_in.clone()));
     server::serve(listener, &config.tls, router).await
 }

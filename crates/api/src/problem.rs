@@ -23,7 +23,11 @@ pub enum Refusal {
     Unauthenticated,
     #[error("the token {name} expired at {}; `tamsin token` makes a new one", humantime::format_rfc3339_seconds(*.at))]
     Expired { name: String, at: SystemTime },
-    #[error("this route needs a token with the role {0}")]
+    #[error("the session has ended; sign in again")]
+    SignedOut,
+    #[error("a session works only from the console's own pages")]
+    CrossSite,
+    #[error("this route needs the role {0}")]
     Forbidden(String),
     #[error("there is no such route; /openapi.json lists them")]
     NoRoute,
@@ -92,6 +96,8 @@ impl Refusal {
             }
             Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
             Self::Expired { .. } => (StatusCode::UNAUTHORIZED, "expired"),
+            Self::SignedOut => (StatusCode::UNAUTHORIZED, "signed-out"),
+            Self::CrossSite => (StatusCode::FORBIDDEN, "cross-site"),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Self::Site(Site::Removed) => (StatusCode::FORBIDDEN, "removed"),
             Self::NoRoute => (StatusCode::NOT_FOUND, "no-route"),

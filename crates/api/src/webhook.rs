@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, Mac};
-use reqwest::{Certificate, Url};
+use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tamsin_client::shapes::{Happening, Notice, Timestamp};
@@ -25,14 +25,13 @@ use tamsin_site::Site;
 
 use crate::app::App;
 use crate::error::Error;
+use crate::outbound;
 use crate::routes::erasures::shown;
 
-const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 const BOOKMARKS_FILE: &str = "webhook.json";
 const FORMAT: u32 = 1;
 const SECRET_BYTES_MIN: usize = 24;
 const ERASURES_PER_NOTICE: u32 = 500;
-const REPLY_LIMIT: Duration = Duration::from_secs(15);
 /// How often the hub is asked for news. An erasure comes to be at risk by the mere passing of time,
 /// and one notice a second gathers a storm into few requests.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -64,32 +63,17 @@ impl Notifier {
             &site.config().folder,
             site.config().data_dir.join(BOOKMARKS_FILE),
         );
-        let url = Url::parse(&settings.url).ok().filter(is_private_enough);
+        let url = Url::parse(&settings.url)
+            .ok()
+            .filter(outbound::is_private_enough);
         let url = url.ok_or_else(|| {
             Error::Webhook("its url must be https, or http to this machine".into())
         })?;
-        let mut client = reqwest::Client::builder()
-            .timeout(REPLY_LIMIT)
-            .redirect(reqwest::redirect::Policy::none());
-        if url.scheme() == "https" {
-            let file = folder.join(
-                settings
-                    .ca
-                    .as_deref()
-                    .unwrap_or(Path::new(SYSTEM_AUTHORITIES)),
-            );
-            let authorities = Certificate::from_pem_bundle(read(&file)?.as_bytes())
-                .map_err(|e| unusable(&file, e))?;
-            client = authorities
-                .into_iter()
-                .fold(client, reqwest::ClientBuilder::add_root_certificate);
-        }
         Ok(Self {
             site: site.clone(),
             office: app.office.clone(),
-            client: client
-                .build()
-                .map_err(|error| Error::Webhook(error.to_string()))?,
+            client: outbound::client(&url, folder, settings.ca.as_deref())
+                .map_err(Error::Webhook)?,
             url,
             key: read_key(&folder.join(&settings.secret))?,
             at_risk_after: settings.at_risk_after,
@@ -212,12 +196,6 @@ impl Notifier {
 
 fn json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("these shapes have only strings as keys")
-}
-
-fn is_private_enough(url: &Url) -> bool {
-    url.scheme() == "https"
-        || url.scheme() == "http"
-            && matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
 }
 
 fn read_key(path: &Path) -> Result<Hmac<Sha256>, Error> {

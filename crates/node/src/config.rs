@@ -14,7 +14,7 @@ use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId};
 use crate::access::Gate;
 use crate::checksums::Checksums;
 use crate::error::require_match;
-use crate::settings::{self, Approval, Webhook};
+use crate::settings::{self, Approval, Oidc, Webhook};
 use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mirror, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
@@ -85,6 +85,8 @@ pub struct SiteConfig {
     pub tls: Arc<ServerConfig>,
     /// Says who bears an access token.
     pub access: Arc<Gate>,
+    /// Where people sign in to its console, if not only with access tokens.
+    pub oidc: Option<Oidc>,
     /// Where it reports erasures, if anywhere.
     pub webhook: Option<Webhook>,
     /// When an erasure needs a second person, if ever.
@@ -190,6 +192,7 @@ impl SiteConfig {
             access: Arc::new(Gate::open(&folder, signing_key.verifying_key())?),
             signing_key,
             hubs: settings.hubs,
+            oidc: settings.oidc,
             webhook: settings.webhook,
             approval: settings.approval,
             folder,

@@ -31,5 +31,5 @@ pub use host::Host;
 pub use init::{InitOptions, init};
 pub use join::{InvitationFile, join};
 pub use keys::PseudonymKey;
-pub use settings::{Approval, Webhook};
+pub use settings::{Approval, Oidc, Webhook};
 pub use tamsin_founding::{Directory, IdScope, Listing, NodeRole, Terms, Trust};

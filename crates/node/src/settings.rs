@@ -1,6 +1,7 @@
 //! `site.toml` and `hub.toml` as they are written. What each setting means is in
 //! `init/templates.rs`, whose comments go into the files.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::ops::RangeInclusive;
@@ -13,6 +14,7 @@ use serde::de::IgnoredAny;
 use tamsin_ledger::Backend;
 use tamsin_protocol::{Keep, Layout};
 
+use crate::access::Role;
 use crate::error::require;
 use crate::{Error, Host};
 
@@ -20,6 +22,39 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
 const CERTIFICATE_LIFETIMES: RangeInclusive<Duration> =
     Duration::from_secs(3)..=DAY.saturating_mul(397);
+const SESSION_LIFETIMES: RangeInclusive<Duration> = Duration::from_secs(1)..=DAY.saturating_mul(7);
+
+/// The OpenID Connect provider through which people sign in to a site's console. Paths are relative
+/// to the site's folder.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Oidc {
+    /// The provider, exactly as its ID tokens name it.
+    pub issuer: String,
+    /// What the provider calls this site.
+    pub client_id: String,
+    /// The file with this site's secret at the provider, if it was given one.
+    pub client_secret: Option<PathBuf>,
+    /// The PEM file of the authorities that may certify the provider; by default the system's.
+    pub ca: Option<PathBuf>,
+    /// Where browsers find this site, if not where `[https]` says.
+    pub site_url: Option<String>,
+    /// What to ask for besides `openid`.
+    #[serde(default = "default_scopes")]
+    pub scopes: Vec<String>,
+    /// Passed to the provider: `login` has it ask who is there, even if it remembers somebody.
+    pub prompt: Option<String>,
+    /// The claim that tells one person from another.
+    #[serde(default = "default_id_claim")]
+    pub id_claim: String,
+    /// The claim that lists a person's groups.
+    pub roles_claim: String,
+    /// The roles that each group gives.
+    pub roles: BTreeMap<String, BTreeSet<Role>>,
+    /// How long a sign-in lasts.
+    #[serde(default = "default_session_lifetime", with = "humantime_serde")]
+    pub session_lifetime: Duration,
+}
 
 /// Where a site reports erasures that are complete or at risk. Paths are relative to its folder.
 #[derive(Clone, Debug, Deserialize)]
@@ -63,6 +98,7 @@ pub struct Site {
     pub https: Https,
     pub webhook: Option<Webhook>,
     pub approval: Option<Approval>,
+    pub oidc: Option<Oidc>,
 }
 
 #[derive(Deserialize)]
@@ -126,6 +162,18 @@ fn default_approval_window() -> Duration {
     DAY
 }
 
+fn default_scopes() -> Vec<String> {
+    vec!["profile".into()]
+}
+
+fn default_id_claim() -> String {
+    "sub".into()
+}
+
+fn default_session_lifetime() -> Duration {
+    DAY / 3
+}
+
 fn default_certificate_lifetime() -> Duration {
     90 * DAY
 }
@@ -137,6 +185,9 @@ impl Site {
             (0.0..=1.0).contains(&self.min_serving_share),
             "min_serving_share must be from 0 to 1",
         )?;
+        if let Some(oidc) = &self.oidc {
+            check_duration("session_lifetime", oidc.session_lifetime, SESSION_LIFETIMES)?;
+        }
         check_lease(self.lease)
             .and(self.training.layout.map_or(Ok(()), check_layout))
             .and(self.https.check())

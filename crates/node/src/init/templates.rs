@@ -21,7 +21,7 @@ pub fn site(node: &NewNode, template: &SiteTemplate) -> String {
         Some(keep) => format!("checkpoints = {keep}"),
         None => r#"# checkpoints = "every-slice""#.into(),
     };
-    let https = https(node);
+    let (https, url) = (https(node), node.host.url(node.port));
     format!(
         r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
 format = {FORMAT}
@@ -56,6 +56,16 @@ lease = "{lease}"
 # [approval]
 # above = 100
 # within = "24h"
+
+# Lets people sign in to the console with their hospital accounts. Register this site with the provider
+# under the redirect URI {url}/console/callback.
+# [oidc]
+# issuer = "https://login.hospital.example"
+# client_id = "tamsin"
+# client_secret = "oidc.secret"
+# roles_claim = "groups"
+# roles = {{ privacy-office = ["erase"], internal-audit = ["audit"] }}
+# session_lifetime = "8h"
 
 # Reports each erasure when it completes, and when it is at risk of running late.
 # [webhook]

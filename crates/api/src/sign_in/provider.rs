@@ -1,0 +1,177 @@
+//! The site's side of the authorization code flow. The `openidconnect` crate makes every check on
+//! the ID token: signature, issuer, audience, expiry and nonce.
+//!
+//! The provider's metadata and keys are fetched for each sign-in, and at no other time. People sign
+//! in seldom, and so a key that is rotated or withdrawn takes effect at once, with no cache to go
+//! stale, and nothing else that the site does can come to wait for the provider.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use axum::http;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use futures_util::future::BoxFuture;
+use http_body_util::{BodyExt, Limited};
+use openidconnect::core::{
+    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreProviderMetadata,
+};
+use openidconnect::{
+    AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
+    EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce,
+    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RequestTokenError, Scope, TokenResponse,
+};
+use reqwest::Url;
+use serde_json::Value;
+use tamsin_node::Oidc;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::attempt::Attempt;
+use super::failure::Failure;
+use crate::outbound;
+
+/// Anybody can make the site call its provider, so the calls are few at a time and small.
+const CALLS_MAX: usize = 16;
+const REPLY_BYTES_MAX: usize = 1 << 20;
+const TURN_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A client as discovery leaves it: sure of where to send the browser, and perhaps of more.
+type Client = CoreClient<
+    EndpointSet,
+    EndpointNotSet,
+    EndpointNotSet,
+    EndpointNotSet,
+    EndpointMaybeSet,
+    EndpointMaybeSet,
+>;
+
+pub struct Provider {
+    pub settings: Oidc,
+    issuer: IssuerUrl,
+    secret: Option<ClientSecret>,
+    callback: RedirectUrl,
+    http: reqwest::Client,
+    calls: Semaphore,
+}
+
+impl Provider {
+    /// Checks the settings and reads their files. It does not call the provider.
+    pub fn new(settings: &Oidc, folder: &Path, callback: Url) -> Result<Self, String> {
+        let issuer = (IssuerUrl::new(settings.issuer.clone()).ok())
+            .filter(|issuer| outbound::is_private_enough(issuer.url()))
+            .ok_or("its issuer must be https, or http to this machine")?;
+        let read_secret = |file: &Path| match std::fs::read_to_string(folder.join(file)) {
+            Ok(text) => Ok(ClientSecret::new(text.trim().into())),
+            Err(error) => Err(format!("{}: {error}", folder.join(file).display())),
+        };
+        Ok(Self {
+            settings: settings.clone(),
+            secret: settings
+                .client_secret
+                .as_deref()
+                .map(read_secret)
+                .transpose()?,
+            callback: RedirectUrl::from_url(callback),
+            http: outbound::client(issuer.url(), folder, settings.ca.as_deref())?,
+            calls: Semaphore::new(CALLS_MAX),
+            issuer,
+        })
+    }
+
+    /// The provider's page for this attempt.
+    pub async fn page(&self, attempt: &Attempt<'_>) -> Result<Url, Failure> {
+        let client = self.discover().await?;
+        let (state, nonce) = (CsrfToken::new(attempt.state()), Nonce::new(attempt.nonce()));
+        let verifier = PkceCodeVerifier::new(attempt.verifier());
+        let mut request = client
+            .authorize_url(
+                CoreAuthenticationFlow::AuthorizationCode,
+                || state,
+                || nonce,
+            )
+            .add_scopes(self.settings.scopes.iter().cloned().map(Scope::new))
+            .set_pkce_challenge(PkceCodeChallenge::from_code_verifier_sha256(&verifier));
+        if let Some(prompt) = &self.settings.prompt {
+            request = request.add_extra_param("prompt", prompt);
+        }
+        Some(request.url().0)
+            .filter(outbound::is_private_enough)
+            .ok_or_else(|| Failure::Unreachable("its sign-in page is not https".into()))
+    }
+
+    /// Trades the code that the browser brought back for the verified claims of an ID token.
+    pub async fn redeem(&self, attempt: &Attempt<'_>, code: String) -> Result<Value, Failure> {
+        let client = self.discover().await?;
+        let tokens = client
+            .exchange_code(AuthorizationCode::new(code))
+            .map_err(|error| Failure::Unreachable(causes(&error)))?
+            .set_pkce_verifier(PkceCodeVerifier::new(attempt.verifier()))
+            .request_async(self)
+            .await
+            .map_err(|error| match error {
+                RequestTokenError::Request(error) => Failure::Unreachable(causes(&error)),
+                error => Failure::Unconfirmed(causes(&error)),
+            })?;
+        let id_token = (tokens.id_token())
+            .ok_or_else(|| Failure::Unconfirmed("it sent no ID token".into()))?;
+        id_token
+            .claims(&client.id_token_verifier(), &Nonce::new(attempt.nonce()))
+            .map_err(|error| Failure::Unconfirmed(causes(&error)))?;
+        // The library keeps only the claims that it was compiled to know, and the settings may name any.
+        payload(&id_token.to_string())
+            .ok_or_else(|| Failure::Unconfirmed("its ID token is malformed".into()))
+    }
+
+    async fn discover(&self) -> Result<Client, Failure> {
+        let metadata = CoreProviderMetadata::discover_async(self.issuer.clone(), self)
+            .await
+            .map_err(|error| Failure::Unreachable(causes(&error)))?;
+        let takes_basic = (metadata.token_endpoint_auth_methods_supported())
+            .is_none_or(|methods| methods.contains(&CoreClientAuthMethod::ClientSecretBasic));
+        let id = ClientId::new(self.settings.client_id.clone());
+        let client = CoreClient::from_provider_metadata(metadata, id, self.secret.clone())
+            .set_redirect_uri(self.callback.clone());
+        Ok(if takes_basic {
+            client
+        } else {
+            client.set_auth_type(AuthType::RequestBody)
+        })
+    }
+
+    async fn send(&self, request: HttpRequest) -> io::Result<HttpResponse> {
+        let request = reqwest::Request::try_from(request).map_err(io::Error::other)?;
+        // The metadata names the other addresses, and the client secret goes to one of them.
+        if !outbound::is_private_enough(request.url()) {
+            return Err(io::Error::other(format!("{} is not https", request.url())));
+        }
+        let _turn = timeout(TURN_PATIENCE, self.calls.acquire()).await?;
+        let response = self.http.execute(request).await.map_err(io::Error::other)?;
+        let (head, body) = http::Response::from(response).into_parts();
+        let body = Limited::new(body, REPLY_BYTES_MAX).collect().await;
+        let body = body.map_err(io::Error::other)?.to_bytes();
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+impl<'a> AsyncHttpClient<'a> for Provider {
+    type Error = io::Error;
+    type Future = BoxFuture<'a, io::Result<HttpResponse>>;
+
+    fn call(&'a self, request: HttpRequest) -> Self::Future {
+        Box::pin(self.send(request))
+    }
+}
+
+fn payload(id_token: &str) -> Option<Value> {
+    let encoded = id_token.split('.').nth(1)?;
+    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()
+}
+
+/// The library's own messages say little ("Request failed") without the errors beneath them.
+fn causes(error: &dyn std::error::Error) -> String {
+    match error.source() {
+        Some(source) => format!("{error}: {}", causes(source)),
+        None => error.to_string(),
+    }
+}
