@@ -78,6 +78,14 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// How the name of a person begins.
+    pub const PERSON_PREFIX: &str = "oidc:";
+
+    /// Whether the caller signed in through the identity provider, and bears no token.
+    pub fn is_person(&self) -> bool {
+        self.name.starts_with(Self::PERSON_PREFIX)
+    }
+
     /// When it stopped working, if it has.
     pub fn expired_at(&self) -> Option<SystemTime> {
         self.expires_at.filter(|&end| end <= SystemTime::now())

@@ -47,9 +47,12 @@ pub async fn readiness(State(app): State<App>) -> Result<&'static str> {
     responses((status = 200, description = "The token or the session is valid.", body = Identity))
 )]
 pub async fn identity(State(app): State<App>, Who(caller): Who) -> Result<Json<Identity>> {
-    // The console asks this when someone signs in with a token, and at each reload.
-    let event = Event::new(Action::SignedIn, &caller.name);
-    app.office.note_sparingly(event);
+    // The console asks this when someone signs in with a token, and at each reload. A person's
+    // sign-in is in the trail already.
+    if !caller.is_person() {
+        let event = Event::new(Action::SignedIn, &caller.name);
+        app.office.note_sparingly(event);
+    }
     let roles = caller.roles.iter().map(ToString::to_string).collect();
     let site = app.site.config().id;
     let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();

@@ -29,7 +29,7 @@ pub fn person(claims: &Value, settings: &Oidc) -> Result<Caller, Failure> {
         .filter_map(|group| settings.roles.get(group.as_str()?));
     let now = SystemTime::now();
     let person = Caller {
-        name: format!("oidc:{id}"),
+        name: format!("{}{id}", Caller::PERSON_PREFIX),
         display_name: (["name", "preferred_username", "email"].into_iter())
             .find_map(text)
             .map(String::from),

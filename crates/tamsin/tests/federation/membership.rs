@@ -100,7 +100,7 @@ async fn every_site_knows_the_hospitals_names_and_nobody_can_alter_them() -> Res
     let cluster = Cluster::launch(TAMSIN, Spec::new(2).with(["--name=site-1=St Mary's"])).await?;
     let newcomer = admit(&cluster, "site-1", 3)?;
     let (sites, stays) = ([cluster.site(2).clone(), newcomer.clone()], stays(3));
-    load(&newcomer, &stays).await?;
+    load(cluster.site(1), &stays).await?;
     settle(&sites, PATIENCE).await?;
     let network = tamsin(cluster.dir(), "status site-2").succeeds();
     assert!(
@@ -126,6 +126,14 @@ async fn every_site_knows_the_hospitals_names_and_nobody_can_alter_them() -> Res
     let forged = fs::read_to_string(cluster.dir().join("trust.json"))?.replace("Mary", "Luke");
     fs::write(cluster.scratch().join("forged.json"), forged)?;
     verify("../forged.json").fails(1, "not those of the federation");
+
+    cluster.kill("site-1");
+    let patient = stays[1].patient.expose();
+    tamsin(
+        cluster.dir(),
+        &format!("erase site-2 {patient} --wait complete --timeout 1s"),
+    )
+    .fails(3, "waiting for St Mary's (site-1)");
 
     cluster.kill("hub-1");
     for site in sites {

@@ -2,14 +2,14 @@
 
 mod preview;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tamsin_client::shapes::{Erasure, IDS_MAX, Outcome, State};
+use tamsin_client::shapes::{Erasure, IDS_MAX, Outcome, State, hospital_label};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
@@ -93,12 +93,18 @@ pub async fn run(args: Args) -> Result<()> {
     let erasures = watch(&site, &ids, args.wait, args.timeout)
         .await
         .context("all were accepted, and go on")?;
+    // Names only make the report easier to read, so it does without them if it must.
+    let names = site
+        .status()
+        .await
+        .map(|status| status.names)
+        .unwrap_or_default();
 
     if args.json {
         println!("{}", serde_json::json!({ "erasures": erasures }));
     } else {
         for erasure in &erasures {
-            println!("{}", line(erasure, is_interactive));
+            println!("{}", line(erasure, &names, is_interactive));
         }
     }
     let is_not_found = |erasure: &&Erasure| erasure.outcome == Some(Outcome::NotFound);
@@ -112,7 +118,7 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(folder) = &args.certificates {
         save_certificates(&site, &erasures, folder).await?;
     }
-    require_reached(&erasures, args.wait)
+    require_reached(&erasures, &names, args.wait)
 }
 
 /// The ids of the erasures, once all are accepted.
@@ -146,13 +152,23 @@ async fn request(site: &Client, patients: &[PatientId], args: &Args) -> Result<V
     .into())
 }
 
-fn line(erasure: &Erasure, is_for_person: bool) -> String {
+fn hospitals<'a>(
+    sites: impl IntoIterator<Item = &'a String>,
+    names: &BTreeMap<String, String>,
+) -> String {
+    let labels = sites
+        .into_iter()
+        .map(|site| hospital_label(site, names.get(site)));
+    Vec::from_iter(labels).join(", ")
+}
+
+fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool) -> String {
     let mut line = format!("{}  {}", erasure.id, erasure.state);
     if erasure.outcome == Some(Outcome::NotFound) {
         line += ", but NOT FOUND: nobody held this identifier";
     }
     if !erasure.waiting_for.is_empty() {
-        line += &format!(", waiting for {}", erasure.waiting_for.join(", "));
+        line += &format!(", waiting for {}", hospitals(&erasure.waiting_for, names));
     }
     line.extend(erasure.reason.as_ref().map(|reason| format!(" ({reason})")));
     // A script that uses no references gets two plain columns.
@@ -163,7 +179,11 @@ fn line(erasure: &Erasure, is_for_person: bool) -> String {
     }
 }
 
-fn require_reached(erasures: &[Erasure], wait: State) -> Result<()> {
+fn require_reached(
+    erasures: &[Erasure],
+    names: &BTreeMap<String, String>,
+    wait: State,
+) -> Result<()> {
     let behind: Vec<_> = erasures
         .iter()
         .filter(|erasure| erasure.state < wait)
@@ -174,9 +194,8 @@ fn require_reached(erasures: &[Erasure], wait: State) -> Result<()> {
     let awaited: BTreeSet<_> = behind
         .iter()
         .flat_map(|erasure| &erasure.waiting_for)
-        .map(String::as_str)
         .collect();
-    let (count, awaited) = (behind.len(), Vec::from_iter(awaited).join(", "));
+    let (count, awaited) = (behind.len(), hospitals(awaited, names));
     Err(Exit::TryAgain(format!(
         "{count} accepted but not yet {wait}; they go on by themselves, waiting for {awaited}"
     ))
