@@ -17,11 +17,11 @@ use tamsin_unlearn::{Engine, Report};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::identifiers::Systems;
 use crate::input::{Input, LinkId, Waiter};
 use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::serving::{Installed, Installer, Serving};
+use crate::systems::Systems;
 
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(50);

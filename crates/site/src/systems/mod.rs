@@ -1,5 +1,7 @@
 //! The identifier systems that one site knows of, and what an id means among them.
 
+pub(crate) mod form;
+
 use std::collections::{BTreeSet, HashMap};
 
 use tamsin_node::{IdScope, SiteConfig};
@@ -7,11 +9,11 @@ use tamsin_protocol::systems::{Declarations, Meaning, SHARED};
 use tamsin_protocol::{Configuration, SiteId};
 use tamsin_records::PatientId;
 
-use super::form::Checker;
+use self::form::Checker;
 
 /// Why an id is refused. An unknown system is not quoted, as it may be part of a patient's id.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum Refusal {
+pub(crate) enum Refusal {
     #[error(
         "the id names an unknown identifier system before its first `|`; `tamsin systems list` \
          shows those that are known"
@@ -30,9 +32,9 @@ pub(super) enum Refusal {
 
 /// An id, with its system under the one name that is hashed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Identifier<'a> {
-    pub(super) system: &'a str,
-    pub(super) value: &'a str,
+pub(crate) struct Identifier<'a> {
+    pub(crate) system: &'a str,
+    pub(crate) value: &'a str,
 }
 
 /// The identifier systems of a federation, as one site sees them.
@@ -112,12 +114,12 @@ impl Systems {
     }
 
     /// Whether the founding terms forbid this system, whatever is declared.
-    pub(super) fn rules_out(&self, system: &str) -> bool {
+    pub(crate) fn rules_out(&self, system: &str) -> bool {
         self.scope == IdScope::Local && system == SHARED
     }
 
     /// What `id` names, and whether its system's form is fixed yet.
-    pub(super) fn check<'a>(
+    pub(crate) fn check<'a>(
         &'a self,
         id: &'a PatientId,
     ) -> Result<(Identifier<'a>, bool), Refusal> {

@@ -54,7 +54,7 @@ fn is_padded(value: &str, width: usize) -> bool {
 }
 
 /// Refuses a form that is plainly a mistake, since it could never be mended.
-pub(super) fn validate(form: &Form) -> Result<(), String> {
+pub(crate) fn validate(form: &Form) -> Result<(), String> {
     let is_possible = |width: u8| (1..=PatientId::BYTES_MAX).contains(&width.into());
     if !form.pad_to.is_none_or(is_possible) {
         return Err("ids are padded to a width from 1 to 128".into());

@@ -3,9 +3,6 @@
 //! A declaration never changes, so what the site has once heard of a system stays true, and an id
 //! in a system that it knows costs no round trip.
 
-mod form;
-mod systems;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,8 +11,7 @@ use tamsin_protocol::{ConfigChange, Pseudonym};
 use tamsin_records::PatientId;
 use tokio::task::coop::consume_budget;
 
-use self::systems::Refusal;
-pub use self::systems::Systems;
+use crate::systems::{Refusal, Systems, form};
 use crate::{Error, Site};
 
 /// A list of ids that the site has found nothing wrong with.
