@@ -69,14 +69,11 @@ impl Question {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let answer = match &self.query {
-            Query::Erasures { pseudonyms, .. } => Ok(Some(Answer::Erasures(
-                pseudonyms
-                    .iter()
-                    .map(|&pseudonym| state.status(pseudonym))
-                    .collect(),
-            ))),
+            Query::Erasures { pseudonyms, .. } => {
+                Ok(Some(Answer::Erasures(state.statuses(pseudonyms))))
+            }
             Query::Preview(pseudonyms) => Ok(Some(Answer::Preview(
-                pseudonyms.iter().map(|&id| state.preview(id)).collect(),
+                state.previews(pseudonyms),
                 state.erasures().unknown_rosters().iter().copied().collect(),
             ))),
             Query::LateLinks => {

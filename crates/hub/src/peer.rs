@@ -10,14 +10,18 @@ use crate::answers::Question;
 
 /// A site that asks for more replies than it reads is cut off at this many bytes of them.
 const UNSENT_BYTES_MAX: usize = 64 << 20;
+/// Receipts count for this share of their size, since one honest call can bring back a million.
+const RECEIPTS_DISCOUNT: usize = 4;
 /// A site's queries beyond this many bytes are answered at once, instead of being held.
 const HELD_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct Peer {
     outbox: mpsc::Sender<ToSite>,
-    /// For each message that may still be in the outbox, its size if it is a reply.
+    /// For each message that may still be in the outbox, how many bytes it counts for.
     unsent: VecDeque<usize>,
     unsent_bytes: usize,
+    /// The receipts ahead of a welcome come once and must all arrive, so they do not count.
+    is_welcomed: bool,
     held: Vec<Question>,
 }
 
@@ -27,6 +31,7 @@ impl Peer {
             outbox,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
+            is_welcomed: false,
             held: Vec::new(),
         }
     }
@@ -38,10 +43,13 @@ impl Peer {
             .unsent
             .drain(..self.unsent.len().saturating_sub(queued))
             .sum::<usize>();
-        let bytes = if matches!(message, ToSite::Reply(..)) {
-            encoded_bytes(&message)
-        } else {
-            0
+        self.is_welcomed |= matches!(message, ToSite::Welcome(_));
+        let bytes = match &message {
+            ToSite::Reply(..) => encoded_bytes(&message),
+            ToSite::Receipts(receipts) if self.is_welcomed => {
+                size_of_val(&receipts[..]) / RECEIPTS_DISCOUNT
+            }
+            _ => 0,
         };
         self.unsent.push_back(bytes);
         self.unsent_bytes += bytes;
@@ -67,7 +75,7 @@ impl Peer {
 
 #[cfg(test)]
 mod tests {
-    use tamsin_protocol::Reply;
+    use tamsin_protocol::{ErasureRequest, Pseudonym, ReceiptKey, Reply};
 
     use super::*;
 
@@ -79,5 +87,21 @@ mod tests {
         });
         assert!((0..100).all(|_| peer.send(reply()) && queue.try_recv().is_ok()));
         assert_eq!((0..100).take_while(|_| peer.send(reply())).count(), 63);
+    }
+
+    #[test]
+    fn a_site_that_asks_for_receipts_and_does_not_read_them_is_cut_off() {
+        let receipt = ReceiptKey([0; 32]).issue(ErasureRequest::new(Pseudonym::default(), 0));
+        let taken = |is_welcomed| {
+            let (outbox, _queue) = mpsc::channel(1_000);
+            let mut peer = Peer {
+                is_welcomed,
+                ..Peer::new(outbox)
+            };
+            let sent = (0..100).take_while(|_| peer.send(ToSite::Receipts(vec![receipt; 50_000])));
+            sent.count() * 50_000
+        };
+        assert!((3_000_000..4_000_000).contains(&taken(true)));
+        assert_eq!(taken(false), 5_000_000, "a welcome is never cut short");
     }
 }

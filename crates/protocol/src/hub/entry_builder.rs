@@ -54,6 +54,8 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) events: Vec<Event>,
     /// The identifiers that it erases, and whether each was asked for.
     pub(super) erasing: BTreeMap<Pseudonym, bool>,
+    /// How many identifiers its persons list.
+    pub(super) listed: usize,
     pub(super) links: Graph<'a>,
     pub(super) enrolling: BTreeSet<SiteId>,
     pub(super) vouching: BTreeSet<SiteId>,
@@ -75,6 +77,7 @@ impl<'a> EntryBuilder<'a> {
             wall_ms,
             events: Vec::new(),
             erasing: BTreeMap::new(),
+            listed: 0,
             links: state.links().graph(),
             enrolling: BTreeSet::new(),
             vouching: BTreeSet::new(),

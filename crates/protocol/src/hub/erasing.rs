@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::entry_builder::{EntryBuilder, Outcome};
+use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use crate::{ErasureRequest, Event, Pseudonym, Reply, SiteId};
 
-/// One entry erases about this many identifiers at most, which keeps it well under its limit in
-/// bytes however many of them each request brings along.
+/// One entry erases about this many identifiers at most, and its persons list about as many, which
+/// keeps it well under its limit in bytes however many of them each request brings along.
 const IDENTIFIERS_MAX: usize = 300_000;
+/// What a hub spends on each identifier that a person lists. A late link lists the earlier ones again.
+const LISTING_BYTES: usize = 32;
 
 /// Requests that are about to join the entry.
 #[derive(Default)]
@@ -17,6 +19,8 @@ struct Batch {
     /// The identifiers in `requests`, and whether each was asked for.
     asked: BTreeMap<Pseudonym, bool>,
     persons: Vec<Vec<Pseudonym>>,
+    /// How many identifiers they list.
+    listed: usize,
 }
 
 impl Batch {
@@ -39,7 +43,8 @@ impl EntryBuilder<'_> {
     }
 
     fn is_full(&self, batch: &Batch) -> bool {
-        self.erasing.len() + batch.requests.len() >= IDENTIFIERS_MAX
+        let erased = self.erasing.len() + batch.requests.len();
+        erased.max(self.listed + batch.listed) >= IDENTIFIERS_MAX
     }
 
     /// Erases the persons who have these identifiers.
@@ -54,7 +59,11 @@ impl EntryBuilder<'_> {
             let request = ErasureRequest::new(pseudonym, self.wall_ms);
             match self.was_asked(&batch, pseudonym) {
                 Some(true) => {}
-                Some(false) => batch.push(request),
+                // A certificate may rest on either request, so this one too says that there is a person.
+                Some(false) => batch.push(ErasureRequest {
+                    linked: true,
+                    ..request
+                }),
                 None if self.is_full(&batch) => {
                     let reason = "too many identifiers are being erased at once; ask again";
                     outcome = Err(Reply::Unavailable(reason.into()));
@@ -129,6 +138,7 @@ impl EntryBuilder<'_> {
                 });
             }
         }
+        batch.listed += person.len();
         batch.persons.push(person);
     }
 
@@ -146,11 +156,18 @@ impl EntryBuilder<'_> {
                 restored,
             };
             match quotas {
-                Some(quotas) => self.charge(quotas, site, event, Priority::Vital)?,
+                Some(quotas) => {
+                    let bytes = batch.listed * LISTING_BYTES;
+                    if !quotas.spend(self.now, site, bytes, Priority::Vital) {
+                        return Err(over_quota());
+                    }
+                    self.charge(quotas, site, event, Priority::Vital)?;
+                }
                 None => self.events.push(event),
             }
         }
         self.erasing.extend(batch.asked);
+        self.listed += batch.listed;
         self.events
             .extend(batch.persons.into_iter().map(Event::Person));
         Ok(())

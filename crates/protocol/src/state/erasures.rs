@@ -86,18 +86,16 @@ impl Erasures {
             if self.is_assigned(pseudonym) {
                 let index = self.index_of(pseudonym);
                 self.add_pending(log_index, site, index);
-                reopened.extend(self.persons.dependents(index));
+                reopened.push(index);
             }
         }
-        self.reopen(&reopened);
+        self.reopen(&self.persons.dependents(reopened.into_iter()));
     }
 
     /// These identifiers have gained links, so those that are erased may have more to wait for.
     pub(super) fn doubt_persons(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
-        let doubted: Vec<usize> = erased
-            .flat_map(|index| self.persons.dependents(index as usize))
-            .collect();
+        let doubted = self.persons.dependents(erased.map(|index| index as usize));
         doubted.iter().for_each(|&index| self.persons.doubt(index));
         self.reopen(&doubted);
     }
@@ -105,12 +103,10 @@ impl Erasures {
     pub(super) fn resolve(&mut self, log_index: LogIndex, identifiers: &[Pseudonym]) {
         let members: Vec<usize> = identifiers.iter().map(|&id| self.index_of(id)).collect();
         self.persons.resolve(log_index, &members);
-        members
-            .into_iter()
-            .for_each(|index| self.complete_if_done(log_index, index));
+        self.complete_if_done(log_index, members);
     }
 
-    fn reopen(&mut self, indexes: &[usize]) {
+    fn reopen(&mut self, indexes: &BTreeSet<usize>) {
         let mut any_was_complete = false;
         for &index in indexes {
             self.all[index].1.completed = 0;
@@ -135,9 +131,7 @@ impl Erasures {
 
     pub(super) fn trust_roster(&mut self, log_index: LogIndex, site: SiteId) {
         if self.unknown_rosters.remove(&site) && self.unknown_rosters.is_empty() {
-            (&self.open | &self.open_linked)
-                .into_iter()
-                .for_each(|index| self.complete_if_done(log_index, index));
+            self.complete_if_done(log_index, &self.open | &self.open_linked);
         }
     }
 
@@ -198,9 +192,9 @@ impl Erasures {
             if holders.is_empty() {
                 self.all[index].1.cleared = log_index;
                 self.all[index].1.fenced = log_index;
-                self.complete_if_done(log_index, index);
             }
         }
+        self.complete_if_done(log_index, self.assigned..self.all.len());
         self.assigned = self.all.len();
     }
 
@@ -230,6 +224,7 @@ impl Erasures {
     }
 
     pub(super) fn fence(&mut self, log_index: LogIndex, watermark: LogIndex) {
+        let mut fenced = Vec::new();
         while let Some(index) = self
             .unfenced
             .pop_front_if(|index| self.all[*index].1.cleared <= watermark)
@@ -238,33 +233,43 @@ impl Erasures {
             if self.tainted_slots.get(&index) == Some(&0) {
                 self.tainted_slots.remove(&index);
                 self.all[index].1.fenced = log_index;
-                self.complete_if_done(log_index, index);
+                fenced.push(index);
             }
         }
+        self.complete_if_done(log_index, fenced);
     }
 
-    pub(super) fn attest(&mut self, log_index: LogIndex, site: SiteId, pseudonym: Pseudonym) {
-        if self.listing(site, pseudonym) == RosterStatus::Owed {
-            let index = self.index_of(pseudonym);
-            self.holders.remove((pseudonym, site));
-            self.attestations.insert((index as u32, site), log_index);
-            self.pending.entry(site).or_default().owed.remove(&index);
-            self.complete_if_done(log_index, index);
+    pub(super) fn attest(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        pseudonyms: impl Iterator<Item = Pseudonym>,
+    ) {
+        let mut attested = Vec::new();
+        for pseudonym in pseudonyms {
+            if self.listing(site, pseudonym) == RosterStatus::Owed {
+                let index = self.index_of(pseudonym);
+                self.holders.remove((pseudonym, site));
+                self.attestations.insert((index as u32, site), log_index);
+                self.pending.entry(site).or_default().owed.remove(&index);
+                attested.push(index);
+            }
         }
+        self.complete_if_done(log_index, attested);
     }
 
-    /// One identifier has taken a step, which may be the last of its person.
-    fn complete_if_done(&mut self, log_index: LogIndex, stepped: usize) {
-        if !self.is_done(stepped) {
-            return;
-        }
-        for index in self.persons.dependents(stepped) {
-            if self.all[index].1.completed == 0
-                && self
-                    .persons
-                    .members(index)
-                    .all(|member| self.is_done(member))
-            {
+    /// These identifiers have taken a step, which may be the last of their persons. Each person is
+    /// judged once, or a large one would cost the cube of its size.
+    fn complete_if_done(&mut self, log_index: LogIndex, stepped: impl IntoIterator<Item = usize>) {
+        let done = stepped.into_iter().filter(|&index| self.is_done(index));
+        let mut verdicts = BTreeMap::new();
+        for index in self.persons.dependents(done) {
+            let judge = || (self.persons.members(index)).all(|member| self.is_done(member));
+            let is_done = match self.persons.number(index) {
+                Some(person) => *verdicts.entry(person).or_insert_with(judge),
+                None => judge(),
+            };
+            if is_done && self.all[index].1.completed == 0 {
                 self.open_set(index).remove(&index);
                 self.all[index].1.completed = log_index;
                 self.completed
@@ -308,7 +313,7 @@ impl Erasures {
             .get(&site)
             .into_iter()
             .flat_map(|pending| &pending.owed);
-        let waiting = owed.flat_map(|&index| self.persons.dependents(index));
+        let waiting = self.persons.dependents(owed.copied()).into_iter();
         Cow::Owned(waiting.filter(|index| self.open.contains(index)).collect())
     }
 
@@ -352,6 +357,11 @@ impl Erasures {
         let written_at = (self.persons).written_at(self.indexes.get(pseudonym)? as usize)?;
         let identifiers = self.members(pseudonym).map(|&(member, _)| member);
         Some((written_at, identifiers.collect()))
+    }
+
+    /// The same for all erasures of one person, and nothing for one that stands alone.
+    pub(super) fn person_number(&self, pseudonym: Pseudonym) -> Option<u32> {
+        self.persons.number(self.indexes.get(pseudonym)? as usize)
     }
 
     fn member_indexes(&self, pseudonym: Pseudonym) -> impl Iterator<Item = usize> + Clone {

@@ -131,6 +131,22 @@ impl Graph<'_> {
         })
     }
 
+    /// How many links the persons who have these identifiers have in all.
+    pub(crate) fn links_among(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> usize {
+        let (mut counted, mut ways) = (BTreeSet::new(), 0);
+        for pseudonym in pseudonyms {
+            if self.neighbours(pseudonym).next().is_some() && !counted.contains(&pseudonym) {
+                let person = self.person(pseudonym);
+                ways += person
+                    .iter()
+                    .flat_map(|&member| self.neighbours(member))
+                    .count();
+                counted.extend(person);
+            }
+        }
+        ways / 2
+    }
+
     /// Those that can be reached from `start`, if a link is taken only where `follows` allows.
     pub(crate) fn reach(
         &self,

@@ -182,9 +182,8 @@ impl State {
                 self.erasures.fence(log_index, *watermark);
             }
             Event::Attest { site, attestation } => {
-                attestation
-                    .pseudonyms()
-                    .for_each(|pseudonym| self.erasures.attest(log_index, *site, pseudonym));
+                self.erasures
+                    .attest(log_index, *site, attestation.pseudonyms());
             }
             Event::Reconfigure { site, change } => self.reconfigure(*site, change),
             Event::Admit(admission) => _ = self.admit(admission),

@@ -65,23 +65,30 @@ impl Persons {
         members.map(|&member| member as usize).chain(alone)
     }
 
-    /// The erasures that wait for this one, itself among them.
-    pub(super) fn dependents(&self, index: usize) -> Vec<usize> {
-        let listings = self.listings.starting_at((index as u32, 0));
-        let persons = listings
-            .map_while(|((listed, person), ())| (listed as usize == index).then_some(person));
-        let others = persons.flat_map(|person| {
-            let members = self.all[person as usize].1.iter();
-            members.filter(move |&&member| self.of.get(member) == Some(person))
+    /// The erasures that wait for any of these, themselves among them. Each person is gone through
+    /// once, however many of its erasures are given.
+    pub(super) fn dependents(&self, indexes: impl Iterator<Item = usize>) -> BTreeSet<usize> {
+        let mut dependents: BTreeSet<usize> = indexes.collect();
+        let persons = dependents.iter().flat_map(|&index| {
+            let listings = self.listings.starting_at((index as u32, 0));
+            listings.map_while(move |((listed, person), ())| {
+                (listed as usize == index).then_some(person)
+            })
         });
-        let others = others.map(|&member| member as usize);
-        others
-            .filter(|&other| other != index)
-            .chain([index])
-            .collect()
+        for person in persons.collect::<BTreeSet<u32>>() {
+            let members = self.all[person as usize].1.iter();
+            let members = members.map(|&member| member as usize);
+            dependents.extend(members.filter(|&member| self.number(member) == Some(person)));
+        }
+        dependents
+    }
+
+    /// Tells persons apart. An erasure that stands alone has none.
+    pub(super) fn number(&self, index: usize) -> Option<u32> {
+        self.of.get(index as u32)
     }
 
     fn person(&self, index: usize) -> Option<&(LogIndex, Vec<u32>)> {
-        Some(&self.all[self.of.get(index as u32)? as usize])
+        Some(&self.all[self.number(index)? as usize])
     }
 }

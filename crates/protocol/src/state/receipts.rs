@@ -79,8 +79,12 @@ impl State {
 
     /// The requests for these identifiers and for the others of their persons, with their links.
     pub(crate) fn subjects_for(&self, erased: impl Iterator<Item = Pseudonym>) -> Vec<Subject> {
-        let mut seen = BTreeSet::new();
+        let (mut persons, mut seen) = (BTreeSet::new(), BTreeSet::new());
         let requests: Vec<_> = erased
+            .filter(|&pseudonym| {
+                let person = self.erasures.person_number(pseudonym);
+                person.is_none_or(|person| persons.insert(person))
+            })
             .flat_map(|pseudonym| self.erasures.requests_with(pseudonym))
             .filter(|request| seen.insert(request.pseudonym))
             .collect();

@@ -1,9 +1,13 @@
 //! What clients and sites are told of the erasures in the ledger.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 
 use super::State;
-use crate::{ErasureStatus, Finding, LateLink, Preview, Pseudonym, RosterStatus, SiteId, Stage};
+use crate::{
+    ErasureStatus, Finding, LateLink, LinkState, Preview, Pseudonym, RosterStatus, SiteId, Stage,
+};
 
 impl State {
     /// What a client is told of the erasure of `pseudonym`, and so of its whole person.
@@ -45,16 +49,45 @@ impl State {
         })
     }
 
-    /// What erasing `pseudonym` now would find.
-    pub fn preview(&self, pseudonym: Pseudonym) -> Preview {
-        let is_erased = |to| self.erasures.get(to).is_some();
-        let person = self.links.graph().covered(pseudonym, is_erased);
-        let holders = (person.iter()).flat_map(|&member| self.erasures.waiting_for(member));
-        Preview {
-            identifiers: person.len() as u32,
-            holders: holders.sorted().dedup().count() as u32,
-            erased: self.erasures.get(pseudonym).is_some(),
-        }
+    /// The same for many. A person is looked at once, however many of its identifiers are named.
+    pub fn statuses(&self, pseudonyms: &[Pseudonym]) -> Vec<Option<ErasureStatus>> {
+        let mut found = BTreeMap::new();
+        let status = |&pseudonym| {
+            let Some(person) = self.erasures.person_number(pseudonym) else {
+                return self.status(pseudonym);
+            };
+            let own = self.erasures.get(pseudonym)?;
+            let alike = found.entry((person, own.accepted, own.accepted_ms, own.completed));
+            let status = alike.or_insert_with(|| self.status(pseudonym)).clone()?;
+            Some(ErasureStatus {
+                pseudonym,
+                ..status
+            })
+        };
+        pseudonyms.iter().map(status).collect()
+    }
+
+    /// What erasing each of these now would find. A person's links are followed once.
+    pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
+        let (graph, mut found) = (self.links.graph(), BTreeMap::new());
+        let is_erased = |pseudonym| self.erasures.get(pseudonym).is_some();
+        let preview = |&pseudonym| {
+            if !found.contains_key(&pseudonym) {
+                let person = graph.covered(pseudonym, is_erased);
+                let holders = (person.iter()).flat_map(|&member| self.erasures.waiting_for(member));
+                let counts = (person.len() as u32, holders.sorted().dedup().count() as u32);
+                // Not all of `person`: a draft covers the erased, and they do not cover it.
+                let alike = graph.reach(pseudonym, |_, state| state == LinkState::Active);
+                found.extend(alike.into_iter().map(|member| (member, counts)));
+            }
+            let (identifiers, holders) = found[&pseudonym];
+            Preview {
+                identifiers,
+                holders,
+                erased: is_erased(pseudonym),
+            }
+        };
+        pseudonyms.iter().map(preview).collect()
     }
 
     /// The drafts that the privacy office at `site` should see, oldest first: those of links that

@@ -8,7 +8,7 @@ use crate::script::*;
 const ALIAS: Pseudonym = Pseudonym([8; 16]);
 const UNHELD: Pseudonym = Pseudonym([9; 16]);
 
-fn add(persons: &[&[Pseudonym]], may_erase: bool) -> Call {
+pub fn add(persons: &[&[Pseudonym]], may_erase: bool) -> Call {
     let persons = persons.iter().map(|person| person.to_vec()).collect();
     Call::Link(LinkChange::Add { persons, may_erase })
 }
@@ -17,7 +17,7 @@ fn withdraw(person: &[Pseudonym]) -> Call {
     Call::Link(LinkChange::Withdraw(vec![person.to_vec()]))
 }
 
-fn linked(reply: Option<Reply>) -> Linked {
+pub fn linked(reply: Option<Reply>) -> Linked {
     let Some(Reply::Linked(linked)) = reply else {
         panic!("{reply:?}");
     };
@@ -53,7 +53,7 @@ impl Script {
         self.say(site, self.attestation(site, vec![purge]));
     }
 
-    fn receipts(&self, site: u16) -> Vec<Receipt> {
+    pub fn receipts(&self, site: u16) -> Vec<Receipt> {
         let receipts = self.said.iter().flat_map(|said| match said {
             (to, ToSite::Receipts(receipts)) if *to == site => &receipts[..],
             _ => &[],
@@ -153,7 +153,7 @@ fn approving_one_draft_leaves_the_others_to_the_same_person_waiting() {
     let mut script = with_alias();
     script.erase();
     script.call(HOLDER, add(&[&[PATIENT, UNHELD], &[PATIENT, ALIAS]], false));
-    let preview = script.hub.state().preview(UNHELD);
+    let preview = script.hub.state().previews(&[UNHELD])[0];
     script.call(HOLDER, Call::Erase(vec![UNHELD]));
     assert_eq!(script.status(ALIAS), None);
     let drafts = script.hub.state().late_links(SiteId(HOLDER));
@@ -192,7 +192,7 @@ fn a_placeholder_joins_only_so_many_even_once_it_is_erased() {
         script.call(HOLDER, add(&[&[PATIENT, ALIAS], &[UNHELD, ward(0)]], true)),
         Some(Reply::LinkRefused(1, LinkRefusal::TooMany))
     );
-    assert_eq!(script.hub.state().preview(PATIENT).identifiers, 1);
+    assert_eq!(script.hub.state().previews(&[PATIENT])[0].identifiers, 1);
 }
 
 #[test]
@@ -245,4 +245,34 @@ fn a_site_that_enrols_a_linked_patient_later_gets_a_copy_of_the_link() {
     );
     script.enrol(BYSTANDER, ALIAS);
     assert_eq!(script.receipts(BYSTANDER), script.receipts(HOLDER)[..1]);
+}
+
+/// A verifier takes a request that is not marked as linked for a whole person.
+#[test]
+fn asking_for_a_linked_identifier_by_name_does_not_record_it_as_standing_alone() {
+    let mut script = Script::new();
+    script.call(HOLDER, add(&[&[PATIENT, UNHELD]], false));
+    script.erase();
+    script.call(HOLDER, Call::Erase(vec![UNHELD]));
+    let events = script.entries.iter().flat_map(|entry| &entry.events);
+    let requests = events.flat_map(|event| match event {
+        Event::Erase { requests, .. } => &requests[..],
+        _ => &[],
+    });
+    assert_eq!(Vec::from_iter(requests.map(|it| it.linked)), [true; 3]);
+}
+
+#[test]
+fn every_member_keeps_what_a_removed_hospital_gives_back() {
+    let mut lost = Script::new();
+    lost.call(HOLDER, add(&[&[ALIAS, Pseudonym([10; 16])]], false));
+    lost.call(HOLDER, Call::Erase(vec![UNHELD]));
+
+    let mut script = Script::new();
+    let removal = ConfigChange::Remove(SiteId(HOLDER));
+    script.call(BYSTANDER, Call::Reconfigure(removal));
+    script.hello(HOLDER, 0, None);
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    let (given, kept) = (lost.receipts(HOLDER), script.receipts(BYSTANDER));
+    assert!(given.iter().all(|receipt| kept.contains(receipt)));
 }

@@ -37,6 +37,7 @@ impl LeaderState {
         if !written.events.is_empty() {
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
+            self.spread_copies(written, outputs);
         }
         if self
             .configuration
@@ -93,22 +94,35 @@ impl LeaderState {
         }
     }
 
-    /// Gives a copy of each link to the site that made it and to those that hold either end, and of
-    /// each withdrawal to all.
-    fn spread_links(&mut self, state: &State, outputs: &mut Vec<Output>, links: &[PatientLink]) {
+    /// Gives a copy of each link to the site that made it and to those that hold either end. All get
+    /// each withdrawal, and whatever a removed hospital has given back. A site's copies travel
+    /// together, so that another's many small calls cannot fill its outbox.
+    fn spread_copies(&mut self, written: &Written, outputs: &mut Vec<Output>) {
+        let state = written.state;
+        let everyone = || state.members().map(|(site, _)| site);
         let mut copies = BTreeMap::<SiteId, Vec<Subject>>::new();
-        for &link in links {
-            let sites: BTreeSet<SiteId> = match link.state {
-                LinkState::Withdrawn => state.members().map(|(site, _)| site).collect(),
-                _ => (link
-                    .ends
-                    .iter()
-                    .flat_map(|&end| state.erasures().waiting_for(end)))
-                .chain([link.by])
-                .collect(),
-            };
+        let mut give = |sites: BTreeSet<SiteId>, subjects: &[Subject]| {
             for site in sites.into_iter().filter(|&site| state.belongs(site)) {
-                copies.entry(site).or_default().push(Subject::Link(link));
+                copies.entry(site).or_default().extend(subjects);
+            }
+        };
+        let keepers = |link: PatientLink| {
+            if link.state == LinkState::Withdrawn || !state.belongs(link.by) {
+                return everyone().collect();
+            }
+            let holders = (link.ends.into_iter()).flat_map(|end| state.erasures().waiting_for(end));
+            holders.chain([link.by]).collect()
+        };
+        for event in written.events {
+            match event {
+                Event::Link(links) => {
+                    (links.iter()).for_each(|&link| give(keepers(link), &[Subject::Link(link)]));
+                }
+                Event::Erase { site, requests, .. } if !state.belongs(*site) => {
+                    let erased = requests.iter().map(|request| request.pseudonym);
+                    give(everyone().collect(), &state.subjects_for(erased));
+                }
+                _ => {}
             }
         }
         for (site, copies) in copies {
@@ -121,7 +135,6 @@ impl LeaderState {
         match event {
             Event::Join(incarnation) => self.leases.grant(*incarnation, now),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
-            Event::Link(links) => self.spread_links(state, outputs, links),
             Event::Enrol {
                 site, pseudonyms, ..
             } => {
@@ -317,8 +330,7 @@ impl LeaderState {
 }
 
 fn statuses(state: &State, pseudonyms: &[Pseudonym]) -> Vec<ErasureStatus> {
-    let statuses = pseudonyms.iter().map(|&pseudonym| state.status(pseudonym));
-    statuses
+    (state.statuses(pseudonyms).into_iter())
         .collect::<Option<_>>()
         .expect("invariant 3: a request is in the ledger before it is acknowledged")
 }

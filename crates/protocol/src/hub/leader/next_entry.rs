@@ -7,7 +7,8 @@ use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::hub::quota::Priority;
 use crate::hub::session::Session;
 use crate::{
-    Call, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, SiteId, State, Wanted,
+    Call, Event, Incarnation, LinkChange, Millis, PatientLink, Pseudonym, Query, SiteId, State,
+    Wanted,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -108,7 +109,7 @@ impl LeaderState {
                 else {
                     return false;
                 };
-                bytes += call_bytes + answering_bytes(entry.state, session.incarnation.site, &call);
+                bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
                 let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
                 self.deferred.push((session.link, reply));
                 true
@@ -146,9 +147,12 @@ impl LeaderState {
 
 /// A call may cost more than its own bytes: serving it holds the leader as long as writing about
 /// this much.
-fn answering_bytes(state: &State, site: SiteId, call: &Call) -> usize {
+fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
+    // One identifier stands for its whole person, and may bring back a receipt for each link.
+    let links = |named: &[Pseudonym]| entry.links.links_among(named.iter().copied());
+    let bytes = |links: usize| links * size_of::<PatientLink>();
     match call {
-        Call::Query(Query::Proof(Wanted::Extract { .. })) => state
+        Call::Query(Query::Proof(Wanted::Extract { .. })) => (entry.state)
             .member(site)
             .map_or(0, |member| member.roster.len() * size_of::<Pseudonym>()),
         Call::Query(
@@ -160,9 +164,13 @@ fn answering_bytes(state: &State, site: SiteId, call: &Call) -> usize {
             | Query::Received { .. }
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,
-        Call::Link(_) | Call::Query(Query::Preview(_)) => {
-            call.pseudonyms() * size_of::<PatientLink>()
-        }
+        Call::Erase(named)
+        | Call::Query(Query::Erasures {
+            pseudonyms: named, ..
+        }) => bytes(links(named)),
+        Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
+        Call::Link(LinkChange::Dismiss(named)) => bytes(links(&[*named])),
+        Call::Link(change) => bytes(call.pseudonyms() + links(&change.persons().concat())),
         _ => 0,
     }
 }

@@ -1,0 +1,96 @@
+//! A short call can name persons who have many identifiers and links. No member may stall the
+//! leader that way, or flood another site.
+
+use std::time::{Duration, Instant};
+
+use tamsin_protocol::hub::CALL_PATIENTS_MAX;
+use tamsin_protocol::*;
+
+use crate::links::{add, linked};
+use crate::script::*;
+
+const DAY_MS: Millis = 24 * 3_600_000;
+
+fn person(number: usize, identifiers: usize) -> Vec<Pseudonym> {
+    let identifier = |index| Pseudonym(((number as u128 + 1) << 64 | index as u128).to_be_bytes());
+    (0..identifiers).map(identifier).collect()
+}
+
+fn link(persons: Vec<Vec<Pseudonym>>, may_erase: bool) -> Call {
+    Call::Link(LinkChange::Add { persons, may_erase })
+}
+
+/// Sends the calls together, and lets the leader write once.
+fn at_once(script: &mut Script, calls: impl Iterator<Item = Call>) {
+    script.said.clear();
+    for call in calls {
+        (script.hub).receive(script.now, HOLDER.into(), ToHub::Call(0, call));
+    }
+    script.write_once();
+}
+
+#[test]
+fn a_person_who_is_named_many_times_is_looked_up_once() {
+    let (mut script, large) = (Script::new(), person(0, PERSON_IDENTIFIERS_MAX));
+    script.call(HOLDER, add(&[&large], false));
+    script.call(HOLDER, Call::Erase(vec![large[0]]));
+    let named = Vec::from_iter(large.iter().copied().cycle().take(CALL_PATIENTS_MAX));
+    let (state, start) = (script.hub.state(), Instant::now());
+    let (previews, statuses) = (state.previews(&named), state.statuses(&named));
+    // Looking each up anew takes a hundred times as long as this does.
+    assert!(
+        start.elapsed() < Duration::from_secs(3),
+        "{:?}",
+        start.elapsed()
+    );
+    assert!(previews.iter().all(|preview| preview.identifiers == 64));
+    assert_eq!(
+        statuses[..64],
+        Vec::from_iter(large.iter().map(|&id| state.status(id)))
+    );
+}
+
+#[test]
+fn one_entry_answers_only_so_many_calls_that_bring_back_thousands_of_receipts() {
+    let (mut script, large) = (Script::new(), person(0, PERSON_IDENTIFIERS_MAX));
+    script.call(HOLDER, add(&[&large], false));
+    at_once(&mut script, (0..1_000).map(|_| Call::Erase(vec![large[0]])));
+    let receipts = script.receipts(HOLDER).len();
+    assert!((1..=CALL_PATIENTS_MAX).contains(&receipts), "{receipts}");
+}
+
+#[test]
+fn the_links_of_one_entry_reach_another_site_in_one_message() {
+    let mut script = Script::new();
+    let withdraw = |number| Call::Link(LinkChange::Withdraw(vec![person(number, 2)]));
+    at_once(&mut script, (0..1_000).map(withdraw));
+    let messages = script.said.iter().filter(|&&(to, _)| to == BYSTANDER);
+    assert_eq!(script.receipts(BYSTANDER).len(), 1_000);
+    assert_eq!(messages.count(), 2, "the head, and the receipts");
+}
+
+/// Each late link lists again all who are still being erased.
+#[test]
+fn late_links_to_large_persons_do_not_make_one_entry_too_large() {
+    // Nobody has vouched, so no erasure completes.
+    let mut script = Script::started(1, &[], true);
+    script.hello(HOLDER, 0, None);
+    let persons = Vec::from_iter((0..6_000).map(|number| person(number, PERSON_IDENTIFIERS_MAX)));
+    for some in persons.chunks(750) {
+        let pairs = some.iter().flat_map(|person| person[1..].windows(2));
+        linked(script.call(HOLDER, link(pairs.map(<[_]>::to_vec).collect(), false)));
+        script.call(HOLDER, Call::Erase(some.iter().map(|it| it[1]).collect()));
+        script.said.clear();
+        script.now += DAY_MS;
+    }
+    let late = link(persons.iter().map(|it| it[..2].to_vec()).collect(), true);
+    let before = script.entries.len();
+    (0..2).for_each(|_| _ = script.call(HOLDER, late.clone()));
+    assert!(
+        persons
+            .iter()
+            .all(|it| script.hub.state().status(it[0]).is_some())
+    );
+    let largest = script.entries[before..].iter().map(encoded_bytes).max();
+    assert!(largest < Some(5_500_000), "{largest:?}");
+}
