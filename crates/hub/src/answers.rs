@@ -3,7 +3,7 @@
 
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
-use tamsin_protocol::hub::{CALL_PATIENTS_MAX, Hub};
+use tamsin_protocol::hub::Hub;
 use tamsin_protocol::{Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State};
 
 use crate::changeover::Reports;
@@ -76,11 +76,7 @@ impl Question {
                 state.previews(pseudonyms),
                 state.erasures().unknown_rosters().iter().copied().collect(),
             ))),
-            Query::LateLinks => {
-                let mut drafts = state.late_links(self.site);
-                drafts.truncate(CALL_PATIENTS_MAX);
-                Ok(Some(Answer::LateLinks(drafts)))
-            }
+            Query::LateLinks => Ok(Some(Answer::LateLinks(state.late_links(self.site)))),
             Query::Proof(_) => unreachable!("the prover's queue takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use imbl::{OrdMap, OrdSet, Vector};
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
@@ -14,7 +14,6 @@ pub(crate) struct Links {
     by_ends: Map<[Pseudonym; 2], (LinkState, SiteId, u64, Revision)>,
     /// Those not withdrawn, once from each end.
     neighbours: Map<[Pseudonym; 2], LinkState>,
-    late: OrdSet<[Pseudonym; 2]>,
     /// Where each changed, oldest first.
     changes: Vector<(LogIndex, [Pseudonym; 2])>,
 }
@@ -30,10 +29,6 @@ impl Links {
                 _ => self.neighbours.insert(way, state),
             }
         }
-        match state {
-            LinkState::Late => self.late.insert(ends),
-            _ => self.late.remove(&ends),
-        };
         self.changes.push_back((log_index, ends));
     }
 
@@ -57,10 +52,6 @@ impl Links {
     pub(super) fn of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = PatientLink> {
         self.neighbours(pseudonym)
             .filter_map(move |(other, _)| self.get(ends(pseudonym, other)))
-    }
-
-    pub(super) fn late(&self) -> impl Iterator<Item = PatientLink> {
-        self.late.iter().filter_map(|&ends| self.get(ends))
     }
 
     /// Those that changed at `log_index` or after it. One that changed twice comes twice.

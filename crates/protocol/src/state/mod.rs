@@ -1,5 +1,6 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
+mod drafts;
 mod erasures;
 mod links;
 mod member;
@@ -13,6 +14,7 @@ mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use drafts::Drafts;
 pub use erasures::{Erasure, Erasures};
 use imbl::Vector;
 use links::Links;
@@ -26,8 +28,9 @@ use timeline::as_of;
 
 use crate::systems::Declarations;
 use crate::{
-    ConfigChange, Digest, Entry, Event, Genesis, Header, Incarnation, Invitation, LinkState,
-    LogIndex, Millis, PatientLink, Publication, Revision, SiteId, SlotChange, TrainingPlans,
+    ConfigChange, Digest, Entry, ErasureRequest, Event, Genesis, Header, Incarnation, Invitation,
+    LinkState, LogIndex, Millis, PatientLink, Publication, Revision, SiteId, SlotChange,
+    TrainingPlans,
 };
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -48,6 +51,7 @@ pub struct State {
     incarnations: BTreeSet<Incarnation>,
     erasures: Erasures,
     links: Links,
+    drafts: Drafts,
     versions: Map<Digest, LogIndex>,
     watermark: LogIndex,
     fenced_watermark: LogIndex,
@@ -80,6 +84,7 @@ impl State {
             incarnations: BTreeSet::new(),
             erasures: Erasures::default(),
             links: Links::default(),
+            drafts: Drafts::default(),
             versions: Map::default(),
             watermark: 0,
             fenced_watermark: 0,
@@ -162,12 +167,7 @@ impl State {
                     .for_each(|&(pseudonym, seal)| self.erasures.confirm(*site, pseudonym, seal));
             }
             Event::Erase { site, requests, .. } => {
-                for mut request in requests.iter().copied() {
-                    // A restored request may meet links that its own history did not have.
-                    let mut links = self.links.neighbours(request.pseudonym);
-                    request.linked |= links.any(|(_, state)| state == LinkState::Active);
-                    self.erasures.accept(log_index, *site, request);
-                }
+                (requests.iter()).for_each(|&request| self.accept(log_index, *site, request));
                 // In a halt, versions from the lost history may still be leased, so nothing can be
                 // fenced.
                 if !self.is_halted() {
@@ -196,6 +196,14 @@ impl State {
         }
     }
 
+    fn accept(&mut self, log_index: LogIndex, site: SiteId, mut request: ErasureRequest) {
+        let links: Vec<PatientLink> = self.links.of(request.pseudonym).collect();
+        // A restored request may meet links that its own history did not have.
+        request.linked |= links.iter().any(|link| link.state == LinkState::Active);
+        self.erasures.accept(log_index, site, request);
+        links.into_iter().for_each(|link| self.file_draft(link));
+    }
+
     fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {
         let is_active = |link: PatientLink| link.state == LinkState::Active;
         // Only a link that was restored can become active after one of its ends was erased.
@@ -204,7 +212,11 @@ impl State {
             .filter(|&&link| is_active(link) && !self.links.get(link.ends).is_some_and(is_active));
         self.erasures
             .doubt_persons(activated.flat_map(|link| link.ends));
-        (links.iter()).for_each(|&link| self.links.set(log_index, link));
+        for &link in links {
+            let before = self.links.get(link.ends);
+            self.links.set(log_index, link);
+            (before.into_iter().chain([link])).for_each(|link| self.file_draft(link));
+        }
     }
 
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {

@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::State;
-use crate::{
-    ErasureStatus, Finding, LateLink, LinkState, Preview, Pseudonym, RosterStatus, SiteId, Stage,
-};
+use crate::{ErasureStatus, Finding, LinkState, Preview, Pseudonym, RosterStatus, SiteId, Stage};
 
 impl State {
     /// What a client is told of the erasure of `pseudonym`, and so of its whole person.
@@ -88,29 +86,6 @@ impl State {
             }
         };
         pseudonyms.iter().map(preview).collect()
-    }
-
-    /// The drafts that the privacy office at `site` should see, oldest first: those of links that
-    /// the site sent, and of requests that it took. What a removed hospital sent is everyone's.
-    pub fn late_links(&self, site: SiteId) -> Vec<LateLink> {
-        let drafts = self.links.late().filter_map(|link| {
-            let [one, other] = link.ends;
-            let (pseudonym, erased, erasure) = match link.ends.map(|end| self.erasures.get(end)) {
-                [None, Some(erasure)] => (one, other, erasure),
-                [Some(erasure), None] => (other, one, erasure),
-                _ => return None,
-            };
-            let is_concerned =
-                site == link.by || site == erasure.taken_at || !self.belongs(link.by);
-            is_concerned.then_some(LateLink {
-                pseudonym,
-                erased,
-                by: link.by,
-                linked_ms: link.changed_ms,
-            })
-        });
-        let drafts = drafts.sorted_by_key(|draft| draft.linked_ms);
-        drafts.unique_by(|draft| draft.pseudonym).collect()
     }
 
     /// Where each pseudonym of a site's roster stands.

@@ -94,3 +94,23 @@ fn late_links_to_large_persons_do_not_make_one_entry_too_large() {
     let largest = script.entries[before..].iter().map(encoded_bytes).max();
     assert!(largest < Some(5_500_000), "{largest:?}");
 }
+
+#[test]
+fn one_sites_late_links_do_not_slow_the_drafts_of_another() {
+    let mut script = Script::new();
+    let persons = Vec::from_iter((0..750).map(|number| person(number, PERSON_IDENTIFIERS_MAX)));
+    let erased = persons.iter().map(|person| person[0]);
+    script.call(HOLDER, Call::Erase(erased.collect()));
+    let late = persons
+        .iter()
+        .flat_map(|it| it[1..].iter().map(|&other| vec![it[0], other]));
+    linked(script.call(HOLDER, link(late.collect(), false)));
+    let (state, start) = (script.hub.state(), Instant::now());
+    assert!((0..1_000).all(|_| state.late_links(SiteId(BYSTANDER)).is_empty()));
+    assert!(
+        start.elapsed() < Duration::from_secs(3),
+        "{:?}",
+        start.elapsed()
+    );
+    assert_eq!(state.late_links(SiteId(HOLDER)).len(), 750 * 63);
+}
