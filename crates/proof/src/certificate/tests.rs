@@ -148,7 +148,10 @@ fn an_identifier_that_nobody_held_does_not_pass_for_an_erasure() {
         let certificate = issue(Certificate::from(evidence));
         let explanation = certificate.verify(&trust()).unwrap();
         assert_eq!(certificate.content.summary.outcome, outcome);
-        for text in [&explanation.verdict, &certificate.printable(&explanation)] {
+        for text in [
+            &explanation.verdict,
+            &certificate.printable(&explanation, &[]),
+        ] {
             assert_eq!(
                 text.contains("Nobody held this identifier"),
                 number == UNKNOWN,
