@@ -20,6 +20,7 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// About 4 MB of CSV.
 const STAYS_A_REQUEST: usize = 1000;
+const LINKS_A_REQUEST: usize = 5000;
 
 /// Waits until all `sites` are settled on one version, and returns it.
 pub async fn settle(sites: &[Client], patience: Duration) -> Result<Digest> {
@@ -48,6 +49,7 @@ async fn load_csv(site: &Client, body: Bytes) -> Result<LoadReply> {
 }
 
 /// Streams each hospital's records to its site, and tells `progress` of the rows of each request.
+/// Then the first site links the ids of those who have several.
 pub async fn load_population(
     sites: &[Client],
     population: &Arc<Population>,
@@ -69,14 +71,18 @@ pub async fn load_population(
             let loaded = load_csv(site, body.into()).await?;
             progress(loaded.stored + loaded.unchanged + loaded.suppressed);
         }
-        Ok(())
+        anyhow::Ok(())
     };
     let at_once = 2 * std::thread::available_parallelism()?.get();
     stream::iter(sites.iter().enumerate())
         .map(hospital)
         .buffer_unordered(at_once)
-        .try_collect()
-        .await
+        .try_collect::<()>()
+        .await?;
+    for links in Vec::from_iter(population.links()).chunks(LINKS_A_REQUEST) {
+        retry(PATIENCE, || sites[0].link(links)).await?;
+    }
+    Ok(())
 }
 
 /// Has `site` accept the erasure of `patients`, and returns the ids.

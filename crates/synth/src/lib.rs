@@ -6,11 +6,13 @@
 
 mod chart;
 mod dice;
+mod identifiers;
 mod illness;
 
 use tamsin_records::{PatientId, Stay};
 
 pub use self::dice::{Dice, cumulative};
+pub use self::identifiers::{Ids, qualified};
 use self::illness::{Illness, Person};
 
 /// The most hospitals that one patient visits.
@@ -29,6 +31,8 @@ pub struct Settings {
     pub skew: f32,
     /// The share of patients who are seen at more than one hospital.
     pub shared: f32,
+    /// Who numbers the patients.
+    pub ids: Ids,
 }
 
 impl Settings {
@@ -40,6 +44,7 @@ impl Settings {
             records,
             skew: 4.0,
             shared: 0.2,
+            ids: Ids::Shared,
         }
     }
 }
@@ -65,6 +70,8 @@ struct Hospital {
 #[derive(Clone, Copy, Debug)]
 struct Visit {
     patient: u32,
+    /// How many other patients the hospital had admitted before this one.
+    rank: u32,
     /// Which of the patient's stays this is.
     ordinal: u8,
     hours: u16,
@@ -107,8 +114,13 @@ impl Population {
                     .illness(Cohort::Enrolled, patient, ordinal, hospital)
                     .hours;
                 let hours = u64::from(hours).min(left) as u16;
-                population.visits[hospital].extend((hours > 0).then_some(Visit {
+                let visits = &mut population.visits[hospital];
+                let rank = visits
+                    .last()
+                    .map_or(0, |last| last.rank + u32::from(last.patient != patient));
+                visits.extend((hours > 0).then_some(Visit {
                     patient,
+                    rank,
                     ordinal,
                     hours,
                 }));
@@ -127,11 +139,6 @@ impl Population {
     /// How many patients in all.
     pub fn patients(&self) -> u32 {
         self.patients
-    }
-
-    /// A patient's id, the same at every hospital.
-    pub fn id(&self, patient: u32) -> PatientId {
-        self.id_in(Cohort::Enrolled, patient)
     }
 
     /// How many records a hospital has.
@@ -155,21 +162,33 @@ impl Population {
         hospitals.sort_unstable();
         hospitals.dedup();
         // The last patient's travels may have been cut short.
-        hospitals.retain(|&at| {
-            self.visits[at]
-                .binary_search_by_key(&patient, |visit| visit.patient)
-                .is_ok()
-        });
+        hospitals.retain(|&at| !self.visits_of(at, patient).is_empty());
         hospitals
     }
 
     /// A hospital's stays, each patient's together.
     pub fn stays_at(&self, hospital: usize) -> impl Iterator<Item = Stay> + Send {
-        self.visits[hospital].iter().map(move |visit| {
-            let mut stay = self.stay(Cohort::Enrolled, visit.patient, visit.ordinal, hospital);
-            stay.rows.truncate(visit.hours.into());
-            stay
-        })
+        let visits = self.visits[hospital].iter();
+        visits.map(move |visit| self.stay_on(visit, hospital))
+    }
+
+    /// One patient's stays at a hospital.
+    pub fn stays_of(&self, hospital: usize, patient: u32) -> impl Iterator<Item = Stay> {
+        let visits = self.visits_of(hospital, patient).iter();
+        visits.map(move |visit| self.stay_on(visit, hospital))
+    }
+
+    fn visits_of(&self, hospital: usize, patient: u32) -> &[Visit] {
+        let visits = &self.visits[hospital];
+        let first = visits.partition_point(|visit| visit.patient < patient);
+        &visits[first..visits.partition_point(|visit| visit.patient <= patient)]
+    }
+
+    fn stay_on(&self, visit: &Visit, hospital: usize) -> Stay {
+        let mut stay = self.stay(Cohort::Enrolled, visit.patient, visit.ordinal, hospital);
+        stay.patient = self.id_on(visit);
+        stay.rows.truncate(visit.hours.into());
+        stay
     }
 
     /// The stay of one of an endless supply of patients who are in no hospital's records, for

@@ -1,6 +1,6 @@
 //! Flags that several commands take.
 
-use tamsin_synth::Settings;
+use tamsin_synth::{Ids, Settings};
 
 /// The flags that describe a synthetic population.
 #[derive(clap::Args)]
@@ -17,6 +17,10 @@ pub struct PopulationArgs {
     /// The share of patients who are seen at two to six hospitals
     #[arg(long, default_value_t = Settings::new(1, 0).shared, value_parser = within::<0, 1>)]
     shared: f32,
+    /// As --shared, but each hospital numbers its own patients: this share of them has two to six
+    /// numbers, which are linked, and the same number at another hospital is a stranger's
+    #[arg(long, value_name = "SHARE", conflicts_with = "shared", value_parser = within::<0, 1>)]
+    linked: Option<f32>,
     /// The same seed gives the same records
     #[arg(long, default_value_t = Settings::new(1, 0).seed)]
     seed: u64,
@@ -30,6 +34,7 @@ impl PopulationArgs {
             records,
             skew,
             shared,
+            linked,
             seed,
         } = *self;
         Settings {
@@ -37,7 +42,8 @@ impl PopulationArgs {
             hospitals: sites.into(),
             records,
             skew,
-            shared,
+            shared: linked.unwrap_or(shared),
+            ids: linked.map_or(Ids::Shared, |_| Ids::Local),
         }
     }
 }

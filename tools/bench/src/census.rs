@@ -13,12 +13,20 @@ use tamsin_testbed::{Dice, PATIENCE};
 /// A patient, and everywhere that they are held.
 #[derive(Clone)]
 pub(super) struct Held {
+    /// Their number in the population.
+    pub patient: u32,
+    /// The one id by which they are erased.
     pub id: PatientId,
     /// Each with the index of its site.
     pub places: Vec<(usize, Placement)>,
 }
 
 impl Held {
+    /// How many hospitals hold them.
+    pub(super) fn holders(&self) -> usize {
+        self.places.chunk_by(|a, b| a.0 == b.0).count()
+    }
+
     pub(super) fn is_at(&self, site: usize) -> bool {
         self.places.iter().any(|&(at, _)| at == site)
     }
@@ -44,12 +52,13 @@ impl Census {
         let ask = async |(index, site)| {
             let ids: Vec<_> = population
                 .patients_at(index)
-                .map(|patient| population.id(patient))
+                .filter_map(|patient| population.id_at(index, patient))
                 .collect();
             placements(site, &ids).await
         };
         let answers = try_join_all(sites.iter().enumerate().map(ask)).await?;
         let unplaced = |patient| Held {
+            patient,
             id: population.id(patient),
             places: Vec::new(),
         };
@@ -73,6 +82,11 @@ impl Census {
     /// How many shards held anyone when the census was taken.
     pub(super) fn shards(&self) -> usize {
         self.shards
+    }
+
+    /// Those who have not been picked.
+    pub(super) fn left(&self) -> &[Held] {
+        &self.patients
     }
 
     /// Picks patients at random.
@@ -129,6 +143,7 @@ mod tests {
     #[test]
     fn a_concentrated_storm_takes_half_of_the_fewest_shards() {
         let held = |shard| Held {
+            patient: 0,
             id: PatientId::new("p").unwrap(),
             places: vec![(0, Placement { shard, slice: 0 })],
         };

@@ -9,7 +9,7 @@ use tamsin_client::{Client, retry};
 use tamsin_protocol::Digest;
 use tamsin_testbed::PATIENCE;
 
-use super::census::{Held, placements};
+use super::census::Held;
 use super::erasures::Timeline;
 use super::promises::{Promise, Violations};
 use super::traffic::Sample;
@@ -32,24 +32,6 @@ pub(super) fn same_bits(samples: &[Sample], violations: &Violations) {
             Promise::OneVersionOneFunction,
         );
     }
-}
-
-pub(super) async fn gone(
-    sites: &[Client],
-    patients: &[Held],
-    violations: &Violations,
-) -> Result<()> {
-    for (index, site) in sites.iter().enumerate() {
-        let ids: Vec<_> = patients
-            .iter()
-            .filter(|held| held.is_at(index))
-            .map(|held| held.id.clone())
-            .collect();
-        for places in placements(site, &ids).await? {
-            violations.unless(places.is_empty(), Promise::CompleteMeansGone);
-        }
-    }
-    Ok(())
 }
 
 /// The least span over which something was certainly behind predictions.
@@ -167,6 +149,7 @@ mod tests {
         let start = Instant::now();
         let at = |second| start + Duration::from_secs(second);
         let patient = Held {
+            patient: 0,
             id: PatientId::new("p").unwrap(),
             places: vec![(0, Placement { shard: 0, slice: 4 })],
         };

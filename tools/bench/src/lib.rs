@@ -11,6 +11,7 @@ mod checks;
 mod erasures;
 mod machines;
 mod measure;
+mod people;
 mod promises;
 mod report;
 mod scenario;

@@ -15,7 +15,7 @@ use super::erasures::{Erasures, Timeline};
 use super::promises::{Promise, Violations};
 use super::report::{Accuracy, Arrivals, Outcome, Predictions, Spread};
 use super::traffic::{Sample, Traffic};
-use super::{Bench, Scenario, total};
+use super::{Bench, Scenario, people, total};
 
 /// Traffic runs this long before the first request and after the last completion, so the checks see
 /// both sides.
@@ -26,6 +26,8 @@ struct ScenarioRun<'a> {
     bench: &'a Bench<'a>,
     scenario: Scenario,
     erasures: Erasures<'a>,
+    /// The patients whom nobody has asked to erase.
+    left: &'a [Held],
     violations: &'a Violations,
     /// The site that will be killed, if any, and all the others.
     down: Option<usize>,
@@ -53,6 +55,7 @@ impl Bench<'_> {
             bench: self,
             scenario,
             erasures,
+            left: census.left(),
             violations,
             down,
             up,
@@ -117,6 +120,7 @@ impl ScenarioRun<'_> {
             .partition(|(patient, _)| self.down.is_some_and(|down| patient.is_at(down)));
         Ok(Outcome {
             erasures: timelines.len(),
+            holders: self.erasures.patients.iter().map(Held::holders).sum(),
             shards_touched: by_shard(self.erasures.patients).len(),
             seconds: (ended - began).as_secs_f64(),
             acknowledged_ms: waits(&timelines, |timeline| Some(timeline.accepted)),
@@ -153,7 +157,8 @@ impl ScenarioRun<'_> {
             provenance.check(patient, timeline, violations);
         }
         checks::same_bits(samples, violations);
-        checks::gone(sites, self.erasures.patients, violations).await?;
+        let hospitals = (&sites[..], &*self.bench.population);
+        people::check(hospitals, self.erasures.patients, self.left, violations).await?;
         Ok(provenance.versions)
     }
 

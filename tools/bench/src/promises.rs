@@ -19,6 +19,10 @@ pub(super) enum Promise {
     NeverCompleteEarly,
     /// After `complete`, no site holds the patient.
     CompleteMeansGone,
+    /// No hospital stores an erased patient's records again, under whichever id it knew them.
+    ErasedMeansSuppressed,
+    /// Everyone else is still held, and a stranger with an erased patient's number is not suppressed.
+    NoStrangerErased,
 }
 
 /// How often each promise was seen broken.

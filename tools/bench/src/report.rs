@@ -47,6 +47,7 @@ pub(super) struct Setting {
     shards: usize,
     records: u64,
     patients: u32,
+    linked_patients: usize,
     median_site_records: u64,
     largest_site_records: u64,
     seed: u64,
@@ -73,6 +74,7 @@ impl Setting {
             shards,
             records,
             patients: bench.population.patients(),
+            linked_patients: bench.population.links().count(),
             median_site_records: sizes[sites / 2],
             largest_site_records: sizes[sites - 1],
             seed: bench.settings.population.seed,
@@ -94,6 +96,8 @@ pub(super) struct Load {
 #[derive(Serialize)]
 pub(super) struct Outcome {
     pub erasures: usize,
+    /// Summed over the patients. Two runs did the same work only if this agrees.
+    pub holders: usize,
     pub shards_touched: usize,
     pub seconds: f64,
     pub acknowledged_ms: Option<Spread>,

@@ -26,12 +26,13 @@ pub type Site = usize;
 pub struct Span(pub Micros, pub Micros);
 
 /// A synthetic patient.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Patient {
-    /// Loaded and trained on before the record began.
+    /// Loaded and trained on before the record began. If each hospital has its own id for them,
+    /// those were linked by then, and a site is asked about them by its own.
     Enrolled(u32),
-    /// Admitted during the run.
+    /// One id, given out during the run. A link may say that several are one person.
     Arrival(u32),
     /// Known to no hospital.
     Stranger(u32),
@@ -175,6 +176,17 @@ pub enum Exchange {
     Lookup(Vec<Pseudonym>, Reply<Vec<Option<State>>>),
     /// The sites that an erasure waits for.
     WaitingFor(Pseudonym, Reply<Vec<Site>>),
+    /// An erasure's state, and what it found.
+    Outcome(Pseudonym, Reply<(State, Option<Outcome>)>),
+    /// These are one person, says a client that may erase.
+    Link([Patient; 2], Reply<()>),
+    /// The same from a client that may not, and whether the site made a draft of it. Only the first
+    /// is erased beforehand.
+    LinkOnly([Patient; 2], Reply<bool>),
+    /// The erasures to which the site's drafts are linked.
+    Drafts(Reply<Vec<Pseudonym>>),
+    /// They are not one person after all.
+    Withdraw([Patient; 2], Reply<()>),
     /// The model specs in force.
     Models(Reply<Models>),
     /// The membership in force.
@@ -203,6 +215,16 @@ pub enum Reply<T> {
     Silence,
     /// The reply had the wrong shape.
     Garbled(String),
+}
+
+/// What a complete erasure found.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// Some hospital held the person.
+    Erased,
+    /// None held any of their ids.
+    NotFound,
 }
 
 /// A prediction.

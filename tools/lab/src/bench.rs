@@ -10,6 +10,7 @@ use indicatif::ProgressBar;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tamsin_bench::{Observer, Scenario, Settings, Subject};
 use tamsin_terminal::flags::PopulationArgs;
+use tamsin_testbed::synth::{self, Ids};
 use tamsin_testbed::{Cluster, Spec};
 
 use crate::program::Program;
@@ -24,6 +25,7 @@ use crate::progress;
 #[command(after_help = "Examples:
   tamsin-lab bench --hubs 3
   tamsin-lab bench --learner mlp --shards 20 --slices 50 --scenarios single,storm
+  tamsin-lab bench --linked 0.3 --scenarios storm    (compare with --shared 0.3)
   tamsin-lab bench --sites 4 --records 400k --storm 500")]
 pub struct Args {
     /// What to run, in this order [default: all that the federation allows]
@@ -102,7 +104,7 @@ pub(super) struct Federation {
 }
 
 impl Federation {
-    pub(super) fn spec(self, sites: usize) -> Spec {
+    pub(super) fn spec(self, population: synth::Settings) -> Spec {
         let Self {
             hubs,
             lease,
@@ -113,6 +115,10 @@ impl Federation {
             settings,
         } = self;
         let given = [
+            (
+                "ids",
+                (population.ids == Ids::Local).then(|| "local".into()),
+            ),
             ("learner", learner),
             ("shards", shards),
             ("slices", slices),
@@ -127,7 +133,7 @@ impl Federation {
             hubs,
             lease,
             print_logs: false,
-            ..Spec::new(sites)
+            ..Spec::new(population.hospitals)
         }
         .with(given.filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))))
     }
@@ -167,11 +173,8 @@ pub async fn run(args: Args) -> Result<()> {
     let subject = match &args.cluster {
         Some(dir) => Subject::Remote(dir),
         None => {
-            cluster = Cluster::launch(
-                args.program.find()?,
-                args.federation.spec(population.hospitals),
-            )
-            .await?;
+            cluster =
+                Cluster::launch(args.program.find()?, args.federation.spec(population)).await?;
             Subject::Local(&cluster)
         }
     };

@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let (program, spec) = (
         args.program.find()?,
-        args.federation.spec(settings.population.hospitals),
+        args.federation.spec(settings.population),
     );
     let mut faults = args.faults;
     ensure!(

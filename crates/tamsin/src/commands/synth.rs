@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use rayon::prelude::*;
 use tamsin_records::{CsvWriter, ParquetWriter, Record, Stay};
-use tamsin_synth::Population;
+use tamsin_synth::{Ids, Population};
 use tamsin_terminal::flags::PopulationArgs;
 
 use crate::progress;
@@ -19,7 +19,8 @@ use crate::progress;
     after_help = "Example:\n  tamsin synth records --sites 40 --records 12M --held-out 10000"
 )]
 pub struct Args {
-    /// A new or empty folder for site-1.parquet, site-2.parquet, ...
+    /// A new or empty folder for site-1.parquet, site-2.parquet, ... and, with --linked, the master
+    /// patient index in links.csv
     out: PathBuf,
     #[command(flatten)]
     population: PopulationArgs,
@@ -69,6 +70,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "held-out",
             &mut (0..args.held_out).map(|number| population.held_out(number)),
         )?;
+    }
+    if settings.ids == Ids::Local {
+        File::create(args.out.join("links.csv"))
+            .and_then(|file| population.write_index(BufWriter::new(file)))
+            .with_context(|| format!("cannot write links.csv in {out}"))?;
     }
     bar.finish_and_clear();
 

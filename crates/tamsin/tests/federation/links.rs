@@ -266,6 +266,31 @@ async fn links_and_withdrawals_outlive_the_ledger() -> Result<()> {
 }
 
 #[tokio::test]
+async fn synthetic_hospitals_come_with_their_index() -> Result<()> {
+    let cluster = Cluster::launch(crate::TAMSIN, Spec::new(3).with(["--ids=local"])).await?;
+    let run = |line: &str| tamsin(cluster.dir(), line);
+    run("synth ../made --sites 3 --records 5k --linked 0.3").succeeds();
+    for site in ["site-1", "site-2", "site-3"] {
+        run(&format!("load {site} ../made/{site}.parquet")).succeeds();
+    }
+    run("link site-1 ../made/links.csv").succeeds();
+
+    let index = fs::read_to_string(cluster.scratch().join("made/links.csv"))?;
+    let lines = index.lines().filter_map(|line| line.strip_prefix("E1,"));
+    let person: Vec<_> = lines.map(|line| line.replace(',', "|")).collect();
+    assert!(person.len() > 1, "{index}");
+    forget(&cluster, &person[0]).await?;
+    let numbers = Vec::from_iter(person.iter().filter_map(|id| id.rsplit('|').next()));
+    for site in cluster.sites() {
+        for &number in &numbers {
+            let is_theirs = person.contains(&format!("{}|{number}", site.name()));
+            assert_eq!(holds(site, &[number]).await?, [!is_theirs]);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_master_patient_index_is_read_from_its_export() -> Result<()> {
     let cluster = hospitals().await?;
     let run = |text: &str, flags: &str| {

@@ -30,6 +30,9 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             }
             Exchange::Load(_, reply) if is_removed => !matches!(reply, Reply::Ok(_)),
             Exchange::Erase(.., reply) if is_removed => !matches!(reply, Reply::Ok(_)),
+            Exchange::Link(_, reply) | Exchange::Withdraw(_, reply) if is_removed => {
+                !matches!(reply, Reply::Ok(()))
+            }
             _ => continue,
         };
         verdict.check(Promise::InForce, kept, || {

@@ -79,7 +79,7 @@ fn nothing_completes_without_a_holder(history: &History, verdict: &mut Verdict) 
             .filter(|it| (it.span.0..it.span.1).contains(&requested))
         {
             for holder in history
-                .certain_holders(patient)
+                .holders_of_person(patient)
                 .filter(|holder| outage.down.contains(holder))
             {
                 verdict.check(Promise::NeverEarly, complete > outage.span.1, || {
@@ -136,42 +136,19 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
 }
 
 fn certificates_hold(history: &History, verdict: &mut Verdict) {
-    let patients: HashMap<_, _> = history
-        .ids
-        .iter()
-        .map(|(patient, id)| (id, *patient))
-        .collect();
-    // A load that was never confirmed may still have made its site a holder.
-    let mut sent = HashSet::new();
-    for &(site, span, exchange) in &history.calls {
-        sent.extend(
-            history
-                .may_have_stored(span, exchange)
-                .map(|patient| (patient, site)),
-        );
-    }
+    let patients = history.patients_by_id();
     for (site, span, exchange) in &history.calls {
         let Exchange::Certificate(id, reply) = exchange else {
             continue;
         };
         let kept = match (reply, patients.get(id)) {
             (Reply::Ok(Ok(certified)), Some(&patient)) => {
-                let may_hold = |site: &Site| {
-                    sent.contains(&(patient, *site))
-                        || history
-                            .holders
-                            .get(&patient)
-                            .is_some_and(|holders| holders.contains_key(site))
-                };
-                // A recovery forgets a holder only if that site's disk was lost as well.
-                let may_be_forgotten = |site: Site| {
-                    let lost = history.first_loss(site, &[Disk::OldCopy, Disk::Emptied]);
-                    let mut rollbacks = history.knowledge.rollbacks.iter();
-                    certified.recovered
-                        && rollbacks.any(|it| it.at < span.1 && lost < it.recovered.min(span.1))
-                };
+                let may_hold =
+                    |site: &Site| history.possible_holders(patient).any(|it| it == *site);
+                let may_be_forgotten =
+                    |site| certified.recovered && history.may_have_forgotten(site, span.1);
                 let omits_none = history
-                    .certain_holders(patient)
+                    .holders_of_person(patient)
                     .all(|site| certified.holders.contains(&site) || may_be_forgotten(site));
                 let is_believable = !certified.recovered
                     || history.knowledge.rollbacks.iter().any(|it| it.at < span.1);
@@ -205,7 +182,7 @@ fn everything_completes(history: &History, verdict: &mut Verdict) {
         .filter(|it| it.state == Some(State::Complete))
         .map(|it| it.id)
         .collect();
-    for patient in history.requested.keys() {
+    for patient in history.asked.keys() {
         let id = history.ids.get(patient);
         verdict.check(
             Promise::Recovers,

@@ -1,12 +1,13 @@
 //! What clients knew, and since when.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
 use tamsin_client::shapes::State;
 use tamsin_protocol::Pseudonym;
 
 use super::knowledge::Knowledge;
+use super::people::People;
 use crate::record::*;
 
 /// A reply that told an erasure's state. `None` is "no such erasure".
@@ -29,11 +30,19 @@ pub(super) struct History<'a> {
     pub healed: Option<Micros>,
     pub twin: Option<&'a [Answer]>,
     /// When each patient's erasure was first sent.
+    pub asked: HashMap<Patient, Micros>,
+    /// From when it may have been under way, by that request or through a link.
     pub requested: HashMap<Patient, Micros>,
+    pub people: People,
     pub ids: HashMap<Patient, Pseudonym>,
     pub sightings: Vec<Sighting>,
     /// The sites that confirmed records of each patient, and since when.
     pub holders: HashMap<Patient, HashMap<Site, Micros>>,
+    /// The sites that were sent records of each patient. A load that was never confirmed may still
+    /// have made its site a holder.
+    recipients: HashMap<Patient, HashSet<Site>>,
+    /// Every try at each patient's erasure.
+    requests: HashMap<Patient, Vec<Span>>,
     pub knowledge: Knowledge<'a>,
 }
 
@@ -78,7 +87,13 @@ impl<'a> History<'a> {
         }
         history.outages.sort_by_key(|outage| outage.span.0);
         history.changes.sort_by_key(|(span, _)| span.0);
+        history.requested = history.people.spread(&history.asked);
         history.holders_keep_requests();
+        for &(site, span, exchange) in &history.calls {
+            if let Some(patient) = history.may_have_stored(span, exchange) {
+                history.recipients.entry(patient).or_default().insert(site);
+            }
+        }
         history
     }
 
@@ -99,11 +114,13 @@ impl<'a> History<'a> {
 
     fn learn(&mut self, site: Site, span: Span, exchange: &'a Exchange) {
         self.calls.push((site, span, exchange));
+        self.people.learn(site, span, exchange);
         match exchange {
             Exchange::Erase(patients, _, reply) => {
-                patients
-                    .iter()
-                    .for_each(|&patient| keep_earliest(&mut self.requested, patient, span.0));
+                for &patient in patients {
+                    keep_earliest(&mut self.asked, patient, span.0);
+                    self.requests.entry(patient).or_default().push(span);
+                }
                 let Reply::Ok(receipts) = reply else { return };
                 for (&patient, receipt) in patients.iter().zip(receipts) {
                     self.ids.entry(patient).or_insert(receipt.id);
@@ -207,7 +224,7 @@ impl<'a> History<'a> {
         self.is_removed(site, span.1) || self.damaged.iter().any(is_damaged)
     }
 
-    /// Until this moment, nobody had asked for the patient's erasure.
+    /// Until this moment, nobody had asked to erase the patient, or an id that was linked to them.
     pub(super) fn requested(&self, patient: Patient) -> Micros {
         self.requested.get(&patient).copied().unwrap_or(NEVER)
     }
@@ -219,6 +236,56 @@ impl<'a> History<'a> {
         holders
             .filter(move |(_, since)| **since < requested)
             .map(|(&site, _)| site)
+    }
+
+    pub(super) fn patients_by_id(&self) -> HashMap<Pseudonym, Patient> {
+        self.ids
+            .iter()
+            .map(|(&patient, &id)| (id, patient))
+            .collect()
+    }
+
+    /// The patient, first, and every id that their erasure certainly covers.
+    pub(super) fn person(&self, patient: Patient) -> Vec<Patient> {
+        let (requested, tries) = (self.requested(patient), self.requests.get(&patient));
+        self.people.reach(patient, |link| {
+            link.confirmations().any(|(confirmed, site)| {
+                let is_lost = |&span: &Span| self.knowledge.is_left_out(site, confirmed, span);
+                confirmed.1 < requested && !tries.into_iter().flatten().any(is_lost)
+            })
+        })
+    }
+
+    /// The patient, and every id that is certainly linked to them throughout `span`.
+    pub(super) fn linked_throughout(&self, patient: Patient, span: Span) -> Vec<Patient> {
+        self.people.reach(patient, |link| {
+            link.confirmations().any(|(confirmed, site)| {
+                confirmed.1 < span.0 && !self.knowledge.is_left_out(site, confirmed, span)
+            })
+        })
+    }
+
+    /// The sites that must attest to the patient's erasure.
+    pub(super) fn holders_of_person(&self, patient: Patient) -> impl Iterator<Item = Site> {
+        let person = self.person(patient).into_iter();
+        person.flat_map(|id| self.certain_holders(id))
+    }
+
+    /// The sites that may.
+    pub(super) fn possible_holders(&self, patient: Patient) -> impl Iterator<Item = Site> {
+        self.people.possible(patient).into_iter().flat_map(|id| {
+            let confirmed = self.holders.get(&id).into_iter().flat_map(HashMap::keys);
+            confirmed
+                .chain(self.recipients.get(&id).into_iter().flatten())
+                .copied()
+        })
+    }
+
+    /// A recovery forgets a holder only if that site's disk was lost as well.
+    pub(super) fn may_have_forgotten(&self, holder: Site, by: Micros) -> bool {
+        let lost = self.first_loss(holder, &[Disk::OldCopy, Disk::Emptied]);
+        let mut rollbacks = self.knowledge.rollbacks.iter();
+        rollbacks.any(|it| it.at < by && lost < it.recovered.min(by))
     }
 
     /// When the site first suffered one of these fates.
@@ -265,6 +332,11 @@ pub(super) fn undocumented(exchange: &Exchange, may_deny: bool) -> Option<String
         Exchange::Erase(patients, _, reply) => of(reply, &[], |list| list.len() == patients.len()),
         Exchange::Lookup(ids, reply) => of(reply, &[], |list| list.len() == ids.len()),
         Exchange::WaitingFor(_, reply) => of(reply, &[404], |_| true),
+        Exchange::Outcome(_, reply) => of(reply, &[404], |_| true),
+        Exchange::Link(_, reply) => of(reply, &[], |_| true),
+        Exchange::LinkOnly(_, reply) => of(reply, &[], |_| true),
+        Exchange::Drafts(reply) => of(reply, &[], |_| true),
+        Exchange::Withdraw(_, reply) => of(reply, &[409], |_| true),
         Exchange::Models(reply) => of(reply, &[], |_| true),
         Exchange::Sites(reply) => of(reply, &[], |_| true),
         Exchange::Certificate(_, reply) => of(reply, &[404, 409], |_| true),

@@ -73,6 +73,17 @@ impl<'a> Knowledge<'a> {
         })
     }
 
+    /// Whether what only `site` was told in `told` may be unknown for some of `span`, because a
+    /// recovery went on without it.
+    pub(super) fn is_left_out(&self, site: Site, told: Span, span: Span) -> bool {
+        self.rollbacks.iter().any(|rollback| {
+            let is_lost = rollback.backup.0 <= told.1 && told.0 < rollback.at;
+            rollback.without.is_some_and(|(absent, back)| {
+                absent == site && is_lost && rollback.at < span.1 && span.0 < back.1
+            })
+        })
+    }
+
     /// Whether a reply within `span` must show `state` or a later one. What a rollback lost takes
     /// its steps again.
     pub(super) fn must_show(&self, id: Pseudonym, state: State, span: Span) -> bool {

@@ -9,7 +9,9 @@ mod cost;
 mod erasures;
 mod history;
 mod knowledge;
+mod links;
 mod models;
+mod people;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -53,6 +55,14 @@ pub enum Promise {
     RecordsKept,
     /// A complete erasure has a valid certificate, which names exactly its holders.
     Certified,
+    /// An erasure covers every id that was linked before it was asked for, all in one state.
+    WholePerson,
+    /// A link that races an erasure, or follows it, erases its other end too or is a visible draft.
+    LateLink,
+    /// No erasure crosses a link that was withdrawn, is a draft, or is not yet made.
+    NobodyElse,
+    /// A complete erasure says truly whether anyone held the person, and no other says.
+    Outcome,
     /// The model and the membership are those last decided, and a removed hospital serves no
     /// client.
     InForce,
@@ -114,7 +124,7 @@ pub fn judge(events: &[Event]) -> Verdict {
     let promises = <Promise as clap::ValueEnum>::value_variants().iter();
     let mut verdict = Verdict {
         calls: history.calls.len(),
-        erasures: history.requested.len(),
+        erasures: history.asked.len(),
         faults: history.outages.len(),
         promises: promises
             .map(|&promise| (promise, Tally::default()))
@@ -144,6 +154,7 @@ pub fn judge(events: &[Event]) -> Verdict {
     }
     arrangements::check(&history, &mut verdict);
     erasures::check(&history, &mut verdict);
+    links::check(&history, &mut verdict);
     records::check(&history, &mut verdict);
     models::check(&history, &mut verdict);
     verdict

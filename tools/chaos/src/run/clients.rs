@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::patients::QUESTIONS;
 use super::recorder::{NEWCOMERS_MAX, Recorder};
-use super::{Settings, lock};
+use super::{Settings, linking, lock};
 use crate::record::*;
 
 /// For each kind of request and each site, so that a frozen site holds up no other.
@@ -53,6 +53,8 @@ pub(super) struct Memory {
     pub victims: Vec<Patient>,
     /// Acknowledged erasures, repeats included.
     pub erased: Vec<Erased>,
+    /// Ids that must be erased because they are linked to one of those.
+    pub followers: Vec<Patient>,
     /// Those not yet seen complete.
     pub open: BTreeSet<Pseudonym>,
     /// The stays that each site has confirmed since the run began.
@@ -63,6 +65,14 @@ pub(super) struct Memory {
     pub left_out: Option<Site>,
     /// The site whose lost records nobody sends again yet, because its backup is being fetched.
     pub awaiting_backup: Option<Site>,
+}
+
+impl Memory {
+    /// Everyone who must be gone in the end.
+    pub(super) fn must_be_gone(&self) -> Vec<Patient> {
+        let asked = self.erased.iter().map(|erased| erased.patient);
+        asked.chain(self.followers.iter().copied()).collect()
+    }
 }
 
 pub(super) struct Clients {
@@ -120,6 +130,8 @@ impl Clients {
         tasks.spawn(self.clone().stream(4, 25.0, Self::poll));
         tasks.spawn(self.clone().stream(5, 30.0, Self::revisit));
         tasks.spawn(self.clone().stream(8, 15.0, Self::oversee));
+        tasks.spawn(self.clone().stream(9, 5.0, linking::play));
+        tasks.spawn(self.clone().stream(10, 10.0, Self::ask_outcome));
         tasks
     }
 
@@ -316,7 +328,7 @@ impl Clients {
             // A request that only an absent site remembers suppresses nothing. The load would be
             // stored, and the judge would no longer know what that site's checkpoints should hold.
             2 if lock(&self.memory).left_out != Some(taker) => {
-                let stay = self.recorder.patients.new_stay(patient);
+                let stay = self.recorder.patients.new_stay(site, patient);
                 self.recorder
                     .load(site, Delivery::Erased(patient), &[stay])
                     .await;
@@ -326,6 +338,12 @@ impl Clients {
                 let patients: Vec<_> = others.map(|erased| erased.patient).collect();
                 self.recorder.placements(site, &patients).await;
             }
+        }
+    }
+
+    async fn ask_outcome(self: Arc<Self>, site: Site, mut dice: Dice) {
+        if let Some(erased) = self.any_erased(&mut dice) {
+            self.recorder.outcome(site, erased.id).await;
         }
     }
 

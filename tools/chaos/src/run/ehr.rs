@@ -50,7 +50,7 @@ impl Ehr {
 
     /// Even-numbered founders take new records, and so do newcomers. The others change by erasure
     /// alone, which lets the judge know exactly what each of their checkpoints should hold.
-    fn admits_patients(&self) -> bool {
+    pub(super) fn admits_patients(&self) -> bool {
         self.site.is_multiple_of(2) || self.site > self.clients.recorder.founders().len()
     }
 
@@ -124,10 +124,7 @@ impl Ehr {
     /// Loads a new patient, who may be corrected, repeated, or erased while the load is under way.
     async fn admit(&mut self) {
         let (clients, number) = (&self.clients, self.clients.next_number());
-        let (patient, mut stay) = (
-            Patient::Arrival(number),
-            clients.recorder.patients.population.arrival(number).1,
-        );
+        let (patient, mut stay) = clients.recorder.patients.admit(number, self.site);
         let (is_corrected, is_erased) = (self.dice.chance(0.3), self.dice.chance(0.3));
         let (mut eraser, mut uncorrected) = (Dice::new(&[self.dice.bits()]), None);
         let load = async {
@@ -264,7 +261,7 @@ impl Ehr {
     }
 
     /// Sends until confirmed or the hospital is removed, and says how many tries that took.
-    async fn deliver(&self, delivery: Delivery, stays: &[Stay]) -> u32 {
+    pub(super) async fn deliver(&self, delivery: Delivery, stays: &[Stay]) -> u32 {
         let mut tries = 1;
         while self
             .clients

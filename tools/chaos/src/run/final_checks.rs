@@ -45,6 +45,15 @@ pub(super) async fn recover(clients: &Arc<Clients>, patience: Duration) -> Resul
         );
         let open = lock(&clients.memory).open.len();
         ensure!(open == 0, "{open} erasures are open");
+        // We do not know the ids of the requests that late links opened.
+        let followers = lock(&clients.memory).followers.clone();
+        for &site in &members {
+            let held = clients.recorder.placements(site, &followers).await;
+            ensure!(
+                held.is_some_and(|held| !held.contains(&true)),
+                "site-{site} holds an id of an erased person"
+            );
+        }
         settle(&sites, Duration::ZERO).await.map(drop)
     });
     // An EHR tries for ever.
@@ -56,11 +65,8 @@ pub(super) async fn recover(clients: &Arc<Clients>, patience: Duration) -> Resul
 /// Has every site answer for its model, its records and the erasures.
 pub(super) async fn question(clients: &Arc<Clients>) {
     let (recorder, members) = (&clients.recorder, clients.members());
-    let (patients, ids): (Vec<_>, Vec<_>) = lock(&clients.memory)
-        .erased
-        .iter()
-        .map(|it| (it.patient, it.id))
-        .unzip();
+    let patients = lock(&clients.memory).must_be_gone();
+    let ids = Vec::from_iter(lock(&clients.memory).erased.iter().map(|it| it.id));
     let examine = async |site| {
         for patients in patients.chunks(IDS_A_REQUEST) {
             recorder.placements(site, patients).await;
@@ -74,6 +80,7 @@ pub(super) async fn question(clients: &Arc<Clients>) {
         }
         insist(|| recorder.models(site)).await;
         insist(|| recorder.sites(site)).await;
+        insist(|| recorder.drafts(site)).await;
         let ehr = Ehr::new(clients.clone(), site);
         for chart in ehr.charts().iter().rev().take(20) {
             recorder
@@ -98,8 +105,9 @@ pub(super) async fn question(clients: &Arc<Clients>) {
         .step_by(ids.len().div_ceil(CERTIFICATES).max(1))
         .enumerate();
     stream::iter(sample)
-        .for_each_concurrent(4, |(index, &id)| {
-            recorder.certificate(any_member(index), id)
+        .for_each_concurrent(4, |(index, &id)| async move {
+            recorder.certificate(any_member(index), id).await;
+            recorder.outcome(any_member(index), id).await;
         })
         .await;
 }
@@ -142,19 +150,14 @@ async fn insist<T, F: Future<Output = Option<T>>>(mut call: impl FnMut() -> F) -
 }
 
 /// Gives a fresh federation the members and the records that should be left, and never anyone who
-/// was erased.
+/// was erased. It is told of no link, since links change no bit of a model.
 pub(super) async fn train_twin(
     clients: &Arc<Clients>,
     twin: &Cluster,
     patience: Duration,
 ) -> Result<Event> {
     let patients = &clients.recorder.patients;
-    let erased: HashSet<_> = lock(&clients.memory)
-        .erased
-        .iter()
-        .map(|it| patients.id(it.patient))
-        .collect();
-    let erased = Arc::new(erased);
+    let erased = lock(&clients.memory).must_be_gone();
     twin.start_all().await?;
     let sites = twin.sites();
     for removed in (1..=sites.len()).filter(|&site| clients.is_removed(site)) {
@@ -163,7 +166,8 @@ pub(super) async fn train_twin(
     }
     let members = clients.members();
     let fill = |&number: &Site| {
-        let (clients, erased, site) = (clients.clone(), erased.clone(), sites[number - 1].clone());
+        let (clients, site) = (clients.clone(), sites[number - 1].clone());
+        let erased: HashSet<_> = patients.ids_at(number, &erased).into_iter().collect();
         tokio::spawn(async move {
             let arrivals = Ehr::new(clients.clone(), number)
                 .charts()

@@ -4,6 +4,7 @@ mod clients;
 mod ehr;
 mod faults;
 mod final_checks;
+mod linking;
 mod patients;
 mod recorder;
 
@@ -79,7 +80,10 @@ pub async fn run(
     say: impl Fn(&str),
 ) -> Result<()> {
     let population = Arc::new(Population::new(settings.population));
-    let recorder = Recorder::create(path, subject.dir(), Patients::new(population.clone()))?;
+    let mut recorder = Recorder::create(path, subject.dir(), Patients::new(population.clone()))?;
+    if let Subject::Local(cluster, _) = subject {
+        recorder.authorise_index(cluster.dir())?;
+    }
     let sites = recorder.founders();
     ensure!(
         sites.len() == settings.population.hospitals,
@@ -204,7 +208,7 @@ async fn take_census(
     for (hospital, (site, held)) in recorder.founders().iter().zip(held).enumerate() {
         let mut placed = Vec::new();
         for patients in held.chunks(IDS_MAX) {
-            let ids = recorder.patients.ids(patients);
+            let ids = recorder.patients.ids_at(hospital + 1, patients);
             for (&patient, places) in patients
                 .iter()
                 .zip(retry(PATIENCE, || site.placements(&ids)).await?)

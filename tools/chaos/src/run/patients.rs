@@ -1,12 +1,14 @@
 //! Who the run's patients are, and the questions that it asks.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tamsin_client::{Client, Error};
 use tamsin_records::{Format, PatientId, Stay, to_csv, to_question};
-use tamsin_testbed::synth::Population;
+use tamsin_testbed::synth::{Ids, Population, qualified};
 
+use super::lock;
 use crate::record::{Answer, Patient, Site};
 
 /// So few that even a short-lived version is asked each of them at several sites.
@@ -17,6 +19,16 @@ pub(super) struct Patients {
     pub population: Arc<Population>,
     /// Each as JSON and as CSV.
     questions: Vec<(Bytes, Bytes)>,
+    register: Mutex<Register>,
+}
+
+/// The ids given out during the run.
+#[derive(Default)]
+struct Register {
+    /// Each arrival's hospital, and their id there.
+    ids: HashMap<u32, (Site, PatientId)>,
+    /// How many each hospital has given out.
+    counts: HashMap<Site, u32>,
 }
 
 impl Patients {
@@ -29,21 +41,61 @@ impl Patients {
         Self {
             questions: (0..QUESTIONS).map(question).collect(),
             population,
+            register: Mutex::default(),
         }
     }
 
-    pub(super) fn id(&self, patient: Patient) -> PatientId {
-        match patient {
-            Patient::Enrolled(number) => self.population.id(number),
-            Patient::Arrival(number) => self.population.arrival(number).1.patient,
+    /// A new patient of `site`, and their stay. If hospitals number their own patients, all count
+    /// from the same number.
+    pub(super) fn admit(&self, number: u32, site: Site) -> (Patient, Stay) {
+        let (mut stay, register) = (self.population.arrival(number).1, &mut lock(&self.register));
+        if self.population.settings().ids == Ids::Local {
+            let count = register.counts.entry(site).or_default();
+            *count += 1;
+            stay.patient = PatientId::new(format!("new-{count}")).expect("under 128 bytes");
+        }
+        register.ids.insert(number, (site, stay.patient.clone()));
+        (Patient::Arrival(number), stay)
+    }
+
+    /// The id by which the patient is erased and linked: the same one at every site, but without
+    /// its system where that is the site's own.
+    pub(super) fn name_at(&self, site: Site, patient: Patient) -> PatientId {
+        let (home, id) = match patient {
+            Patient::Enrolled(number) => return self.population.id(number),
+            Patient::Arrival(number) => lock(&self.register).ids[&number].clone(),
             Patient::Stranger(number) => {
-                PatientId::new(format!("stranger-{number}")).expect("under 128 bytes")
+                let id = PatientId::new(format!("stranger-{number}"));
+                (1, id.expect("under 128 bytes"))
             }
+        };
+        match self.population.settings().ids {
+            Ids::Local if home != site => qualified(home - 1, &id),
+            _ => id,
         }
     }
 
-    pub(super) fn ids(&self, patients: &[Patient]) -> Vec<PatientId> {
-        patients.iter().map(|&patient| self.id(patient)).collect()
+    /// The id under which `site` would hold the patient.
+    pub(super) fn id_at(&self, site: Site, patient: Patient) -> PatientId {
+        let own = match patient {
+            Patient::Enrolled(number) if self.is_founder(site) => {
+                self.population.id_at(site - 1, number)
+            }
+            _ => None,
+        };
+        own.unwrap_or_else(|| self.name_at(site, patient))
+    }
+
+    pub(super) fn ids_at(&self, site: Site, patients: &[Patient]) -> Vec<PatientId> {
+        patients.iter().map(|&it| self.id_at(site, it)).collect()
+    }
+
+    pub(super) fn names_at(&self, site: Site, patients: &[Patient]) -> Vec<PatientId> {
+        patients.iter().map(|&it| self.name_at(site, it)).collect()
+    }
+
+    fn is_founder(&self, site: Site) -> bool {
+        site <= self.population.settings().hospitals
     }
 
     pub(super) async fn ask(
@@ -69,17 +121,16 @@ impl Patients {
 
     /// The stays that a site is given at the start. A hospital that joins later has none.
     pub(super) fn enrolled_at(&self, site: Site) -> impl Iterator<Item = Stay> + Send {
-        let is_founder = site <= self.population.settings().hospitals;
-        is_founder
+        self.is_founder(site)
             .then(|| self.population.stays_at(site - 1))
             .into_iter()
             .flatten()
     }
 
     /// A stay under this patient's id that no site has seen.
-    pub(super) fn new_stay(&self, patient: Patient) -> Stay {
+    pub(super) fn new_stay(&self, site: Site, patient: Patient) -> Stay {
         Stay {
-            patient: self.id(patient),
+            patient: self.id_at(site, patient),
             encounter: "readmission".into(),
             ..self.population.held_out(0)
         }

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use tamsin_client::shapes::{LoadReply, Network, Presence, Receipt, State, Status, Version};
 use tamsin_client::{Client, Error};
 use tamsin_node::Trust;
+use tamsin_node::access::{self, Role};
 use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Format, Stay};
 
@@ -33,6 +34,8 @@ pub(super) struct Recorder {
     pub versions: Mutex<HashSet<Digest>>,
     founders: Vec<Client>,
     newcomers: [OnceLock<Client>; NEWCOMERS_MAX],
+    /// Of site 1, with a token that may link but not erase.
+    pub index: Option<Client>,
     trust: Trust,
     began: (Instant, Micros),
     /// The first failure to write takes the file's place, and is reported at the end.
@@ -67,6 +70,7 @@ impl Recorder {
         let file =
             File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let recorder = Self {
+            index: None,
             patients,
             versions: Mutex::default(),
             founders: Client::sites(federation)?
@@ -83,6 +87,13 @@ impl Recorder {
         };
         recorder.write(&Event::Format(FORMAT));
         Ok(recorder)
+    }
+
+    /// Makes the token of [`Self::index`], in the folder that site 1 runs from.
+    pub(super) fn authorise_index(&mut self, federation: &Path) -> Result<()> {
+        let token = access::create(&federation.join("site-1"), "index", &[Role::Load], None)?;
+        self.index = Some(self.site(1).with_token(&token)?);
+        Ok(())
     }
 
     pub(super) fn founders(&self) -> &[Client] {
@@ -197,7 +208,7 @@ impl Recorder {
         patients: &[Patient],
         wait: State,
     ) -> Option<Vec<Receipt>> {
-        let ids = self.patients.ids(patients);
+        let ids = self.patients.names_at(site, patients);
         let exchange = |reply| Exchange::Erase(patients.to_vec(), wait, reply);
         self.call(site, |client| client.erase(&ids, wait), exchange)
             .await
@@ -232,6 +243,59 @@ impl Recorder {
         };
         self.call(site, request, |reply| Exchange::WaitingFor(id, reply))
             .await;
+    }
+
+    pub(super) async fn outcome(&self, site: Site, id: Pseudonym) {
+        #[derive(Deserialize)]
+        struct Erasure {
+            state: State,
+            outcome: Option<Outcome>,
+        }
+        let request = |client| async move {
+            let erasure: Erasure = Client::get(client, &format!("/v1/erasures/{id}")).await?;
+            Ok((erasure.state, erasure.outcome))
+        };
+        self.call(site, request, |reply| Exchange::Outcome(id, reply))
+            .await;
+    }
+
+    pub(super) async fn link(&self, site: Site, pair: [Patient; 2]) -> bool {
+        let persons = &[self.patients.names_at(site, &pair)];
+        let request = |client| async move { Client::link(client, persons).await.map(drop) };
+        let exchange = |reply| Exchange::Link(pair, reply);
+        self.call(site, request, exchange).await.is_some()
+    }
+
+    /// Links at site 1 without the authority to erase, and says whether that made a draft.
+    pub(super) async fn link_only(&self, index: &Client, pair: [Patient; 2]) -> Option<bool> {
+        let persons = &[self.patients.names_at(1, &pair)];
+        let request = |_| async { Ok(!index.link(persons).await?.drafts.is_empty()) };
+        self.call(1, request, |reply| Exchange::LinkOnly(pair, reply))
+            .await
+    }
+
+    pub(super) async fn drafts(&self, site: Site) -> Option<Vec<Pseudonym>> {
+        #[derive(Deserialize)]
+        struct Drafts {
+            drafts: Vec<Draft>,
+        }
+        #[derive(Deserialize)]
+        struct Draft {
+            linked_to: Option<Pseudonym>,
+        }
+        let request = |client| async move {
+            let Drafts { drafts } = Client::get(client, "/v1/drafts").await?;
+            Ok(drafts.iter().filter_map(|it| it.linked_to).collect())
+        };
+        self.call(site, request, Exchange::Drafts).await
+    }
+
+    pub(super) async fn withdraw(&self, site: Site, pair: [Patient; 2]) -> Result<(), Error> {
+        let persons = &[self.patients.names_at(site, &pair)];
+        let request =
+            |client| async move { Client::withdraw_links(client, persons).await.map(drop) };
+        let exchange = |reply| Exchange::Withdraw(pair, reply);
+        self.exchange(site, request, exchange).await
     }
 
     pub(super) async fn models(&self, site: Site) -> Option<Models> {
@@ -271,8 +335,8 @@ impl Recorder {
         read_certificate(file).map_err(|error| error.to_string())
     }
 
-    pub(super) async fn placements(&self, site: Site, patients: &[Patient]) {
-        let ids = &self.patients.ids(patients);
+    pub(super) async fn placements(&self, site: Site, patients: &[Patient]) -> Option<Vec<bool>> {
+        let ids = &self.patients.ids_at(site, patients);
         let request = |client| async move {
             Ok(Client::placements(client, ids)
                 .await?
@@ -283,7 +347,7 @@ impl Recorder {
         self.call(site, request, |reply| {
             Exchange::Placements(patients.to_vec(), reply)
         })
-        .await;
+        .await
     }
 
     pub(super) async fn status(&self, site: Site) -> Option<Status> {

@@ -38,6 +38,23 @@ fn the_benchmark_runs_every_scenario_and_sees_no_promise_broken() {
     assert_eq!(report["full_retrain"]["same_version"], true);
 }
 
+#[test]
+fn linked_ids_give_the_same_work_as_shared_ones_and_spare_the_strangers() {
+    let [shared, linked] = ["shared", "linked"].map(|ids| {
+        let sizes = "--sites 4 --records 45k --storm 100 --rate 100 --held-out 0";
+        report(
+            Path::new("."),
+            &format!("bench {sizes} --scenarios storm --{ids} 0.3"),
+        )
+    });
+    assert_eq!(shared["setting"]["linked_patients"], 0);
+    assert!(linked["setting"]["linked_patients"].as_u64() > Some(200));
+    let [shared, linked] = [&shared, &linked].map(|report| &report["scenarios"]["storm"]);
+    assert_eq!(linked["violations"], json!({}));
+    assert_eq!(linked["holders"], shared["holders"]);
+    assert!(linked["holders"].as_u64() > Some(120));
+}
+
 #[tokio::test]
 async fn the_benchmark_runs_twice_against_a_federation_that_it_did_not_start() -> Result<()> {
     let cluster = Cluster::launch(tamsin(), Spec::new(2)).await?;

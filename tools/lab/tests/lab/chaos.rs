@@ -43,6 +43,10 @@ fn keeps_every_promise(faults: &str, flags: &str) -> Value {
         "one-function",
         "gone",
         "certified",
+        "whole-person",
+        "late-link",
+        "nobody-else",
+        "outcome",
         "recovers",
         "twin",
     ] {
@@ -105,4 +109,10 @@ fn a_removal_survives_a_recovery() {
         &keeps_every_promise(faults, "--hubs 1 --learner ridge --seed 2"),
         "in-force",
     );
+}
+
+#[test]
+fn hospitals_that_number_their_own_patients_keep_every_promise() {
+    let faults = format!("kill-all,pause-site,restore-site,wipe-site,join,remove,{RECOVERIES}");
+    keeps_every_promise(&faults, "--hubs 1 --learner ridge --linked 0.3 --seed 7");
 }

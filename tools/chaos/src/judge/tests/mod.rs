@@ -1,5 +1,6 @@
 //! One honest record, and a lie for each rule.
 
+mod links;
 mod operations;
 
 use serde_json::{Value, json};
@@ -153,7 +154,7 @@ fn check(without: &[Value], with: &[Value], expected: &[Promise]) {
 
 #[test]
 fn the_honest_record_tests_every_promise_and_keeps_it() {
-    let verdict = verdict(honest());
+    let verdict = verdict([honest(), links::honest_late_link()].concat());
     assert!(
         verdict
             .promises

@@ -1,0 +1,37 @@
+# Judging links
+
+**The problem.** Until hospitals could number their own patients, the synthetic ones gave each patient one id everywhere. No test
+could then tell erasing a person from erasing a string, which is how a stranger with the same number came to be erased.
+
+## The population
+
+`--linked` changes the ids and nothing else: the same people have the same records at the same hospitals. Each hospital counts its patients
+from 100000, so nearly every number is also a stranger's at every larger hospital. Random numbers from a small range would have collided
+only sometimes, and a bug that ignores the system would have needed luck to show.
+
+That also settles what the benchmark compares. A linked patient has more holders than the average one, and the default population has
+20% of such patients, not 30%. So `--linked 0.3` is set against `--shared 0.3`, and the report's `holders` shows that the work was the same.
+
+## What is promised, and how it is judged
+
+| promise | how a record shows it broken |
+|---|---|
+| An erasure covers the whole person, under the same promises. | A patient of the population is one patient to the judge, whatever their ids. They are erased by one id and asked about by each hospital's own, so `fenced`, `exact`, `never-early`, `gone`, `suppressed`, `certified` and `twin` apply as they stand. |
+| A link that was confirmed before the request is in its person, directly or through others. | `whole-person`: the other id is stored after `accepted`, or held after `complete`. Also `never-early` and `certified`, for its holder. |
+| Linked ids have their own erasures, in the same state. | `whole-person`: one shows less than another has shown. `same-id`. |
+| A link that races the erasure, or is late, opens a request or a draft. | `late-link`: the other id is stored once both were confirmed, or held in the end; a client that may not erase is told of no draft; the draft is not listed. |
+| A link can be withdrawn until either end is erased. | `whole-person`: 200 after that, or 409 before. `nobody-else`: the other end is suppressed or gone. |
+| The same value in two systems is two people. | `records-kept`, `same-id` and `twin`, since all numbers collide. |
+| "Nobody held this id" is its own outcome. | `outcome`. |
+| Links survive whatever requests survive. | All of these hold across crashes, lost disks and recoveries. Only a link that a recovery left out with the site that took it is excused, until that site is back. |
+| Links change no model bit. | `twin`: the twin is told of no link. |
+
+Asking for a linked id would erase it, and so hide a lost link. The clients therefore look first, and ask for only three in ten.
+
+## What it does not see
+
+- Withdrawals, and links from a client that may not erase, go only to site 1, which no recovery leaves out. A withdrawal that only an absent
+  site remembers protects nobody meanwhile, and the clients could not know whom the twin should hold.
+- For an id that is linked during the run, `fenced` rests on the checkpoints that its certificate retires, and on the twin. Only the
+  population's patients have a census to reason from.
+- Forms of ids, the limit on a person's size, FHIR links, previews and second approvers are tested without faults.
