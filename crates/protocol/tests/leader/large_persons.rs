@@ -37,7 +37,7 @@ fn a_person_who_is_named_many_times_is_looked_up_once() {
     let named = Vec::from_iter(large.iter().copied().cycle().take(CALL_PATIENTS_MAX));
     let (state, start) = (script.hub.state(), Instant::now());
     let (previews, statuses) = (state.previews(&named), state.statuses(&named));
-    // Looking each up anew takes a hundred times as long as this does.
+    // This takes milliseconds, and looking each up anew takes many seconds.
     assert!(
         start.elapsed() < Duration::from_secs(3),
         "{:?}",
