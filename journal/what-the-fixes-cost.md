@@ -22,5 +22,6 @@ We expected none of it to show in a benchmark. In time it hardly does. In memory
 
 No run refused a prediction or gave a wrong answer. The fixes took 4% more processor time in all.
 
-Memory is still within its limits of 1 GB and 256 MB, and its growth is not yet explained. The sealed checksum that a hub keeps for
-each patient has room for three losses that are almost never there, but by arithmetic that is only a quarter of the 150 MB.
+Memory is still within its limits of 1 GB and 256 MB, and its growth is only partly explained. In one more storm, on a busy 32-core VM,
+the leader's own process went from 117 to 248 MB, a follower's from 68 to 145, and etcd's from 111 to 128. The sealed checksum that a
+hub keeps for each patient has room for three losses that are almost never there, but by arithmetic that is only about 30 MB.
