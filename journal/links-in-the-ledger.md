@@ -46,8 +46,11 @@ Links get the same receipts as requests, and come back the same way. Three thing
 
 ## What the simulator found
 
-Nothing in the protocol, in 30,000 seeds with links; [four planted bugs](../docs/planted-bugs.md#links) show that it could have. Its
+Nothing in the protocol, in 30,000 seeds with links; [planted bugs](../docs/planted-bugs.md#links) show that it could have. Its
 one failure was its own: it judged a removed hospital's lost records before the scrub that it had scheduled.
+
+It shared one wrong guess with the code. We let a request follow every link, late ones too, so approving one draft also erased every
+other draft of that person, unseen. Writing the chaos judge from the promises showed it. A late link is now followed only to its erased end.
 
 **It missed one,** which a second reader found. Approving a draft followed every link that was not withdrawn: into the erased person,
 and out again through their *other* drafts, whose ends were erased with no approval. The oracle had the same idea of a person as the

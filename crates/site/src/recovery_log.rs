@@ -28,7 +28,7 @@ pub(crate) const LOSSES: &str = "losses";
 const CHECKSUM_BYTES: usize = 8;
 const NOTE_BYTES: usize = 96;
 /// Notes that nobody waits for are synced once there are this many bytes of them.
-const UNSYNCED_BYTES_MAX: usize = 64 << 10;
+const UNSYNCED_BYTES_MAX: usize = 1_365 * NOTE_BYTES;
 /// A block each, so that a torn write of one slot cannot touch another.
 const SLOT_BYTES: usize = 4_096;
 /// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
