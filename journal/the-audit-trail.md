@@ -37,8 +37,9 @@ It guards against a slip, and against one stolen or misused credential. It does 
 names), or with the site's folder, or with an account at a hospital that has no limit. A person counts as one patient however many
 identifiers they have, so someone who links strangers first can erase up to 64 for each one counted; the links are in the trail.
 
-**What failed.** The first test with two late links to one erased person found that approving one erased both: an erasure followed
-every link, those that waited for approval too. It now follows a late link only towards someone who is erased already.
+**What failed.** With two late links to one erased person, approving one erased both: an erasure followed every link, those that
+waited for approval too. It now follows a late link only towards someone who is erased already. And left to itself SQLite lets its log
+grow to a megabyte, which broke the test that a small site's disk use stays level; the log is now emptied four times a second.
 
 ## Floods
 

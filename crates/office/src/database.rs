@@ -180,6 +180,12 @@ impl Database {
         Ok(transaction.commit()?)
     }
 
+    /// Moves the log into the database, so that the next commit can start it afresh.
+    pub(crate) fn checkpoint(&self) {
+        // If this fails, as on a full disk, nothing is lost and the log just grows.
+        _ = self.connection.execute_batch("PRAGMA wal_checkpoint");
+    }
+
     /// Some of the rows of a period that follow the id `after`, in order. None only at the end.
     pub(crate) fn page(&self, after: i64, period_ms: &Range<u64>) -> Result<Vec<Row>, Fault> {
         let mut select = self.connection.prepare_cached(

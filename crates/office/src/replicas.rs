@@ -146,6 +146,12 @@ impl Replicas {
         Ok(())
     }
 
+    pub(crate) fn checkpoint(&self) {
+        for replica in &self.replicas {
+            replica.database.checkpoint();
+        }
+    }
+
     /// Some events of a period that follow the id `after`, and the id of the last.
     pub(crate) fn page(&self, after: i64, period_ms: &Range<u64>) -> Result<Page, Error> {
         let read = |replica: &Replica| {

@@ -31,7 +31,7 @@ pub(crate) fn run(
     tasks: &Receiver<Task>,
     trouble: &watch::Sender<Option<String>>,
 ) {
-    let mut written = Instant::now();
+    let mut period_began = Instant::now();
     loop {
         let first = match tasks.recv_timeout(PERIOD) {
             Err(RecvTimeoutError::Disconnected) => return,
@@ -49,11 +49,11 @@ pub(crate) fn run(
                 } => reads.push((after, period_ms, reply)),
             }
         }
-        if syncs.is_empty() && reads.is_empty() && written.elapsed() < PERIOD {
+        let period_is_over = period_began.elapsed() >= PERIOD;
+        if syncs.is_empty() && reads.is_empty() && !period_is_over {
             continue;
         }
         let outcome = replicas.write();
-        written = Instant::now();
         let now = replicas.trouble();
         if trouble.send_replace(now.clone()) != now {
             now.inspect(|trouble| tracing::error!("{trouble}"));
@@ -63,6 +63,12 @@ pub(crate) fn run(
         }
         for (after, period_ms, reply) in reads {
             _ = reply.send(replicas.page(after, &period_ms));
+        }
+        // SQLite would do this by itself, but inside a commit that somebody waits for, and only
+        // once the log has grown to a megabyte that it never gives back.
+        if period_is_over {
+            replicas.checkpoint();
+            period_began = Instant::now();
         }
     }
 }
