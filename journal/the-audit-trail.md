@@ -19,6 +19,14 @@ The event is durable *before* the ledger hears of the request. Writing both at o
 an erasure that nobody asked for. The other way round, the trail may show a request that got a 503, which is true: it was asked.
 If no disk takes the event, the request still goes to the ledger, and only the 202 is withheld.
 
+Time to the 202, in three alternate runs of each: one site and one hub, a development build, on a 32-core machine that other work kept
+at a load above 100, so the noise is as large as the effect.
+
+| | without the trail | with it |
+|---|---|---|
+| one patient, median of 150 | 16.7, 7.4, 4.4 ms | 5.8, 5.8, 5.1 ms |
+| a list of 50,000 | 460, 455, 428 ms | 434, 522, 514 ms |
+
 ## Repeats
 
 An erasure has one id however often it is asked for, but a patient may write twice and get two case numbers. Replacing the first would
@@ -38,8 +46,9 @@ names), or with the site's folder, or with an account at a hospital that has no 
 identifiers they have, so someone who links strangers first can erase up to 64 for each one counted; the links are in the trail.
 
 **What failed.** With two late links to one erased person, approving one erased both: an erasure followed every link, those that
-waited for approval too. It now follows a late link only towards someone who is erased already. And left to itself SQLite lets its log
-grow to a megabyte, which broke the test that a small site's disk use stays level; the log is now emptied four times a second.
+waited for approval too. It now follows a late link only towards someone who is erased already. The trail also tipped over the test that a small site's
+disk use stays level. We blamed SQLite's log, and now empty it four times a second, but the trail was only 58 kB of a growth of 658 kB.
+Nearly all the rest was the recovery log, whose records had been doubled to hold a link. Five enrolments now share one.
 
 ## Floods
 

@@ -15,7 +15,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::site::{Memory, Note};
-use tamsin_protocol::{Receipt, SignedHead, encoded_bytes};
+use tamsin_protocol::{Pseudonym, Receipt, SignedHead, encoded_bytes};
 
 use crate::error::StartError;
 
@@ -27,6 +27,8 @@ pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
 const CHECKSUM_BYTES: usize = 8;
 const NOTE_BYTES: usize = 96;
+/// A record must have room for a link, and so has room for this many pseudonyms.
+const ENROLLED_PER_RECORD: usize = 5;
 /// Notes that nobody waits for are synced once there are this many bytes of them.
 const UNSYNCED_BYTES_MAX: usize = 1_365 * NOTE_BYTES;
 /// A block each, so that a torn write of one slot cannot touch another.
@@ -43,6 +45,38 @@ struct Slot {
     head: SignedHead,
     /// The bytes of notes that were not durable yet. The head counts only if they turned out to be.
     unsynced: Range<u64>,
+}
+
+/// Notes as they are stored.
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Receipt(Receipt),
+    Enrolled(Vec<Pseudonym>),
+}
+
+impl Record {
+    fn pack(notes: &[Note]) -> Vec<Self> {
+        let mut records = Vec::new();
+        for &note in notes {
+            match (note, records.last_mut()) {
+                (Note::Receipt(receipt), _) => records.push(Self::Receipt(receipt)),
+                (Note::Enrolled(pseudonym), Some(Self::Enrolled(others)))
+                    if others.len() < ENROLLED_PER_RECORD =>
+                {
+                    others.push(pseudonym)
+                }
+                (Note::Enrolled(pseudonym), _) => records.push(Self::Enrolled(vec![pseudonym])),
+            }
+        }
+        records
+    }
+
+    fn unpack(self) -> Vec<Note> {
+        match self {
+            Self::Receipt(receipt) => vec![Note::Receipt(receipt)],
+            Self::Enrolled(pseudonyms) => pseudonyms.into_iter().map(Note::Enrolled).collect(),
+        }
+    }
 }
 
 pub(crate) struct RecoveryLog {
@@ -94,7 +128,7 @@ impl RecoveryLog {
         let is_intact = |offset| {
             let mut record = [0; NOTE_BYTES];
             notes.read_exact_at(&mut record, offset).is_ok()
-                && matches!(decode::<Note>(&record), Ok(Some(_)))
+                && matches!(decode::<Record>(&record), Ok(Some(_)))
         };
         let whole = slots
             .iter()
@@ -143,8 +177,9 @@ impl RecoveryLog {
         notes: &[Note],
         durable: bool,
     ) -> io::Result<()> {
-        self.unsynced
-            .extend(notes.iter().flat_map(|note| encode(note, NOTE_BYTES)));
+        for record in Record::pack(notes) {
+            self.unsynced.extend(encode(&record, NOTE_BYTES));
+        }
         let start = std::mem::take(&mut self.written_bytes);
         self.notes
             .write_all_at(&self.unsynced[start..], self.notes_end + start as u64)?;
@@ -193,10 +228,11 @@ impl RecoveryLog {
         let mut bytes = fs::read(&self.notes_path)?;
         bytes.resize(self.notes_end as usize, 0);
         bytes.extend(&self.unsynced);
-        let notes = bytes
+        let records = bytes
             .chunks(NOTE_BYTES)
             .filter_map(|record| decode(record).transpose());
-        Ok(notes.collect::<io::Result<Vec<Note>>>()?.into_iter())
+        let records = records.collect::<io::Result<Vec<Record>>>()?;
+        Ok(records.into_iter().flat_map(Record::unpack))
     }
 }
 
@@ -287,6 +323,19 @@ mod tests {
         let mut bytes = fs::read(path).unwrap();
         bytes[offset] ^= 1;
         fs::write(path, bytes).unwrap();
+    }
+
+    #[test]
+    fn enrolments_share_records_and_come_back_in_order() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut recovery_log, _) = RecoveryLog::open(dir.path()).unwrap();
+        let enrolled = |number| Note::Enrolled(Pseudonym([number; 16]));
+        let mut notes: Vec<_> = (0..12).map(enrolled).collect();
+        notes.insert(7, request(1));
+        recovery_log.save(head(1), &notes, true).unwrap();
+        assert_eq!(recovery_log.notes_end, 4 * NOTE_BYTES as u64);
+        let (reopened, _) = RecoveryLog::open(dir.path()).unwrap();
+        assert_eq!(Vec::from_iter(reopened.notes().unwrap()), notes);
     }
 
     #[test]
