@@ -39,7 +39,7 @@ A draft is answered with 409 and a problem, because many clients take any 2xx fo
 
 A limit on one list is passed by sending two. So the limit is on what one name has erased alone within a window, a day by default.
 Patients asked for here before do not count, or a retry after a timeout could turn an acknowledged request into a draft. Approved lists
-do not count either. At such a site, every link to an erased person is a draft, or links would be a way round the limit.
+do not count either. A request that a link opens counts like any other, or links would be a way round the limit; beyond it, the link is a draft.
 
 It guards against a slip, and against one stolen or misused credential. It does not stop someone with two (a token and a sign-in are two
 names), or with the site's folder, or with an account at a hospital that has no limit. A person counts as one patient however many

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{LinkReply, Links, Receipt, WithdrawReply};
 use tamsin_node::access::Role;
-use tamsin_office::{Action, Event};
+use tamsin_office::{Action, Event, Ruling};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 use tamsin_site::Error;
@@ -36,11 +36,17 @@ pub async fn link(
     let may_erase = caller.may(Role::Erase) && !office.demands_approval();
     let event = Event::new(Action::Linked, who).about(persons.concat());
     office.record_if_room(event).await?;
-    let linked = app.site.link(persons, may_erase).await?;
+    let mut linked = app.site.link(persons, may_erase).await?;
     if !linked.erasures.is_empty() {
         let opened = linked.erasures.iter().map(|status| status.pseudonym);
         let event = Event::new(Action::ErasureRequested, who).about(opened.collect());
         office.record(event.detail("by a link")).await?;
+    }
+    // Where approval depends on the number of patients, only the ledger's reply tells that number.
+    if caller.may(Role::Erase) && request_alone(&app, who, &linked.drafts).await? {
+        let late = std::mem::take(&mut linked.drafts);
+        linked.erasures = app.site.erase_pseudonyms(late, None).await?;
+        drafts::recount(&app).await;
     }
     if !linked.drafts.is_empty() {
         let event = Event::new(Action::LateLinkHeld, who).about(linked.drafts.clone());
@@ -55,6 +61,18 @@ pub async fn link(
         erasures: erasures.collect(),
         drafts: linked.drafts,
     }))
+}
+
+/// Puts a request for `late` in the audit trail, unless `who` would need a second person for it.
+async fn request_alone(app: &App, who: &str, late: &[Pseudonym]) -> Result<bool> {
+    let office = &app.office;
+    // Asked first, since a refused request would leave a second draft beside the ledger's.
+    if late.is_empty() || office.needs_approval(who, late) {
+        return Ok(false);
+    }
+    let ruling = office.request(who, None, late.to_vec())?;
+    office.sync().await?;
+    Ok(ruling == Ruling::Proceed)
 }
 
 /// Withdraw links that were wrong
