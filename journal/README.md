@@ -27,6 +27,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
 - [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.
 - [The console and webhooks](console-and-webhooks.md): paged at the hub, with a bookmark for an outbox.
+- [The privacy officer's console](the-officers-console.md): outcomes instead of "Complete", and drafts that can be checked.
 - [The audit trail is the only thing stored](the-audit-trail.md): references, who asked and drafts all follow from it.
 
 ## The protocol and the ledger

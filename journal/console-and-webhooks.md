@@ -28,6 +28,9 @@ The chart of waits reads only the last 20,000 completions, so after a storm its 
 
 ## The review step shows only this hospital
 
+*Overturned: the review now says how many hospitals hold each patient, though not which, and each use is in the audit trail. See
+[the privacy officer's console](the-officers-console.md).*
+
 It would be more useful to show every hospital that holds a patient before the erasure is confirmed. But any privacy
 office could then learn where anyone was treated, and leave no trace in the ledger. So other holders are named only once
 the erasure is accepted. The price is that a mistyped id looks like another hospital's patient; the console flags both.
@@ -46,7 +49,7 @@ second hospital asking for the same patient would have heard nothing. Each site 
 
 *Since [signing in](signing-in.md), a person who comes through an identity provider has a cookie. Tokens are as described here.*
 
-The console is nine small ES modules over the public JSON routes, so it needs no build step and can do nothing that
+The console is small ES modules over the public JSON routes, so it needs no build step and can do nothing that
 the API cannot. The token stays in the tab's session storage and travels in a header. That leaves no cookie to forge a
 request with, and revoking a token signs its bearer out within a second. The cost: a plain link cannot carry the token, so
 the printable certificate is fetched and printed from a frame, and its one inline style is allowed by hash.

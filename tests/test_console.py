@@ -1,5 +1,6 @@
 """The console in headless Chromium. Screenshots are left in target/screenshots/."""
 
+import csv
 import re
 import shutil
 from datetime import UTC, datetime, timedelta
@@ -9,6 +10,10 @@ from federation import PATIENCE_SECONDS, ROOT, tamsin
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=1000 * PATIENCE_SECONDS)
+
+HOSPITALS = {"site-1": "Northfield General", "site-2": "St Mary's", "site-3": "Riverside Infirmary"}
+NAME_FLAGS = [f"--name={site}={name}" for site, name in HOSPITALS.items()]
+JARGON = re.compile(r"shard|slice|checkpoint|digest|ledger|\bhubs?\b|fenced|version", re.IGNORECASE)
 
 
 @pytest.fixture
@@ -34,11 +39,33 @@ def page():
 
 @pytest.fixture
 def net(federation):
-    net = federation(3, "--learner", "mlp", "--shards", "4", "--slices", "8", "--lease", "1s").start()
+    plan = ["--learner", "mlp", "--shards", "4", "--slices", "8", "--lease", "1s"]
+    net = federation(3, *plan, *NAME_FLAGS).start()
     for number, site in enumerate(net.sites, 1):
         net.load(site, ["MRN-everywhere", *(f"MRN-{number}-{patient}" for patient in range(100))])
     net.settle()
     return net
+
+
+@pytest.fixture
+def local(federation):
+    """Hospitals that number their own patients. `100234` at site-1 is `B-77120` at site-2."""
+    net = federation(3, "--ids", "local", "--lease", "1s", *NAME_FLAGS)
+    with open(net.folder / "site-1/site.toml", "a") as settings:
+        settings.write("\n[approval]\nabove = 6\n")
+    net.start()
+    tamsin("systems", "declare", net.folder / "site-2", "site-2", "--pattern", "B-[0-9]{5}")
+    tamsin("systems", "declare", net.folder / "site-1", "site-1", "--pattern", ".{1,12}")
+    net.load("site-1", [str(100_200 + patient) for patient in range(100)])
+    net.load("site-2", [f"B-{77_100 + patient}" for patient in range(100)])
+    net.load("site-3", ["100234"])
+    net.persist("site-1", "/v1/links", json={"links": [["100234", "site-2|B-77120"]]})
+    net.settle()
+    return net
+
+
+def token_of(net, name, role="erase"):
+    return tamsin("token", "create", net.folder / "site-1", name, "--role", role).split()[0]
 
 
 def sign_in(page, net, token):
@@ -63,7 +90,34 @@ def tile(page, label):
     return page.locator(".tile", has=page.get_by_text(label, exact=True)).locator("strong")
 
 
+def region(page, name):
+    return page.get_by_role("region", name=name, exact=True)
+
+
+def fact(within, name):
+    return within.locator(f'dt:text-is("{name}") + dd')
+
+
+def review(page, ids, reference=""):
+    press(page, "link", "Erase")
+    page.get_by_label("Case reference").fill(reference)
+    page.get_by_label("Patient ids").fill("\n".join(ids))
+    press(page, "button", "Review")
+
+
+def downloaded(page, button):
+    with page.expect_download() as download:
+        press(page, "button", button)
+    return download.value.path()
+
+
+def rows_of(path):
+    return list(csv.DictReader(path.read_text().splitlines()))
+
+
 def shoot(page, name):
+    """Whatever is worth a picture must also be in the privacy office's words, until a fold is opened."""
+    assert not JARGON.findall(page.locator("body").inner_text())
     page.screenshot(path=ROOT / f"target/screenshots/{name}.png", full_page=True, caret="initial")
 
 
@@ -77,24 +131,23 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
     page.get_by_label("Or a registry file").set_input_files(registry)
     shoot(page, "name")
     press(page, "button", "Review")
-    expect(tile(page, "Patients")).to_have_text("3")
-    expect(page.get_by_role("row", name="MRN-everywhere").get_by_role("cell").nth(1)).to_have_text("8")
+    expect(tile(page, "Will be found")).to_have_text("2")
+    cells = page.get_by_role("row", name="MRN-everywhere").get_by_role("cell")
+    expect(cells).to_have_text(["2", "MRN-everywhere", "3 hospitals", "8"])
     expect(page.get_by_role("cell", name="<b>MRN</b>")).to_be_visible()
     assert net.persist("site-1", "/v1/erasures")["total"] == 0
-    shoot(page, "review")
 
     press(page, "button", "Erase 3 patients")
-    expect(page.get_by_role("status")).to_contain_text("3 of 3 complete")
+    expect(page.get_by_role("status")).to_have_text("2 of 3 erased, 1 held by nobody")
     assert net.persist("site-2", "/v1/placements", json={"patient_ids": ["MRN-2-7"]}) == {"placements": [[]]}
-    shoot(page, "watch")
 
     press(page, "button", "Request ")
     dialog = page.get_by_role("dialog")
-    expect(dialog.get_by_text("Before", exact=True)).to_have_count(3)
-    shoot(page, "request")
-    with page.expect_download() as download:
-        press(page, "button", "Download certificate")
-    tamsin("verify", download.value.path(), "--trust", net.folder / "trust.json")
+    expect(fact(dialog, "Was held by")).to_have_text(", ".join(HOSPITALS.values()))
+    shoot(page, "request-everywhere")
+    dialog.get_by_text("Technical details").press("Enter")
+    expect(dialog.get_by_text("Before", exact=True).filter(visible=True)).to_have_count(3)
+    tamsin("verify", downloaded(page, "Download certificate"), "--trust", net.folder / "trust.json")
     press(page, "button", "Print")
     expect(page.frame_locator("iframe").locator("body")).to_contain_text(
         net.erase("site-1", ["MRN-everywhere"])[0]
@@ -103,9 +156,206 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
     expect(page.get_by_role("button", name="Request ").first).to_be_focused()
 
     press(page, "link", "Requests")
-    with page.expect_download() as download:
-        press(page, "button", "Export")
-    assert len(download.value.path().read_text().splitlines()) == 1 + 3
+    outcomes = [row["outcome"] for row in rows_of(downloaded(page, "Export"))]
+    assert sorted(outcomes) == ["erased", "erased", "not_found"]
+
+
+def test_the_review_names_what_is_refused_unknown_linked_or_already_erased(page, local):
+    local.persist(
+        "site-1", "/v1/erasures?wait=complete", json={"patient_ids": ["100201"], "reference": "DSR-7"}
+    )
+    sign_in(page, local, token_of(local, "ann"))
+    # The site counts rows without the blank and the repeat.
+    review(page, ["100234", "", "100234", "site-2|77121"], "DSR-42")
+    expect(page.get_by_role("alert")).to_contain_text(re.compile(r"site-2\|77121” in row 4 .*B-\[0-9\]\{5\}"))
+    shoot(page, "refused")
+
+    review(page, ["100202", "100234", "B-77121", "100201", "site-2|B-77122", "10023"], "DSR-42")
+    expect(page.locator(".tile strong")).to_have_text(["3", "2", "1", "1"])
+    missing = region(page, "Will not be found")
+    expect(missing.get_by_role("cell")).to_have_text(["3", "B-77121", "6", "10023"])
+    expect(missing).to_contain_text(re.compile(r"mistyped.*another hospital's number.*site-2\|B-77120"))
+    first = region(page, "Will be found").locator("tbody tr").first
+    expect(first.get_by_role("cell")).to_have_text(
+        ["2", "100234 and 1 linked identifier", "2 hospitals", "8"]
+    )
+    expect(region(page, "Already requested").locator("tbody")).to_contain_text(
+        re.compile("100201.*Erased.*DSR-7")
+    )
+    assert [row["patient_id"] for row in rows_of(downloaded(page, "Download these"))] == ["B-77121", "10023"]
+    shoot(page, "review")
+
+    press(page, "button", "Leave these out")
+    expect(page.get_by_role("button", name="Erase 4 patients")).to_be_visible()
+    expect(missing).to_have_count(0)
+    press(page, "button", "Change the list")
+    expect(page.get_by_label("Case reference")).to_have_value("DSR-42")
+    expect(page.get_by_label("Patient ids")).to_have_value(re.compile("10023$"))
+    assert local.persist("site-1", "/v1/erasures")["total"] == 1
+
+
+def test_the_review_names_a_hospital_whose_holdings_are_unknown(page, federation):
+    net = federation(2, "--lease", "1s", *NAME_FLAGS[:2]).start("hub-1", "site-1")
+    sign_in(page, net, net.token("site-1"))
+    net.persist("site-1", "/v1/network")
+    review(page, ["MRN-1"])
+    expect(region(page, "It is not known who has records at St Mary's")).to_be_visible()
+    shoot(page, "unknown-hospital")
+
+
+def test_a_request_shows_its_case_who_asked_and_whether_anybody_held_it(page, local):
+    sign_in(page, local, token_of(local, "ann"))
+    review(page, ["100234", "10023"], "DSR-42")
+    press(page, "button", "Erase 2 patients")
+    expect(page.get_by_role("status")).to_have_text("1 of 2 erased, 1 held by nobody")
+    shoot(page, "follow")
+    receipts = rows_of(downloaded(page, "Download receipts"))
+    assert [(row["reference"], row["outcome"]) for row in receipts] == [
+        ("DSR-42", "erased"),
+        ("DSR-42", "not_found"),
+    ]
+    erased, unheld = (row["erasure_id"] for row in receipts)
+    (elsewhere,) = local.erase("site-2", ["B-77101"], wait="complete")
+
+    row = lambda id: page.get_by_role("row").filter(has_text=id[:12])
+    colour = lambda id: row(id).locator(".chip").evaluate("chip => getComputedStyle(chip).color")
+    for place in ["the list that was sent", "all requests"]:
+        for id, standing in [(erased, "Erased"), (unheld, "Nobody held this identifier")]:
+            expect(row(id).locator(".chip"), place).to_have_text(standing)
+            for text in ["DSR-42", "ann"]:
+                expect(row(id).get_by_role("cell", name=text, exact=True), place).to_be_visible()
+        assert colour(erased) != colour(unheld)
+        press(page, "link", "Requests")
+        expect(row(elsewhere)).to_contain_text("another hospital")
+    purged_at = local.persist("site-1", f"/v1/erasures/{erased}")["purged_at"]
+    expect(row(erased).get_by_role("cell").nth(5).locator("time")).to_have_attribute("datetime", purged_at)
+
+    dialog = page.get_by_role("dialog")
+    press(page, "button", f"Request {erased}")
+    expect(fact(dialog, "Was held by")).to_have_text("Northfield General, St Mary's")
+    expect(fact(dialog, "Case reference")).to_have_text("DSR-42")
+    expect(fact(dialog, "Asked by")).to_have_text("ann")
+    expect(fact(dialog, "Covers")).to_contain_text("2 linked identifiers")
+    deleted = dialog.get_by_role("listitem").filter(has_text="Records deleted")
+    expect(deleted.locator("time")).to_have_attribute("datetime", purged_at)
+    shoot(page, "request")
+    page.keyboard.press("Escape")
+    press(page, "button", f"Request {unheld}")
+    expect(region(page, "Nothing was erased")).to_contain_text("site-2|B-77120")
+    expect(dialog.get_by_role("button", name="Download certificate")).to_be_visible()
+    expect(dialog.locator(".good")).to_have_count(0)
+    shoot(page, "request-not-found")
+    page.keyboard.press("Escape")
+
+    # A linked identifier finds the person's erasure, and a request's own id need not have the form of a patient's.
+    for text, found in [("site-2|B-77120", "Erased"), (unheld, "Nobody held")]:
+        page.get_by_role("searchbox").fill(text)
+        press(page, "button", "Search")
+        expect(page.locator("tbody tr")).to_have_text([re.compile(found)])
+
+
+def test_a_long_list_is_a_draft_until_a_second_person_approves_it(page, local):
+    patients = [str(100_240 + patient) for patient in range(7)]
+    drafts = page.get_by_role("link", name=re.compile("^Drafts"))
+    sign_in(page, local, token_of(local, "ann"))
+    for ids, reference in [(patients, "DSR-50"), ([*patients, "100250"], "DSR-51")]:
+        review(page, ids, reference)
+        press(page, "button", f"Send {len(ids)} patients for approval")
+        expect(page.get_by_text("Draft: not yet requested")).to_be_visible()
+        expect(page.get_by_role("main")).not_to_contain_text(re.compile("Accepted|receipts|safely stored"))
+        shoot(page, "drafted")
+        press(page, "link", "Requests")
+        expect(page.get_by_text("No erasure has been requested yet.")).to_be_visible()
+    expect(drafts).to_have_accessible_name("Drafts 2 waiting")
+
+    press(page, "link", "Drafts")
+    expect(region(page, "A list of 7 patients")).to_contain_text("somebody else must approve it")
+    expect(page.get_by_role("button", name="Approve")).to_have_count(0)
+    region(page, "A list of 8 patients").get_by_role("button", name="Cancel draft").press("Enter")
+    press(page, "button", "Cancel the draft")
+    expect(drafts).to_have_accessible_name("Drafts 1 waiting")
+
+    press(page, "button", "Sign out")
+    expect(page.get_by_label("Access token")).to_be_visible()
+    sign_in(page, local, token_of(local, "bob"))
+    press(page, "link", "Drafts")
+    press(page, "button", "Approve")
+    dialog = page.get_by_role("dialog")
+    dialog.get_by_text("Check it against your copy").press("Enter")
+    for copy, verdict in [
+        (patients[1:], "1 patient not on your copy"),
+        (patients[::-1], "The lists are the same"),
+    ]:
+        dialog.get_by_label("Patient ids").fill("\n".join(copy))
+        press(page, "button", "Compare")
+        expect(dialog.get_by_role("status")).to_contain_text(verdict)
+    shoot(page, "approve")
+    assert local.persist("site-1", "/v1/erasures")["total"] == 0
+    press(page, "button", "Approve and erase 7 patients")
+    expect(page.get_by_text("Approved: 7 requests accepted")).to_be_visible()
+    expect(drafts).to_have_accessible_name("Drafts")
+
+    press(page, "link", "Requests")
+    expect(page.locator("tbody tr")).to_have_text([re.compile("DSR-50ann.*Erased")] * 7)
+    press(page, "button", "Request ")
+    expect(fact(dialog, "Approved by")).to_have_text("bob")
+
+
+def test_a_late_link_is_a_draft_to_approve_or_cancel(page, local):
+    earlier = local.erase("site-1", ["100201", "100202"], wait="complete")
+    sign_in(page, local, token_of(local, "ann"))
+    links = [["100201", "site-2|B-77101"], ["100202", "site-2|B-77102"]]
+    local.persist("site-1", "/v1/links", json={"links": links})
+    expect(page.get_by_role("link", name="Drafts 2 waiting")).to_be_visible()
+    press(page, "link", "Drafts")
+    right, wrong = (
+        region(page, "Another identifier of an erased patient").filter(has_text=id[:12]) for id in earlier
+    )
+    expect(fact(right, "Link sent from")).to_have_text("Northfield General")
+    shoot(page, "drafts")
+
+    wrong.get_by_role("button", name="Cancel draft").press("Enter")
+    press(page, "button", "Cancel the draft")
+    expect(wrong).to_have_count(0)
+    press(page, "button", "Approve")
+    press(page, "button", "Approve and erase 1 patient")
+    expect(page.get_by_text("Nothing is waiting for a decision.")).to_be_visible()
+    found = local.persist("site-2", "/v1/erasures/find", json={"patient_ids": ["B-77101", "B-77102"]})
+    assert [erasure is not None for erasure in found["erasures"]] == [True, False]
+
+
+def test_the_audit_trail_is_paged_and_exported_without_patient_ids(page, net):
+    for patient in range(30):
+        net.persist(
+            "site-1",
+            "/v1/erasures",
+            json={"patient_ids": [f"MRN-1-{patient}"], "reference": f"DSR-{patient}"},
+        )
+    sign_in(page, net, "guess")
+    expect(page.get_by_role("alert")).to_contain_text("did not accept")
+    sign_in(page, net, token_of(net, "ann"))
+    review(page, ["MRN-2-1", "MRN-2-2"])
+    expect(tile(page, "Will be found")).to_have_text("2")
+
+    press(page, "link", "Audit trail")
+    rows = page.locator("tbody tr")
+    expect(rows.first).to_contain_text("annLooked for patients across the network2")
+    expect(rows.filter(has_text="Was refused")).to_have_count(1)
+    shoot(page, "trail")
+    cases = lambda: re.findall(r"DSR-(\d+)\s", page.locator("tbody").inner_text())
+    seen = cases()
+    press(page, "button", "Older")
+    expect(page.get_by_text("Page 2")).to_be_visible()
+    assert seen + cases() == [str(patient) for patient in reversed(range(30))]
+    expect(page.get_by_role("button", name="Older")).to_be_disabled()
+    press(page, "button", "Newer")
+    expect(rows).to_have_count(25)
+
+    export = downloaded(page, "Export")
+    assert sum(row["action"] == "erasure_requested" for row in rows_of(export)) == 30
+    assert "MRN" not in export.read_text() + page.content()
+    press(page, "button", "Show the newest")
+    expect(rows.first).to_contain_text("annExported")
 
 
 def test_a_blocked_request_stays_first_among_100_000(page, net):
@@ -117,7 +367,7 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
 
     sign_in(page, net, net.token("site-1"))
     first = page.locator("tbody tr").first
-    for text in [blocked[:12], "site-3 · away", "71 h", "left"]:
+    for text in [blocked[:12], "Riverside Infirmary · away", "71 h", "left"]:
         expect(first).to_contain_text(text)
     expect(tile(page, "Blocked")).to_have_text("1")
     shoot(page, "requests")
@@ -147,13 +397,19 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
 
     press(page, "link", "Network")
     expect(tile(page, "Hospitals online")).to_have_text("2 of 3")
-    expect(page.locator(".hospitals .away")).to_contain_text("owes 1")
+    expect(page.locator(".hospitals .away")).to_contain_text(
+        re.compile("Riverside Infirmary.*site-3.*1 to erase")
+    )
     expect(page.locator(".hospitals .away").get_by_role("img")).to_have_accessible_name(
-        "0 serving, 0 rolled back, 4 withdrawn"
+        "0 of 808 records in the model"
     )
     shoot(page, "network")
+    page.get_by_text("Technical details").press("Enter")
+    expect(page.get_by_role("row", name="Riverside").get_by_role("cell")).to_have_text(
+        ["Riverside Infirmary", "0", "0", "4"]
+    )
     net.start("site-3")
-    expect(tile(page, "Complete")).to_have_text("100,000")
+    expect(tile(page, "Closed")).to_have_text("100,000")
     press(page, "button", "Shard 0: serving")
     expect(page.get_by_role("dialog").get_by_role("listitem")).to_have_count(8)
 
@@ -170,7 +426,7 @@ def test_sign_in_follows_roles_and_revocation(page, federation):
     shoot(page, "sign-in")
 
     sign_in(page, net, make("audit"))
-    expect(page.get_by_role("link")).to_have_text(["Requests", "Network"])
+    expect(page.get_by_role("link")).to_have_text(["Requests", "Drafts", "Audit trail", "Network"])
     tamsin("token", "revoke", net.folder / "site-1", "audit")
     expect(page.get_by_label("Access token")).to_be_visible()
 
@@ -178,9 +434,14 @@ def test_sign_in_follows_roles_and_revocation(page, federation):
 def test_registry_files_are_read_exactly_or_refused(page, federation):
     page.goto(federation(1).start().url("site-1"))
     read = "async text => { try { return (await import('./registry.js')).patientIds(text) } catch (e) { return e.message } }"
-    assert page.evaluate(read, " a \n\nb\r\na") == ["a", "b"]
-    assert page.evaluate(read, 'x;Patient_ID\n1;" a;""b"" "\n') == [' a;"b" ']
+    assert page.evaluate(read, " a \n\nb\r\na") == [
+        {"patient_id": "a", "line": 1},
+        {"patient_id": "b", "line": 3},
+    ]
+    assert page.evaluate(read, 'x;Patient_ID\n1;" a;""b"" "\n') == [{"patient_id": ' a;"b" ', "line": 2}]
+    assert len(page.evaluate(read, f"{'s' * 128}|{'v' * 128}")) == 1
     for ambiguous, line in [
+        ("a\nsite-2|", 2),
         ("a\nb,c", 2),
         ("mrn,name\na,b", 1),
         ('a\n"b', 2),

@@ -185,6 +185,7 @@ def test_people_sign_in_with_their_roles_and_sign_out(hospital, provider, browse
     expect(bob.get_by_role("link", name="Requests")).to_be_visible()
     expect(bob.get_by_role("link", name="Erase")).to_have_count(0)
     assert call(bob, "/v1/erasures", {"patient_ids": ["MRN-2"]})[0] == 403
+    expect(bob.get_by_role("cell", name="Ann Officer")).to_be_visible()
 
     ann.get_by_role("button", name="Sign out").click()
     expect(start_button(ann)).to_be_focused()

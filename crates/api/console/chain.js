@@ -1,7 +1,7 @@
 // A shard's chain of checkpoints: as it is, and before and after an erasure.
 
 import { h, openDialog, plural, show } from "./dom.js";
-import { ask, keepFresh } from "./site.js";
+import { ask, hospitalName, keepFresh } from "./site.js";
 
 const LINKS_SHOWN = 4;
 
@@ -13,7 +13,7 @@ const gap = (words) => h("li", h("span.chip", words));
 export function showChain(shard) {
   const chain = h("div.chain");
   const note = "Each checkpoint is shown with the number of slices behind it and its digest. An erasure replaces those " +
-    "that saw the patient; open a complete request to see both chains.";
+    "that saw the patient; an erased request's technical details show both chains.";
   keepFresh(openDialog(`Shard ${shard}`, h("p.note", note), chain), async () => {
     const { checkpoints } = await ask(`/v1/shards/${shard}`);
     show(chain, h("span.note", "Now"), h("ol", checkpoints.length ? checkpoints.map(checkpoint("good")) : gap("nothing trained yet")));
@@ -21,8 +21,10 @@ export function showChain(shard) {
 }
 
 /** What a certificate says one hospital did. */
-export function beforeAndAfter({ site, retirements }) {
-  if (!retirements.length) return h("p", h("strong", `site-${site} `), "deleted its records. No checkpoint had seen them.");
+export function beforeAndAfter({ site, retirements, unlisted }) {
+  const name = hospitalName(`site-${site}`);
+  if (unlisted) return h("p", h("strong", `${name} `), "signed a list of replaced checkpoints that the ledger had no room for.");
+  if (!retirements.length) return h("p", h("strong", `${name} `), "deleted its records. No checkpoint had seen them.");
   return retirements.map(({ shard, retired, replacements }) => {
     // A lone last checkpoint was updated in place, and says nothing of the slices before it.
     const kept = retired.length > 1 ? retired[0].slices - 1 : 0;
@@ -32,7 +34,7 @@ export function beforeAndAfter({ site, retirements }) {
       return [h("span.note", label), h("ol", kept > 0 && gap(`${plural(kept, "slice")} kept`), links)];
     };
     return h("section",
-      h("h3", `site-${site}, shard ${shard} `, h("span.note", `${plural(retired.length, "checkpoint")} deleted and replaced`)),
+      h("h3", `${name}, shard ${shard} `, h("span.note", `${plural(retired.length, "checkpoint")} deleted and replaced`)),
       h("div.chain", row("Before", "bad", retired), row("After", "good", replacements)));
   });
 }

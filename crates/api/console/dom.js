@@ -40,6 +40,16 @@ export function tile(label, value, note, tone = "plain") {
   return h(`div.tile.${tone}`, h("span.label", label), h("strong", value), h("span.note", note));
 }
 
+/** Something that the reader must not miss. */
+export const callout = (tone, title, ...content) => h(`section.callout.${tone}`, { "aria-label": title }, h("h2", title), content);
+
+/** Closed until asked for. Keep it out of `show`, which would close it again. */
+export const fold = (title, ...content) => h("details", h("summary", title), h("div.stack", content));
+
+/** Names and their values, leaving out those that have none. */
+export const facts = (values) =>
+  h("dl.facts", Object.entries(values).map(([name, value]) => isPresent(value) && [h("dt", name), h("dd", value)]));
+
 /** A bar of `[class, amount]` parts. */
 export function meter(label, parts) {
   const filled = parts.filter(([, amount]) => amount > 0);
@@ -58,6 +68,18 @@ export function pager(offset, total, go) {
   const range = `${count(offset + 1)}–${count(Math.min(total, offset + PAGE_SIZE))} of ${count(total)}`;
   return total > PAGE_SIZE &&
     h("div.pager", h("span.note", range), button("Previous", offset - PAGE_SIZE), button("Next", offset + PAGE_SIZE));
+}
+
+/** A table of `items`, a page at a time. `draw` brings it up to date. */
+export function paged(items, headings, cellsOf) {
+  let offset = 0;
+  const view = { element: h("div"), visible: () => items.slice(offset, offset + PAGE_SIZE) };
+  view.draw = (to = offset) => {
+    offset = to;
+    show(view.element, table(headings, view.visible().map(cellsOf)), pager(offset, items.length, view.draw));
+  };
+  view.draw();
+  return view;
 }
 
 /** Returns a signal that ends when the dialog is closed. */
@@ -82,6 +104,11 @@ export function download(name, blob) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
+export function downloadCsv(name, rows) {
+  const quote = (cell) => `"${String(cell).replaceAll('"', '""')}"`;
+  download(name, new Blob(rows.map((cells) => `${cells.map(quote).join(",")}\n`)));
+}
+
 export const count = (number) => number.toLocaleString("en");
 
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
@@ -95,6 +122,10 @@ export function duration(ms) {
   return hours < 100 ? `${hours} h ${minutes % 60} min` : `${Math.floor(hours / 24)} days`;
 }
 
-const MOMENT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+const timeTo = (timeStyle) => {
+  const format = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle });
+  return (time) => h("time", { datetime: time }, format.format(new Date(time)));
+};
 
-export const moment = (time) => h("time", { datetime: time }, MOMENT.format(new Date(time)));
+/** A time to the second, and one to the minute for where room is short. */
+export const [moment, minute] = [timeTo("medium"), timeTo("short")];

@@ -1,122 +1,158 @@
-// Erasing, in three steps: name the patients, review, and watch.
+// Erasing, in three steps: name the patients, review what will be found, and follow the requests.
 
-import { PAGE_SIZE, count, download, h, meter, pager, plural, show, table, tile } from "./dom.js";
-import { link, progress, stateOf } from "./erasure.js";
-import { patientIds, textOf } from "./registry.js";
-import { ask, attempt, keepFresh } from "./site.js";
+import { callout, count, downloadCsv, facts, fold, h, meter, paged, plural, show, tile } from "./dom.js";
+import { draftMark } from "./drafts.js";
+import { askedBy, caseOf, link, notFoundHint, progress, standing } from "./erasure.js";
+import { listFields, preview, send } from "./list.js";
+import { ask, attempt, hospitalName, keepFresh } from "./site.js";
 
-/** Small enough that the console never holds up the hub for long. */
-const IDS_PER_CALL = 5000;
-const STEPS = ["Name the patients", "Review", "Watch"];
+/** Small enough that following a long list never holds up the hub for long. */
+const IDS_PER_LOOKUP = 5000;
+const STEPS = ["Name the patients", "Review", "Follow"];
 
 export function erasePage(signal) {
   const steps = h("ol.steps");
   const body = h("div.stack", { tabindex: -1 });
   const step = (index, ...content) => {
     show(steps, STEPS.map((name, at) => h("li", { "aria-current": at === index && "step" }, name)));
-    body.replaceChildren(...content);
-    body.focus();
+    body.replaceChildren(...content.filter(Boolean));
+    body.focus({ preventScroll: true });
+    scrollTo(0, 0);
   };
   name({ step, signal });
   return [h("div.heading", h("h1", "Erase patients"), steps), body];
 }
 
-function* chunks(list) {
-  for (let start = 0; start < list.length; start += IDS_PER_CALL) yield list.slice(start, start + IDS_PER_CALL);
-}
-
 function name(page) {
-  const typed = h("textarea", { id: "ids", rows: 5, spellcheck: "false", autocomplete: "off" });
-  const file = h("input", { id: "registry", type: "file", accept: ".csv,.tsv,.txt" });
+  const fields = listFields();
+  const reference = h("input", { id: "reference", type: "text", maxlength: 128, autocomplete: "off", "aria-describedby": "reference-help" });
   const message = h("p.error", { role: "alert" });
-  const onsubmit = attempt(message, async () => {
-    if (file.files.length && typed.value.trim()) throw new Error("give either typed ids or a file, not both");
-    const ids = patientIds(file.files.length ? await textOf(file.files[0]) : typed.value);
-    const patients = [];
-    for (const patient_ids of chunks(ids)) {
-      const found = await ask("/v1/erasures/preview", { patient_ids });
-      found.patients.forEach((patient, index) => patients.push({ ...patient, patient_id: patient_ids[index] }));
-    }
-    review(page, patients);
-  });
-  page.step(0, h("form.card.narrow", { onsubmit },
-    h("label", { for: "ids" }, "Patient ids"), h("p.note", "One to a line, exactly as the hospitals write them."), typed,
-    h("label", { for: "registry" }, "Or a registry file"),
-    h("p.note", "A plain list, or a CSV file with a column headed patient_id."), file,
-    message, h("button.primary", "Review"), h("span.note", " Nothing is erased until you confirm.")));
+  const back = () => page.step(0, form);
+  const onsubmit = attempt(message, async () =>
+    review({ ...page, back, reference: reference.value.trim() || undefined }, await preview(await fields.read())));
+  const form = h("form.card.narrow", { onsubmit },
+    h("label", { for: "reference" }, "Case reference"),
+    h("p.note", { id: "reference-help" }, "Optional, such as DSR-42. It is kept for good, so it must not name a patient."),
+    reference, fields.elements, message,
+    h("div.actions", h("button.primary", "Review"), h("span.note", "The look-up is recorded. Nothing is erased until you confirm.")));
+  back();
 }
 
-/** A table of `patients`, a page at a time. `draw` brings it up to date. */
-function paged(patients, headings, cellsOf) {
-  let offset = 0;
-  const view = { element: h("div"), visible: () => patients.slice(offset, offset + PAGE_SIZE) };
-  view.draw = (to = offset) => {
-    offset = to;
-    show(view.element, table(headings, view.visible().map(cellsOf)), pager(offset, patients.length, view.draw));
-  };
-  view.draw();
-  return view;
-}
+const rowAndId = ({ line, patient_id }) => [count(line), h("code", patient_id)];
+const linked = ({ identifiers }) => identifiers > 1 && h("span.chip.busy", `and ${plural(identifiers - 1, "linked identifier")}`);
 
-function review(page, patients) {
-  const held = patients.filter((patient) => patient.records > 0);
-  const records = held.reduce((sum, patient) => sum + patient.records, 0);
-  const repeated = patients.filter((patient) => patient.erasure).length;
-  const unknown = patients.filter((patient) => !patient.records && !patient.erasure).length;
-  const list = paged(patients, ["Patient", "Records here", "Place here", "Earlier request"], (patient) => [
-    h("code", patient.patient_id),
-    patient.records ? count(patient.records) : h("span.note", "none"),
-    patient.placements.map(({ shard, slice }) => `shard ${shard}, slice ${slice}`).join("; "),
-    patient.erasure && stateOf(patient.erasure),
-  ]);
-  const message = h("p.error", { role: "alert" });
-  const onclick = attempt(message, async () => {
-    for (const chunk of chunks(patients)) {
-      await ask("/v1/erasures", { patient_ids: chunk.map((patient) => patient.patient_id) })
-        .catch((error) => Promise.reject(new Error(`${error.message}. Some may be accepted; it is safe to press again`)));
-    }
-    watch(page, patients);
-  });
+function review(page, { patients, unknown_sites, needs_approval }) {
+  const [found, missing, repeated] = ["found", "not_found", "already_requested"]
+    .map((forecast) => patients.filter((patient) => patient.forecast === forecast));
+  const withLinks = patients.filter(linked);
+  const section = (title, list, headings, cellsOf) =>
+    list.length > 0 && h("section.card", { "aria-label": title }, h("h2", title), paged(list, headings, cellsOf).element);
+  // Those with links come first, since a wrong link would erase somebody else.
+  const linkedFirst = found.toSorted((a, b) => b.identifiers - a.identifiers);
   page.step(1,
     h("div.tiles",
-      tile("Patients", count(patients.length), "to erase at every hospital"),
-      tile("Held here", count(held.length), `with ${plural(records, "record")}`),
-      tile("Not held here", count(unknown), "check these for typing errors", unknown ? "warn" : "plain"),
-      tile("Already requested", count(repeated), "asking again changes nothing")),
-    h("section.card.confirm",
-      h("p", h("strong", "This cannot be undone. "), "Every hospital deletes these patients' records, the model is " +
-        "rebuilt without them, and no record under these ids is ever stored again."),
-      h("button", { onclick: () => name(page) }, "Cancel"),
-      h("button.danger", { onclick }, `Erase ${plural(patients.length, "patient")}`), message),
-    h("section.card", list.element));
+      tile("Will be found", count(found.length), `of ${count(patients.length)} on the list, across the network`),
+      tile("Will not be found", count(missing.length), missing.length ? "check these before you confirm" : "every identifier is known", missing.length ? "warn" : "plain"),
+      tile("Already requested", count(repeated.length), "asking again changes nothing"),
+      tile("With linked identifiers", count(withLinks.length), "erased under every one of them")),
+    unknown_sites.length > 0 && callout("warn", `It is not known who has records at ${unknown_sites.map(hospitalName).join(", ")}`,
+      h("p", "Anyone on this list may, even those shown as not found. The requests will stay open until that is known.")),
+    missing.length > 0 && notFound(page, missing, patients.filter((patient) => patient.forecast !== "not_found")),
+    confirmation(page, patients, needs_approval),
+    section("Will be found", linkedFirst, ["Row", "Patient", "Held at", "Records here under this id"], (patient) => [
+      count(patient.line), [h("code", patient.patient_id), " ", linked(patient)], plural(patient.hospitals, "hospital"),
+      patient.records ? count(patient.records) : h("span.note", "none"),
+    ]),
+    section("Already requested", repeated, ["Row", "Patient", "Request", "Status", "Case reference", "Asked by"], (patient) =>
+      [...rowAndId(patient), ...(patient.erasure ? requestCells(patient.erasure) : ["", "", "", ""])]),
+    placements(found.filter((patient) => patient.placements.length)));
 }
 
-function watch(page, patients) {
+const requestCells = (erasure) => [link(erasure.id), standing(erasure), caseOf(erasure), askedBy(erasure)];
+
+function notFound(page, missing, others) {
+  const message = h("p.error", { role: "alert" });
+  const save = () => downloadCsv("not-found.csv", [["row", "patient_id"], ...missing.map(({ line, patient_id }) => [line, patient_id])]);
+  // A shorter list may need no approval, so it is reviewed afresh.
+  const leaveOut = attempt(message, async () => review(page, await preview(others)));
+  return callout("warn", "Will not be found",
+    h("p", "No hospital is known to hold these identifiers. Erasing one that nobody holds removes nothing, and blocks it for good."),
+    notFoundHint(),
+    paged(missing, ["Row", "Identifier"], (patient) => [count(patient.line), [h("code", patient.patient_id), " ", linked(patient)]]).element,
+    h("div.actions", others.length > 0 && h("button", { onclick: leaveOut }, "Leave these out"), h("button", { onclick: save }, "Download these")),
+    message);
+}
+
+const placements = (patients) => patients.length > 0 && fold("Technical details",
+  paged(patients, ["Row", "Patient", "Place in this hospital's model"], (patient) =>
+    [...rowAndId(patient), patient.placements.map(({ shard, slice }) => `shard ${shard}, slice ${slice}`).join("; ")]).element);
+
+function confirmation(page, patients, needsApproval) {
+  const message = h("p.error", { role: "alert" });
+  const onclick = attempt(message, async () => {
+    try {
+      await send("/v1/erasures", patients, { reference: page.reference });
+    } catch (error) {
+      if (error.problem?.draft) return drafted(page, patients);
+      throw error.problem?.status < 500 ? error : new Error(`${error.message}. It is safe to press again`);
+    }
+    follow(page, patients);
+  });
+  const what = plural(patients.length, "patient");
+  return h("section.card.confirm",
+    h("div",
+      h("p", h("strong", "This cannot be undone. "), "Every hospital deletes these patients' records, the model is " +
+        "rebuilt without them, and no record under their identifiers is ever stored again."),
+      needsApproval && h("p", h("strong", "A second person must approve this list. "), "Until then it is only a draft."),
+      h("p.note", page.reference ? `Case reference: ${page.reference}` : "No case reference")),
+    h("button", { onclick: page.back }, "Change the list"),
+    h(needsApproval ? "button.primary" : "button.danger", { onclick }, needsApproval ? `Send ${what} for approval` : `Erase ${what}`),
+    message);
+}
+
+function drafted(page, patients) {
+  page.step(1, h("section.card.draft.stack.narrow",
+    h("div.heading", h("h2", "Waiting for a second person"), draftMark()),
+    h("p", "Nothing has been erased, and no deadline runs. Ask a colleague who may erase to approve the list under Drafts. " +
+      "Give them your copy of it to check, since Tamsin keeps no patient ids."),
+    facts({ "Patients": count(patients.length), "Case reference": caseOf(page) }),
+    h("div.actions", h("a.button", { href: "#drafts" }, "See the drafts"))));
+}
+
+function follow(page, patients) {
   const summary = h("div", { role: "status" });
+  const advice = h("div");
   const isOpen = (patient) => patient.erasure?.state !== "complete";
-  const list = paged(patients, ["Patient", "Request", "State", "Progress"], ({ patient_id, id, erasure }) =>
-    [h("code", patient_id), link(id), stateOf(erasure ?? { state: "accepted" }), erasure && progress(erasure, Date.now())]);
-  const quote = (text) => `"${text.replaceAll('"', '""')}"`;
-  const receipts = () => download("erasure-receipts.csv", new Blob(
-    ["patient_id,erasure_id\n", ...patients.map(({ patient_id, id }) => `${quote(patient_id)},${id}\n`)]));
+  const list = paged(patients, ["Row", "Patient", "Request", "Status", "Case reference", "Asked by", "Deadline"], (patient) => [
+    ...rowAndId(patient),
+    ...(patient.erasure
+      ? [...requestCells(patient.erasure), progress(patient.erasure, Date.now())]
+      : [link(patient.id), standing({ state: "accepted" }), caseOf(page), "", ""]),
+  ]);
+  const receipts = () => downloadCsv("erasure-receipts.csv", [
+    ["patient_id", "erasure_id", "reference", "outcome"],
+    ...patients.map(({ patient_id, id, erasure }) => [patient_id, id, page.reference ?? "", erasure?.outcome ?? ""]),
+  ]);
   page.step(2,
     h("section.card", summary, h("p.note", "The requests are safely stored, and go on if you close this page."),
       h("div.actions", h("button", { onclick: receipts }, "Download receipts"), h("a.button", { href: "#requests" }, "All requests"))),
-    h("section.card", list.element));
+    advice, h("section.card", list.element));
 
   // Open requests take turns, so that a blocked few do not hide the progress of the rest.
-  let queue = patients.filter(isOpen);
+  let queue = patients;
   keepFresh(page.signal, async () => {
-    const turn = queue.slice(0, IDS_PER_CALL);
+    const turn = queue.slice(0, IDS_PER_LOOKUP);
     const asked = [...turn, ...list.visible().filter(isOpen)];
     if (asked.length) {
       const { erasures } = await ask("/v1/erasures/lookup", { ids: asked.map((patient) => patient.id) });
       asked.forEach((patient, index) => (patient.erasure = erasures[index]));
     }
     queue = [...queue.slice(turn.length), ...turn].filter(isOpen);
-    const done = patients.length - queue.length;
-    const words = `${count(done)} of ${count(patients.length)} complete`;
-    show(summary, h("h2", words), meter(words, [["good", done], ["empty", queue.length]]));
+    const [erased, missing] = ["erased", "not_found"].map((outcome) => patients.filter((patient) => patient.erasure?.outcome === outcome).length);
+    const words = [`${count(erased)} of ${count(patients.length)} erased`, missing && `${count(missing)} held by nobody`,
+      queue.length && `${count(queue.length)} in progress`].filter(Boolean).join(", ");
+    show(summary, h("h2", words), meter(words, [["good", erased], ["warn", missing], ["empty", queue.length]]));
+    show(advice, missing > 0 && callout("warn", `Nothing was erased for ${plural(missing, "identifier")} that nobody held`, notFoundHint()));
     list.draw();
   });
 }

@@ -1,27 +1,47 @@
 // One request: how it looks in a list, and in full.
 
 import { beforeAndAfter } from "./chain.js";
-import { download, duration, h, meter, moment, openDialog, show } from "./dom.js";
-import { ask, attempt, keepFresh, request } from "./site.js";
+import { callout, download, duration, facts, fold, h, meter, moment, openDialog, plural, show } from "./dom.js";
+import { ask, attempt, hospitalName, keepFresh, personName, request } from "./site.js";
 
 const AT_RISK_MS = 24 * 3_600_000;
 
-const STATES = {
-  accepted: { tone: "busy", name: "Accepted", meaning: "Safely stored. It will not be lost." },
-  fenced: { tone: "busy", name: "Fenced", meaning: "No new prediction, anywhere, owes anything to the patient." },
-  complete: { tone: "good", name: "Complete", meaning: "Every hospital that held them has deleted and retrained." },
+/** An open request is named by its state, and a closed one by its outcome. Only an erasure that removed something is green. */
+const STANDINGS = {
+  accepted: ["busy", "Accepted"],
+  fenced: ["busy", "Out of use"],
+  erased: ["good", "Erased"],
+  not_found: ["warn.outlined", "Nobody held this identifier"],
 };
 
-export const stateOf = ({ state }) => h(`span.chip.${STATES[state].tone}`, STATES[state].name);
+export function standing({ state, outcome }) {
+  const [tone, name] = STANDINGS[outcome ?? state];
+  return h(`span.chip.${tone}`, name);
+}
 
 export const link = (id) =>
   h("button.quiet", { "data-key": id, "aria-label": `Request ${id}`, onclick: () => showErasure(id) }, h("code", id.slice(0, 12)));
+
+/** Only the hospital that took a request knows its reference and who asked, and only under the identifier asked for. */
+export const askedBy = ({ requested_by, identifiers }) =>
+  requested_by ? person(requested_by) : h("span.note", identifiers > 1 ? "another hospital, or under a linked id" : "another hospital");
+
+export const person = (who) => h("span.person", { title: `Recorded as ${who}` }, personName(who));
+
+export function caseOf({ reference, requested_by, later_requests = [] }) {
+  const references = new Set([reference, ...later_requests.map((later) => later.reference)].filter(Boolean));
+  return [...references].join(", ") || h("span.note", requested_by === null ? "not known" : "none");
+}
+
+/** Why an identifier may be unknown, and what to try. */
+export const notFoundHint = () => h("p", "An unknown identifier may be mistyped, or be another hospital's number for the patient. " +
+  "Write such a number after that hospital's code, like ", h("code.whole", "site-2|B-77120"), ". The Network page lists the codes.");
 
 /** How long it took, or how much of the 72 hours is left. */
 export function progress({ accepted_at, completed_at, due_at }, now) {
   const [accepted, completed, due] = [accepted_at, completed_at, due_at].map(Date.parse);
   if (completed > due) return h("strong.bad", `took ${duration(completed - accepted)}, which was late`);
-  if (completed_at) return h("span.note", completed > accepted ? `took ${duration(completed - accepted)}` : "done at once");
+  if (completed_at) return h("span.note", completed > accepted ? `took ${duration(completed - accepted)}` : "closed at once");
   if (now >= due) return h("strong.bad", `overdue by ${duration(now - due)}`);
   const left = Math.min(due - now, due - accepted);
   const hoursLeft = Math.ceil(left / 3_600_000);
@@ -30,36 +50,70 @@ export function progress({ accepted_at, completed_at, due_at }, now) {
 }
 
 function showErasure(id) {
-  const [timeline, proof] = [h("div.stack"), h("div.stack")];
-  const signal = openDialog(["Request ", h("code", id)], timeline, proof);
+  const [summary, proof, checkpoints] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  const details = fold("Technical details", facts({ "Request id": h("code", id) }), checkpoints);
+  const signal = openDialog(["Request ", h("code", id.slice(0, 12))], summary, proof, details);
   keepFresh(signal, async () => {
     if (proof.hasChildNodes()) return;
     const erasure = await ask(`/v1/erasures/${id}`);
-    const waiting = erasure.waiting_for.length > 0 && h("p", `Waiting for ${erasure.waiting_for.join(", ")}${erasure.reason ? ` (${erasure.reason})` : ""}.`);
-    show(timeline, steps(erasure), waiting, erasure.reason && h("p.error", erasure.reason), progress(erasure, Date.now()));
-    if (erasure.state === "complete") show(proof, await certificate(id));
+    show(summary, h("p", standing(erasure)), erasure.outcome === "not_found" ? nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
+    if (erasure.state !== "complete") return;
+    // The file is handed on byte for byte: JavaScript's numbers could not carry all that is signed.
+    const file = await (await request(`/v1/erasures/${id}/certificate`)).blob();
+    const { holders } = JSON.parse(await file.text()).content.evidence;
+    show(proof, heldAt(holders), certificateButtons(id, file));
+    show(checkpoints, holders.map(beforeAndAfter));
   });
 }
 
-function steps({ accepted_at, fenced_at, completed_at }) {
-  const times = [accepted_at, fenced_at, completed_at];
-  return h("ol.timeline", Object.values(STATES).map(({ name, meaning }, index) =>
-    h(times[index] ? "li.good" : "li.empty", h("strong", name), times[index] ? moment(times[index]) : "Not yet", h("span.note", meaning))));
+const nobodyHeld = () => callout("warn", "Nothing was erased",
+  h("p", "No hospital had a record under this identifier, and none will be stored under it from now on. If the patient was " +
+    "treated in the network, their records are still there."), notFoundHint());
+
+function steps({ accepted_at, fenced_at, purged_at, completed_at }) {
+  const step = (name, time, meaning) =>
+    h(time ? "li.good" : "li.empty", h("strong", name), time ? moment(time) : "Not yet", h("span.note", meaning));
+  return h("ol.timeline",
+    step("Accepted", accepted_at, "Safely stored. It will not be lost."),
+    step("Out of use", fenced_at, "No new prediction, anywhere, owes anything to the patient."),
+    step("Records deleted", purged_at, "Every hospital that held the patient has signed that they are gone."),
+    step("Erased", completed_at, "The model has also been rebuilt without the patient."));
 }
 
-async function certificate(id) {
-  // The file is handed on byte for byte: JavaScript's numbers could not carry all that is signed.
-  const file = await (await request(`/v1/erasures/${id}/certificate`)).blob();
-  const { holders } = JSON.parse(await file.text()).content.evidence;
+function delay({ waiting_for, reason }) {
+  const why = reason?.replace(/site-\d+/g, hospitalName);
+  return waiting_for.length > 0 && callout("warn", `Waiting for ${waiting_for.map(hospitalName).join(", ")}`,
+    why && h("p", `${why[0].toUpperCase()}${why.slice(1)}.`));
+}
+
+function particulars(erasure) {
+  const { approved_by, later_requests = [], identifiers, accepted_at, due_at, outcome } = erasure;
+  const again = (later) => h("p", moment(later.requested_at), " by ", person(later.requested_by),
+    later.reference && `, case ${later.reference}`, later.approved_by && [", approved by ", person(later.approved_by)]);
+  return facts({
+    "Case reference": caseOf({ ...erasure, later_requests: [] }),
+    "Asked by": askedBy(erasure),
+    "Approved by": approved_by && person(approved_by),
+    "Asked again": later_requests.length > 0 && later_requests.map(again),
+    "Covers": identifiers > 1 && `${plural(identifiers, "linked identifier")} of one person`,
+    "Accepted": outcome === "not_found" && moment(accepted_at),
+    "Deadline": h("span.time-left", moment(due_at), progress(erasure, Date.now())),
+  });
+}
+
+function heldAt(holders) {
+  const names = new Set(holders.map(({ site }) => hospitalName(`site-${site}`)));
+  return names.size > 0 && facts({ "Was held by": [...names].join(", ") });
+}
+
+function certificateButtons(id, file) {
   const message = h("p.error", { role: "alert" });
   const print = attempt(message, async () => printPage(await (await request(`/v1/erasures/${id}/certificate.html`)).text()));
-  return [
-    holders.length ? holders.map(beforeAndAfter) : h("p", "No hospital held this patient. Records under this id will never be stored."),
+  return h("div",
     h("div.actions",
       h("button.primary", { onclick: () => download(`certificate-${id}.json`, file) }, "Download certificate"),
       h("button", { onclick: print }, "Print for the patient's file")),
-    message,
-  ];
+    message);
 }
 
 /** A link could not carry the token, so the page is fetched and printed from a hidden frame. */

@@ -1,16 +1,22 @@
 // Signs in, and shows the page that the address names.
 
+import { draftsPage, showDraftCount } from "./drafts.js";
 import { erasePage } from "./erase.js";
 import { networkPage } from "./network.js";
 import { requestsPage } from "./requests.js";
 import { hasRole, signedIn } from "./sign-in.js";
-import { notify, session } from "./site.js";
+import { keepFresh, learnNames, notify, session } from "./site.js";
+import { trailPage } from "./trail.js";
 
-const PAGES = { "#requests": requestsPage, "#erase": erasePage, "#network": networkPage };
+const PAGES = { "#requests": requestsPage, "#erase": erasePage, "#drafts": draftsPage, "#trail": trailPage, "#network": networkPage };
 const main = document.querySelector("main");
 let leaving = new AbortController();
 
-function enter(caller) {
+async function enter(caller) {
+  // Names are needed before the first page. A site that does not answer is for each page to report.
+  const refresh = () => learnNames().then(({ drafts }) => showDraftCount(drafts), () => {});
+  await refresh();
+  keepFresh(new AbortController().signal, refresh, () => {});
   document.getElementById("site").textContent = caller.site_name ?? caller.site;
   Object.assign(document.getElementById("caller"), { textContent: caller.display_name ?? caller.name, title: `Recorded as ${caller.name}` });
   document.getElementById("sign-out").onclick = () =>
@@ -28,7 +34,7 @@ function open(caller) {
   const page = location.hash in PAGES ? location.hash : "#requests";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === page ? "page" : null;
-    if (link.hash === page) document.title = `${link.textContent} · Tamsin`;
+    if (link.hash === page) document.title = `${link.firstChild.data.trim()} · Tamsin`;
   }
   leaving.abort();
   leaving = new AbortController();

@@ -1,13 +1,13 @@
-// The live picture: hospitals and their shards, the backlog, and how long erasures have taken.
+// The live picture: the hospitals, the backlog, and how long erasures have taken. Shards and hubs are under a fold.
 
-import { count, duration, h, meter, plural, show, tile } from "./dom.js";
+import { count, duration, facts, fold, h, meter, plural, show, table, tile } from "./dom.js";
 import { showChain } from "./chain.js";
-import { ask, keepFresh } from "./site.js";
+import { ask, hospitalName, keepFresh } from "./site.js";
 
 const SHARD_STATES = { serving: "good", "rolled-back": "warn", retraining: "busy", withdrawn: "empty" };
 
 export function networkPage(signal, caller) {
-  const [tiles, chart, hospitals, shards] = [h("div.tiles"), h("div"), h("ul.hospitals"), h("div.shards")];
+  const [tiles, chart, hospitals, shards, machinery] = [h("div.tiles"), h("div"), h("ul.hospitals"), h("div.shards"), h("div.stack")];
   const section = (title, kinds, content) => h("section.card", h("div.toolbar", h("h2", title), legend(kinds)), content);
   const states = (...names) => names.map((name) => [SHARD_STATES[name], name.replace("-", " ")]);
   keepFresh(signal, async () => {
@@ -17,13 +17,14 @@ export function networkPage(signal, caller) {
     show(tiles, summary(network));
     show(chart, waits(network.waits));
     show(hospitals, network.sites.map((site) => hospital(site, caller)));
+    show(machinery, hubsAndShards(network));
   });
   return [
-    h("div.heading", h("h1", "Network"), h("p.note", "Live, as the leading hub sees it.")),
+    h("div.heading", h("h1", "Network"), h("p.note", "The hospitals that train the model together, live.")),
     tiles,
-    section("From accepted to complete", [["good", "median"], ["pale", "longest"]], chart),
-    section("Hospitals and their shards", states("serving", "rolled-back", "withdrawn"), hospitals),
-    section(`Shards of ${caller.site}`, states("serving", "rolled-back", "retraining"), shards),
+    section("Hospitals", [["good", "records in the model"], ["empty", "records out of use"]], hospitals),
+    section("How long requests have taken", [["good", "median"], ["pale", "longest"]], chart),
+    fold("Technical details", section("This hospital's shards", states("serving", "rolled-back", "retraining"), shards), h("section.card", machinery)),
   ];
 }
 
@@ -36,23 +37,30 @@ function summary({ sites, backlog, hubs, hubs_voting }) {
   const share = sum("records") ? sum("records_serving") / sum("records") : 0;
   const trouble = backlog.overdue ? "bad" : backlog.blocked ? "warn" : "plain";
   return [
-    tile("Hospitals online", `${online} of ${members.length}`, `${hubs_voting} of ${plural(hubs, "hub")} voting`,
+    tile("Hospitals online", `${online} of ${members.length}`,
+      hubs_voting < hubs ? "a coordinating server is down" : online < members.length ? "requests may have to wait" : "all is well",
       online < members.length || hubs_voting < hubs ? "warn" : "plain"),
     tile("In the model", `${Math.floor(share * 1000) / 10}%`, `of ${plural(sum("records"), "record")}`),
-    tile("Open erasures", count(backlog.open), `${count(backlog.blocked)} blocked, ${count(backlog.overdue)} overdue`, trouble),
-    tile("Complete", count(backlog.complete), "each with a certificate"),
+    tile("Open requests", count(backlog.open), `${count(backlog.blocked)} blocked, ${count(backlog.overdue)} overdue`, trouble),
+    tile("Closed", count(backlog.complete), "erased, or held by nobody"),
   ];
 }
 
-function hospital(site, caller) {
-  const { serving, rolled_back, withdrawn } = site.shards;
-  const words = `${serving} serving, ${rolled_back} rolled back, ${withdrawn} withdrawn`;
-  const state = site.state === "away" ? `away ${duration(site.silent_ms)}` : site.state;
-  return h(site.state === "online" ? "li" : "li.away", { title: `Shards: ${words}` },
-    h("div", h("strong", site.site), h("span.note", site.site === caller.site ? "here" : state !== "online" && state)),
-    meter(words, [["good", serving], ["warn", rolled_back], ["empty", withdrawn]]),
-    h("div.note", h("span", plural(site.records, "record")), site.erasures_owed > 0 && h("strong", `owes ${count(site.erasures_owed)}`)));
+function hospital({ site, state, silent_ms, records, records_serving, erasures_owed }, caller) {
+  const name = hospitalName(site);
+  const presence = state === "away" ? `away ${duration(silent_ms)}` : state !== "online" ? state : site === caller.site && "here";
+  return h(state === "online" ? "li" : "li.away",
+    h("div", h("strong", name), h("span.note", presence)),
+    meter(`${count(records_serving)} of ${plural(records, "record")} in the model`, [["good", records_serving], ["empty", records - records_serving]]),
+    h("div.note", h("span", name !== site && [h("code", site), " · "], plural(records, "record")),
+      erasures_owed > 0 && h("strong", `${count(erasures_owed)} to erase`)));
 }
+
+const hubsAndShards = ({ sites, hubs, hubs_voting }) => [
+  facts({ "Hubs voting": `${hubs_voting} of ${hubs}` }),
+  table(["Hospital", "Shards serving", "Rolled back", "Withdrawn"],
+    sites.map(({ site, shards }) => [hospitalName(site), ...[shards.serving, shards.rolled_back, shards.withdrawn].map(count)])),
+];
 
 function shardButton({ shard, state, records }) {
   const words = `Shard ${shard}: ${state.replace("-", " ")}, ${plural(records, "record")}`;
@@ -61,7 +69,7 @@ function shardButton({ shard, state, records }) {
 
 /** Bars on a logarithmic scale, since waits run from milliseconds to days. */
 function waits(periods) {
-  if (!periods.some((period) => period.completed)) return h("p.empty-list", "No erasure has completed yet.");
+  if (!periods.some((period) => period.completed)) return h("p.empty-list", "No request has been closed yet.");
   const [width, height, left, top, bottom] = [1100, 170, 52, 8, 146];
   const longest = Math.max(...periods.map((period) => period.longest_ms));
   const marks = [[10, "10 ms"], [100, "100 ms"], [1000, "1 s"], [10_000, "10 s"], [60_000, "1 min"], [3_600_000, "1 h"], [259_200_000, "72 h"]];
@@ -79,7 +87,7 @@ function waits(periods) {
     periods.map(({ from, completed, median_ms, longest_ms }, index) => [
       index % 10 === 0 && h("text", { x: left + index * step, y: height - 4 }, clock(from)),
       completed > 0 && h("g",
-        h("title", `${count(completed)} complete; median ${duration(median_ms)}, longest ${duration(longest_ms)}`),
+        h("title", `${count(completed)} closed; median ${duration(median_ms)}, longest ${duration(longest_ms)}`),
         bar("pale", index, longest_ms), bar("good", index, median_ms)),
     ]));
 }

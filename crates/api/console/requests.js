@@ -1,10 +1,12 @@
 // Every request in the network, the most pressing first. The hub does the sorting and paging.
 
-import { PAGE_SIZE, count, download, duration, h, moment, pager, show, table, tile } from "./dom.js";
-import { link, progress, stateOf } from "./erasure.js";
-import { ask, attempt, keepFresh, request } from "./site.js";
+import { PAGE_SIZE, count, duration, h, minute, pager, show, table, tile } from "./dom.js";
+import { askedBy, caseOf, link, progress, standing } from "./erasure.js";
+import { exporter } from "./exporter.js";
+import { ruleOf } from "./list.js";
+import { ask, attempt, hospitalName, keepFresh } from "./site.js";
 
-const DAY_MS = 24 * 3_600_000;
+const REQUEST_ID = /^[0-9a-f]{32,}$/;
 
 export function requestsPage(signal) {
   const tiles = h("div.tiles");
@@ -33,7 +35,7 @@ export function requestsPage(signal) {
 
   const search = attempt(message, async () => {
     const text = words.value.trim();
-    found = text ? [text, (await ask("/v1/erasures/find", { patient_ids: [text] })).erasures[0]?.id ?? ""] : null;
+    found = text ? await requestIds(text) : null;
     turnTo(0);
   });
   words.oninput = (event) => words.value || search(event);
@@ -42,7 +44,7 @@ export function requestsPage(signal) {
   return [
     h("div.heading", h("h1", "Erasure requests"), h("p.note", "Across the whole network. Each is due 72 hours after it was accepted.")),
     tiles,
-    h("section.card", h("div.toolbar", h("form", { role: "search", onsubmit: search }, words, h("button", "Search")), exporter(message)), message, list),
+    h("section.card", h("div.toolbar", h("form", { role: "search", onsubmit: search }, words, h("button", "Search")), exporter("/v1/erasures/export", "erasures", message)), message, list),
   ];
 }
 
@@ -53,24 +55,28 @@ function backlogTiles({ backlog, as_of }) {
     tile("Overdue", count(overdue), overdue ? "past their 72 hours" : "nothing is late", overdue ? "bad" : "plain"),
     tile("Blocked", count(blocked), blocked ? "waiting for a hospital that is away" : "nothing is held up", blocked ? "warn" : "plain"),
     tile("Open", count(open), open ? `the oldest for ${oldest}` : "nothing is waiting"),
-    tile("Complete", count(complete), "each with a certificate"),
+    tile("Closed", count(complete), "erased, or held by nobody"),
   ];
+}
+
+/** The requests that `text` may name: as a patient's id, or as a request's own. */
+async function requestIds(text) {
+  try {
+    const { erasures: [erasure] } = await ask("/v1/erasures/find", { patient_ids: [text] });
+    return [erasure?.id ?? text];
+  } catch (error) {
+    if (!error.problem?.row) throw error;
+    if (REQUEST_ID.test(text)) return [text];
+    throw new Error(ruleOf(error));
+  }
 }
 
 function rows(erasures, network) {
   const now = Date.parse(network.as_of);
   const away = new Map(network.sites.filter((site) => site.state !== "online").map((site) => [site.site, site.state]));
-  const holder = (site) => (away.has(site) ? h("span.chip.warn", `${site} · ${away.get(site)}`) : h("span.chip", site));
-  return table(["Request", "State", "Waiting for", "Accepted", "Time"], erasures.map((erasure) =>
-    [link(erasure.id), stateOf(erasure), erasure.waiting_for.map(holder), moment(erasure.accepted_at), progress(erasure, now)]));
-}
-
-function exporter(message) {
-  const day = (label, ms) => h("input", { type: "date", "aria-label": label, required: true, value: new Date(ms).toISOString().slice(0, 10) });
-  const [first, last] = [day("First day of the export", Date.now() - 30 * DAY_MS), day("Last day of the export", Date.now())];
-  const onsubmit = attempt(message, async () => {
-    const period = new URLSearchParams({ from: new Date(first.valueAsNumber).toISOString(), to: new Date(last.valueAsNumber + DAY_MS).toISOString(), format: "csv" });
-    download(`erasures-${first.value}-to-${last.value}.csv`, await (await request(`/v1/erasures/export?${period}`)).blob());
-  });
-  return h("form", { onsubmit }, first, h("span.note", "to"), last, h("button", "Export"));
+  const holder = (site) => h(away.has(site) ? "span.chip.warn" : "span.chip", `Waiting for ${hospitalName(site)}`, away.has(site) && ` · ${away.get(site)}`);
+  return table(["Request", "Case reference", "Asked by", "Status", "Accepted", "Records deleted", "Deadline"], erasures.map((erasure) => [
+    link(erasure.id), caseOf(erasure), askedBy(erasure), h("div.chips", standing(erasure), erasure.waiting_for.map(holder)),
+    minute(erasure.accepted_at), erasure.purged_at && erasure.outcome !== "not_found" && minute(erasure.purged_at), progress(erasure, now),
+  ]));
 }

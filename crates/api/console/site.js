@@ -34,6 +34,21 @@ export async function request(path, body, token = session.token) {
 
 export const ask = async (...what) => (await request(...what)).json();
 
+let [hospitals, people] = [new Map(), new Map()];
+
+/** A hospital that was given no name goes by its code, such as `site-2`. */
+export const hospitalName = (site) => hospitals.get(site) ?? site;
+
+/** A person is recorded under their account's id, and an access token under its own name. */
+export const personName = (who) => people.get(who) ?? who;
+
+/** Resolves to the site's status. It needs no hub. */
+export async function learnNames() {
+  const [status, known] = await Promise.all([ask("/v1/status"), ask("/v1/people")]);
+  [hospitals, people] = [status.names, known.people].map((names) => new Map(Object.entries(names ?? {})));
+  return status;
+}
+
 export function notify(text) {
   const notice = document.getElementById("notice");
   notice.hidden = !text;
@@ -41,11 +56,11 @@ export function notify(text) {
 }
 
 /** Calls `refresh` until `signal` ends the page. While it fails, the page says that what it shows is old. */
-export async function keepFresh(signal, refresh) {
+export async function keepFresh(signal, refresh, report = notify) {
   while (!signal.aborted) {
     if (!document.hidden) {
       const trouble = await refresh().then(() => "", (error) => `This page may be out of date: ${error.message}.`);
-      if (!signal.aborted) notify(trouble);
+      if (!signal.aborted) report(trouble);
     }
     await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
   }

@@ -30,14 +30,18 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("icon.svg", "image/svg+xml"),
     embed!("chain.js", SCRIPT),
     embed!("dom.js", SCRIPT),
+    embed!("drafts.js", SCRIPT),
     embed!("erase.js", SCRIPT),
     embed!("erasure.js", SCRIPT),
+    embed!("exporter.js", SCRIPT),
+    embed!("list.js", SCRIPT),
     embed!("main.js", SCRIPT),
     embed!("network.js", SCRIPT),
     embed!("registry.js", SCRIPT),
     embed!("requests.js", SCRIPT),
     embed!("sign-in.js", SCRIPT),
     embed!("site.js", SCRIPT),
+    embed!("trail.js", SCRIPT),
 ];
 
 /// Nothing from elsewhere, no framing, and nothing inline but the style of the printable

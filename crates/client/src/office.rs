@@ -1,5 +1,7 @@
 //! The privacy office's calls: references, previews, drafts and the audit trail.
 
+use std::collections::BTreeMap;
+
 use reqwest::Method;
 use tamsin_records::PatientId;
 
@@ -50,6 +52,17 @@ impl Client {
     pub async fn cancel_draft(&self, id: &str) -> Result<(), Error> {
         let request = self.request(Method::POST, &format!("/v1/drafts/{id}/cancel"));
         self.send(request).await.map(drop)
+    }
+
+    /// What those who signed in here are called, by the names that they are recorded under.
+    pub async fn people(&self) -> Result<BTreeMap<String, String>, Error> {
+        Ok(self.get::<People>("/v1/people").await?.people)
+    }
+
+    /// The newest events of this site's audit trail, or those `before` an earlier page's end.
+    pub async fn latest_events(&self, before: Option<i64>) -> Result<LatestEvents, Error> {
+        let query = before.map_or(String::new(), |before| format!("?before={before}"));
+        self.get(&format!("/v1/audit-trail/latest{query}")).await
     }
 
     /// This site's audit trail from `from` until now, oldest first.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, params, params_from_iter};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use tamsin_client::shapes::Event;
 use tamsin_protocol::Pseudonym;
@@ -69,6 +69,14 @@ impl Fault {
             Self::Io(_) | Self::Format(_) => false,
         }
     }
+}
+
+/// Which events to read.
+pub(crate) enum Span {
+    /// Those of a period that follow an id, oldest first.
+    After { id: i64, period_ms: Range<u64> },
+    /// Those before an id, newest first.
+    Before { id: i64, limit: u32 },
 }
 
 /// An event as it is stored.
@@ -186,14 +194,23 @@ impl Database {
         _ = self.connection.execute_batch("PRAGMA wal_checkpoint");
     }
 
-    /// Some of the rows of a period that follow the id `after`, in order. None only at the end.
-    pub(crate) fn page(&self, after: i64, period_ms: &Range<u64>) -> Result<Vec<Row>, Fault> {
-        let mut select = self.connection.prepare_cached(
-            "SELECT id, at_ms, checksum, json, pseudonyms FROM events
-             WHERE id > ? AND at_ms >= ? AND at_ms < ? ORDER BY id",
-        )?;
-        let [from, to] = [period_ms.start, period_ms.end].map(|ms| ms.min(i64::MAX as u64) as i64);
-        let mut found = select.query([after, from, to])?;
+    /// The first rows of `span`. None only at its end.
+    pub(crate) fn page(&self, span: &Span) -> Result<Vec<Row>, Fault> {
+        let signed = |ms: u64| ms.min(i64::MAX as u64) as i64;
+        let (clauses, values) = match span {
+            Span::After { id, period_ms } => (
+                "id > ? AND at_ms >= ? AND at_ms < ? ORDER BY id",
+                vec![*id, signed(period_ms.start), signed(period_ms.end)],
+            ),
+            Span::Before { id, limit } => (
+                "id < ? ORDER BY id DESC LIMIT ?",
+                vec![*id, i64::from(*limit)],
+            ),
+        };
+        let mut select = self.connection.prepare_cached(&format!(
+            "SELECT id, at_ms, checksum, json, pseudonyms FROM events WHERE {clauses}"
+        ))?;
+        let mut found = select.query(params_from_iter(values))?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while bytes < PAGE_BYTES
             && let Some(row) = found.next()?
@@ -219,7 +236,10 @@ impl Database {
     ) -> Result<(), Fault> {
         let (mut after, mut outcome) = (0, Ok(()));
         loop {
-            let mut rows = self.page(after, &(0..u64::MAX))?;
+            let mut rows = self.page(&Span::After {
+                id: after,
+                period_ms: 0..u64::MAX,
+            })?;
             let count = rows.len();
             // A damaged id could lead back to the same page.
             match rows.last() {

@@ -14,10 +14,12 @@ mod tests;
 mod throttle;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
+use database::Span;
 pub use error::Error;
 use register::Register;
 pub use register::{List, ListStage};
@@ -116,12 +118,22 @@ impl Office {
             let counts = lock(&self.throttle).flush();
             counts.into_iter().for_each(|event| self.note(event));
         }
-        let read = |reply| Task::Read {
-            after,
+        let span = Span::After {
+            id: after,
             period_ms,
-            reply,
         };
-        self.ask(read).await
+        self.ask(|reply| Task::Read(span, reply)).await
+    }
+
+    /// Up to `limit` of the events before an id, newest first.
+    pub async fn latest(&self, before: i64, limit: u32) -> Result<Page, Error> {
+        let span = Span::Before { id: before, limit };
+        self.ask(|reply| Task::Read(span, reply)).await
+    }
+
+    /// What those who signed in are called, by the names that they are recorded under.
+    pub fn people(&self) -> BTreeMap<String, String> {
+        lock(&self.register).people.clone()
     }
 
     /// What an operator should know about the trail's disks, if anything.

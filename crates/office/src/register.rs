@@ -45,6 +45,8 @@ pub(crate) struct Register {
     /// When each person lately erased patients with no approval, and how many.
     erased_alone: HashMap<String, VecDeque<(Timestamp, u64)>>,
     pub lists: BTreeMap<String, List>,
+    /// What each person was called when they last signed in.
+    pub people: BTreeMap<String, String>,
     /// Who sent the links that wait as drafts in the ledger.
     pub link_senders: HashMap<Pseudonym, Vec<String>>,
 }
@@ -59,6 +61,9 @@ impl Register {
 
     pub(crate) fn apply(&mut self, event: &Event) {
         let Some(who) = &event.who else { return };
+        if let Some(name) = &event.display_name {
+            self.people.insert(who.clone(), name.clone());
+        }
         let request = || Request {
             reference: event.reference.clone(),
             requested_by: who.clone(),

@@ -1,14 +1,13 @@
 //! The audit trail's copies, one under `data/` and one in the mirror, and what each has yet to be
 //! given. Events never change, so copies are mended by giving each what the other has.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
 
-use crate::database::{Database, Fault, Row};
+use crate::database::{Database, Fault, Row, Span};
 use crate::error::Error;
 
 /// Under the data folder, and under the mirror.
@@ -152,10 +151,10 @@ impl Replicas {
         }
     }
 
-    /// Some events of a period that follow the id `after`, and the id of the last.
-    pub(crate) fn page(&self, after: i64, period_ms: &Range<u64>) -> Result<Page, Error> {
+    /// The first events of `span`, and the id of the last.
+    pub(crate) fn page(&self, span: &Span) -> Result<Page, Error> {
         let read = |replica: &Replica| {
-            let rows = replica.database.page(after, period_ms)?;
+            let rows = replica.database.page(span)?;
             Ok::<_, Fault>(Page {
                 last_id: rows.last().map(|row| row.id),
                 events: rows.iter().map(Row::event).collect::<Result<_, _>>()?,
@@ -187,7 +186,7 @@ impl Replicas {
 
 /// Part of the audit trail.
 pub struct Page {
-    /// Oldest first.
+    /// In the order asked for.
     pub events: Vec<Event>,
     /// What to ask for the next page with; none at the end.
     pub last_id: Option<i64>,

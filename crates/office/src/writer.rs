@@ -1,12 +1,12 @@
 //! The thread that owns the audit trail's disks. All who wait at one moment share one write.
 
-use std::ops::Range;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use tamsin_client::shapes::Event;
 use tokio::sync::{oneshot, watch};
 
+use crate::database::Span;
 use crate::error::Error;
 use crate::replicas::{Page, Replicas, Urgency};
 
@@ -19,11 +19,7 @@ pub(crate) enum Task {
     Append(Event, Urgency),
     /// Answers once every awaited event before it is durable.
     Sync(oneshot::Sender<Result<(), Error>>),
-    Read {
-        after: i64,
-        period_ms: Range<u64>,
-        reply: oneshot::Sender<Result<Page, Error>>,
-    },
+    Read(Span, oneshot::Sender<Result<Page, Error>>),
 }
 
 pub(crate) fn run(
@@ -42,11 +38,7 @@ pub(crate) fn run(
             match task {
                 Task::Append(event, urgency) => replicas.push(event, urgency),
                 Task::Sync(reply) => syncs.push(reply),
-                Task::Read {
-                    after,
-                    period_ms,
-                    reply,
-                } => reads.push((after, period_ms, reply)),
+                Task::Read(span, reply) => reads.push((span, reply)),
             }
         }
         let period_is_over = period_began.elapsed() >= PERIOD;
@@ -61,8 +53,8 @@ pub(crate) fn run(
         for reply in syncs {
             _ = reply.send(outcome.clone());
         }
-        for (after, period_ms, reply) in reads {
-            _ = reply.send(replicas.page(after, &period_ms));
+        for (span, reply) in reads {
+            _ = reply.send(replicas.page(&span));
         }
         // SQLite would do this by itself, but inside a commit that somebody waits for, and only
         // once the log has grown to a megabyte that it never gives back.

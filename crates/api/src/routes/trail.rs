@@ -1,12 +1,13 @@
 //! The audit trail, a page at a time, so that no request to erase waits long for its disk.
 
+use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tamsin_client::shapes::Timestamp;
+use tamsin_client::shapes::{LatestEvents, People, Timestamp};
 use tamsin_office::{Action, Error, Event};
 use utoipa::{IntoParams, ToSchema};
 
@@ -16,6 +17,9 @@ use crate::problem::Result;
 use crate::{pools, spreadsheet};
 
 const COLUMNS: &str = "at,who,action,count,reference,draft,detail,pseudonym\n";
+
+/// A screenful.
+const LATEST_EVENTS: u32 = 25;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -72,6 +76,53 @@ pub async fn export(
     let first = heading.to_owned() + &pages.try_next().await?.unwrap_or_default();
     let body = Body::from_stream(stream::iter([Ok(first)]).chain(pages));
     Ok(([(CONTENT_TYPE, media_type)], body).into_response())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Cursor {
+    /// The `older` of the page before; by default the newest events are given.
+    #[param(format = "int64", nullable = false)]
+    before: Option<i64>,
+}
+
+/// Read this site's audit trail, newest first
+#[utoipa::path(
+    get, path = "/v1/audit-trail/latest", tag = "operations", params(Cursor),
+    responses((status = 200, description = "Up to 25 events.", body = LatestEvents))
+)]
+pub async fn latest(
+    State(app): State<App>,
+    Params(Cursor { before }): Params<Cursor>,
+) -> Result<Json<LatestEvents>> {
+    let before = before.unwrap_or(i64::MAX);
+    let mut page = app.office.latest(before, LATEST_EVENTS).await?;
+    for event in &mut page.events {
+        if event.pseudonyms.len() > 1 {
+            event.pseudonyms = Vec::new();
+        }
+    }
+    // A page is also cut by its size, so a short one need not be the last.
+    let older = match page.last_id {
+        Some(id) => app.office.latest(id, 1).await?.last_id.map(|_| id),
+        None => None,
+    };
+    Ok(Json(LatestEvents {
+        events: page.events,
+        older,
+    }))
+}
+
+/// Learn what the people in the audit trail are called
+///
+/// A person is recorded under their account's id, since a name can change or be shared.
+#[utoipa::path(
+    get, path = "/v1/people", tag = "operations",
+    responses((status = 200, description = "Their names at their last sign-in.", body = People))
+)]
+pub async fn people(State(app): State<App>) -> Json<People> {
+    let people = app.office.people();
+    Json(People { people })
 }
 
 fn json_line(event: &Event) -> String {

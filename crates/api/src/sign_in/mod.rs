@@ -165,7 +165,10 @@ async fn finish(State(site): State<Arc<SignIn>>, headers: HeaderMap, uri: Uri) -
         Err(failure) => return site.refuse(&failure).into_response(),
     };
     let known_as = person.display_name.as_ref().unwrap_or(&person.name);
-    let event = Event::new(Action::SignedIn, &person.name);
+    let event = Event {
+        display_name: person.display_name.clone(),
+        ..Event::new(Action::SignedIn, &person.name)
+    };
     site.office
         .note(event.detail(&format!("through the identity provider, as {known_as}")));
     // Whoever used this browser before is signed out by it.

@@ -1,5 +1,6 @@
 //! The privacy office's side of an erasure: who asked, drafts, and the audit trail.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -137,6 +138,9 @@ pub struct Event {
     pub at: Timestamp,
     /// The name of the access token or of the person; null for a stranger.
     pub who: Option<String>,
+    /// What the identity provider called the person. Only when they sign in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub display_name: Option<String>,
     /// What they did.
     pub action: Action,
     /// How many patients it concerned, or else how often it happened.
@@ -150,6 +154,22 @@ pub struct Event {
     /// The patients, by the ids that their erasures have or would have.
     #[schema(value_type = Vec<String>)]
     pub pseudonyms: Vec<Pseudonym>,
+}
+
+/// Those who have signed in at a site through its identity provider.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct People {
+    /// What each was last called, by the name that they are recorded under.
+    pub people: BTreeMap<String, String>,
+}
+
+/// Some of the audit trail, to read on a screen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LatestEvents {
+    /// Newest first. An event about several patients gives only their count.
+    pub events: Vec<Event>,
+    /// What to pass as `before` for older events; null if there are none.
+    pub older: Option<i64>,
 }
 
 impl Event {
@@ -166,6 +186,7 @@ impl Event {
         Self {
             at: Timestamp::now(),
             who: None,
+            display_name: None,
             action,
             count: 1,
             reference: None,

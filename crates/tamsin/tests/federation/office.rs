@@ -332,6 +332,18 @@ async fn the_trail_says_who_did_what_and_names_no_patient() -> Result<()> {
     let later = ann.audit_trail(Timestamp(request.at.0 + 1)).await?;
     assert_eq!(later.iter().find(is_request), None);
 
+    let mut page = ann.latest_events(None).await?;
+    let mut paged = page.events;
+    while let Some(before) = page.older {
+        page = ann.latest_events(Some(before)).await?;
+        paged.extend(page.events);
+    }
+    let gist = |event: &Event| (event.at, event.action, event.count);
+    let oldest_first = paged.iter().rev().map(gist).take(trail.len());
+    assert!(oldest_first.eq(trail.iter().map(gist)));
+    assert!(paged.iter().all(|event| event.pseudonyms.len() <= 1));
+    assert!(ann.people().await?.is_empty());
+
     let csv = tamsin(cluster.dir(), "trail site-1 --csv").succeeds();
     assert!(csv.contains(&format!(",ann,erasure_requested,1,DSR-1,,,{id}\n")));
     let files = cluster.files().into_iter().flat_map(std::fs::read);
