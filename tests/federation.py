@@ -96,10 +96,10 @@ class Federation:
         return (self.folder / self.nodes[name]["token_file"]).read_text().strip()
 
     def call(self, name, path, **body):
-        """GETs, or POSTs if there is a body, as the node's admin."""
+        """GETs, or POSTs if there is a body, by default as the node's admin."""
         headers = body.pop("headers", {})
         if name in self.sites:
-            headers["Authorization"] = f"Bearer {self.token(name)}"
+            headers.setdefault("Authorization", f"Bearer {self.token(name)}")
         with requests.Session() as session:
             session.trust_env = False
             options = dict(headers=headers, verify=self.folder / "ca.pem", timeout=PATIENCE_SECONDS)

@@ -305,12 +305,14 @@ def test_a_late_link_is_a_draft_to_approve_or_cancel(page, local):
     earlier = local.erase("site-1", ["100201", "100202"], wait="complete")
     sign_in(page, local, token_of(local, "ann"))
     links = [["100201", "site-2|B-77101"], ["100202", "site-2|B-77102"]]
-    local.persist("site-1", "/v1/links", json={"links": links})
+    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'load')}"}
+    local.persist("site-1", "/v1/links", json={"links": links}, headers=index)
     expect(page.get_by_role("link", name="Drafts 2 waiting")).to_be_visible()
     press(page, "link", "Drafts")
     right, wrong = (
         region(page, "Another identifier of an erased patient").filter(has_text=id[:12]) for id in earlier
     )
+    expect(fact(right, "Linked by")).to_have_text("patient-index")
     expect(fact(right, "Link sent from")).to_have_text("Northfield General")
     shoot(page, "drafts")
 
