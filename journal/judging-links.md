@@ -28,6 +28,17 @@ That also settles what the benchmark compares. A linked patient has more holders
 
 Asking for a linked id would erase it, and so hide a lost link. The clients therefore look first, and ask for only three in ten.
 
+## What it found
+
+- **Approving one draft erased the other ends of all drafts to the same person.** It was found by reading, while writing these rules, and is
+  [fixed](links-in-the-ledger.md#what-the-simulator-found). Ten seconds of faults on the build before the fix break `nobody-else` 24 times.
+- **`fenced` went back to `accepted`, and this is open.** A recovery left out the only site that knew of a link, and both ends were erased and fenced
+  meanwhile. When the site brought the link back, both showed `accepted` for a moment. [The guarantees](../docs/guarantees.md#if-the-ledger-is-lost)
+  allow that, but the judge does not: `forward` has no such exception, so a run with `recover-without-site` can fail on it.
+
+That was the only violation in 13 runs of release builds, ten of them with `--linked`, on a busy 32-core VM: twelve with 4 hospitals and 120k records,
+and one with 40 and 2M. Five had every kind of fault that their hubs can survive.
+
 ## What it does not see
 
 - Withdrawals, and links from a client that may not erase, go only to site 1, which no recovery leaves out. A withdrawal that only an absent

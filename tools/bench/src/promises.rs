@@ -21,7 +21,7 @@ pub(super) enum Promise {
     CompleteMeansGone,
     /// No hospital stores an erased patient's records again, under whichever id it knew them.
     ErasedMeansSuppressed,
-    /// Everyone else is still held, and a stranger with an erased patient's number is not suppressed.
+    /// Everyone else is still held, and no stranger with an erased patient's number is suppressed.
     NoStrangerErased,
 }
 

@@ -238,7 +238,7 @@ async fn link_only(clients: &Clients, index: &Client, pair: [Patient; 2], mut di
     }
 }
 
-/// Whether the link was withdrawn. `None` if it is too late now, but an earlier try may have landed.
+/// Whether the link was withdrawn. `None` if it is too late, but an earlier try may have landed.
 async fn withdraw(clients: &Clients, pair: [Patient; 2], mut dice: Dice) -> Option<bool> {
     hesitate(&mut dice).await;
     let mut is_first_try = true;
