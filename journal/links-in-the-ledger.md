@@ -42,7 +42,8 @@ Links get the same receipts as requests, and come back the same way. Three thing
 - **Links are not followed during a halt,** since the next site may bring a withdrawal. A restored request or link only marks its
   erasures as unresolved, which keeps them from completing. The leader resolves them afterwards, with the same event as always.
 - **A site that was left out may bring a link to somebody who was erased meanwhile.** That erasure cannot have completed, because the
-  site's roster was unknown. It gains the identifier, and steps back to `accepted` until that one is fenced too.
+  site's roster was unknown. It gains the identifier, and its completion waits for that one too. At first it also stepped back
+  from `fenced` to `accepted`, which the chaos test caught as a broken promise in one run of 13.
 
 ## What the simulator found
 

@@ -1,8 +1,8 @@
 //! A node's HTTP interface: routes, console, metrics and webhooks.
 //!
-//! A request passes the `server` (TLS, connections), `admission` (token or `sign_in`, role, a place in its
-//! `lane`), `extract` (a bounded, checked body) and one of the `routes`, which asks the [`Site`].
-//! Any of them may answer with a `problem`.
+//! A request passes the `server` (TLS, connections), `admission` (token or `sign_in`, role, a place
+//! in its `lane`), `extract` (a bounded, checked body) and one of the `routes`, which asks the
+//! [`Site`]. Any of them may answer with a `problem`.
 
 mod admission;
 mod app;

@@ -154,7 +154,8 @@ impl Gate {
         })
     }
 
-    /// Who bears `token`, if it is in force. Costs one hash, and a `stat` at most ten times a second.
+    /// Who bears `token`, if it is in force. Costs one hash, and a `stat` at most ten times a
+    /// second.
     pub fn check(&self, token: &str) -> Result<Arc<Caller>, BadToken> {
         if self.view.load().as_of.elapsed() >= FRESH_FOR {
             self.refresh();

@@ -1,8 +1,8 @@
 //! How a hospital joins a running federation.
 //!
 //! A site vouches for a one-time *ticket* key and hands its private half to the newcomer, who signs
-//! its own new identity and its name with it. The hub only keeps order: it lets each ticket be used once, and
-//! can invent nobody.
+//! its own new identity and its name with it. The hub only keeps order: it lets each ticket be used
+//! once, and can invent nobody.
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};

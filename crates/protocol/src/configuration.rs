@@ -38,8 +38,8 @@ pub struct Removal {
     pub roster: Option<Hash>,
 }
 
-/// Orders the changes to a model or to a link, across histories too: one made after a recovery beats
-/// all that the recovery lost.
+/// Orders the changes to a model or to a link, across histories too: one made after a recovery
+/// beats all that the recovery lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revision {
     pub(crate) epoch: u32,

@@ -29,8 +29,8 @@ pub struct LoadCounts {
 }
 
 impl Site {
-    /// Stores records, and returns once they and the ledger's note of them are durable. `pseudonyms`
-    /// has one for each stay, from [`Site::identify`].
+    /// Stores records, and returns once they and the ledger's note of them are durable.
+    /// `pseudonyms` has one for each stay, from [`Site::identify`].
     pub async fn load(
         &self,
         batch: Batch,

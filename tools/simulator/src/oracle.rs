@@ -195,8 +195,18 @@ impl Oracle {
         }
         self.ledger.apply(entry);
         let after = self.in_ledger();
-        self.require(self.persons.check_together(after.fenced));
-        self.require(self.persons.check_together(after.complete));
+        // Only a link that a recovery gives back can reach an erasure that is fenced already.
+        let exempt = if self.rolled_back {
+            before.fenced
+        } else {
+            Patients::default()
+        };
+        self.require(self.persons.check_together(after.fenced, exempt));
+        self.forbid(before.fenced - after.fenced, Violation::WrongStatus);
+        self.require(
+            self.persons
+                .check_together(after.complete, Patients::default()),
+        );
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
         let reopened = before.complete - after.complete;
         if !self.rolled_back {

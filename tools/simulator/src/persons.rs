@@ -166,9 +166,16 @@ impl Persons {
         forbid(ids(false) - (persons & linked), LinkViolation::Stranger)
     }
 
-    /// Whoever is linked to somebody at some stage must be at that stage too.
-    pub fn check_together(&self, at_stage: Patients) -> Result<(), LinkViolation> {
-        let persons = closure(at_stage, self.ends(|state| state == LinkState::Active));
+    /// Whoever is linked to somebody at some stage, and not `exempt`, must be at that stage too.
+    pub fn check_together(
+        &self,
+        at_stage: Patients,
+        exempt: Patients,
+    ) -> Result<(), LinkViolation> {
+        let persons = closure(
+            at_stage - exempt,
+            self.ends(|state| state == LinkState::Active),
+        );
         forbid(persons - at_stage, LinkViolation::LeftBehind)
     }
 

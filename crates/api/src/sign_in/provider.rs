@@ -118,7 +118,8 @@ impl Provider {
         id_token
             .claims(&client.id_token_verifier(), &Nonce::new(attempt.nonce()))
             .map_err(|error| Failure::Unconfirmed(causes(&error)))?;
-        // The library keeps only the claims that it was compiled to know, and the settings may name any.
+        // The library keeps only the claims that it was compiled to know, and the settings may name
+        // any.
         payload(&id_token.to_string())
             .ok_or_else(|| Failure::Unconfirmed("its ID token is malformed".into()))
     }

@@ -11,7 +11,8 @@ use super::{Erasure, Placement, Timestamp};
 pub struct Identity {
     /// What logs show as who asked: a token's name, or `oidc:` and a person's identifier.
     pub name: String,
-    /// What a person is called, as their identity provider has it. It may change, and need not be unique.
+    /// What a person is called, as their identity provider has it. It may change, and need not be
+    /// unique.
     pub display_name: Option<String>,
     /// When the token or the session ends, if ever.
     pub expires_at: Option<Timestamp>,

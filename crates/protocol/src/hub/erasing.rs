@@ -9,7 +9,8 @@ use crate::{ErasureRequest, Event, Pseudonym, Reply, SiteId};
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
 /// keeps it well under its limit in bytes however many of them each request brings along.
 const IDENTIFIERS_MAX: usize = 300_000;
-/// What a hub spends on each identifier that a person lists. A late link lists the earlier ones again.
+/// What a hub spends on each identifier that a person lists. A late link lists the earlier ones
+/// again.
 const LISTING_BYTES: usize = 32;
 
 /// Requests that are about to join the entry.
@@ -59,7 +60,8 @@ impl EntryBuilder<'_> {
             let request = ErasureRequest::new(pseudonym, self.wall_ms);
             match self.was_asked(&batch, pseudonym) {
                 Some(true) => {}
-                // A certificate may rest on either request, so this one too says that there is a person.
+                // A certificate may rest on either request, so this one too says that there is a
+                // person.
                 Some(false) => batch.push(ErasureRequest {
                     linked: true,
                     ..request

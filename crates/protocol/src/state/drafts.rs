@@ -6,14 +6,10 @@
 use itertools::Itertools;
 
 use super::State;
-use super::paged::Map;
 use crate::{LateLink, LinkState, PatientLink, Pseudonym, SiteId};
 
 /// The rest are shown once these are approved or cancelled.
 const SHOWN_MAX: usize = 50_000;
-
-/// By site, time and ends.
-pub(super) type Drafts = Map<(SiteId, u64, [Pseudonym; 2]), LateLink>;
 
 impl State {
     /// Files the draft that `link` is now, or takes out the one that it was.

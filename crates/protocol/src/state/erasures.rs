@@ -59,6 +59,9 @@ pub struct Erasures {
     /// The indexes of those that were asked for and are complete, in order of completion.
     completed: Vector<u32>,
     persons: Persons,
+    /// Those that a restored link has reached after they were fenced. That stays true of the
+    /// identifiers that they had, so only their completion waits for the new ones.
+    grown_since_fenced: BTreeSet<usize>,
     /// Who may hold whom, and what they last confirmed. Only an attestation removes a holder.
     holders: Map<(Pseudonym, SiteId), Option<Seal>>,
     /// Where each holder attested. The erasure's index takes far less room than its pseudonym.
@@ -96,6 +99,9 @@ impl Erasures {
     pub(super) fn doubt_persons(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
         let doubted = self.persons.dependents(erased.map(|index| index as usize));
+        let is_fenced = |&index: &usize| self.stage(self.all[index].0) >= Some(Stage::Fenced);
+        let fenced: Vec<usize> = doubted.iter().copied().filter(is_fenced).collect();
+        self.grown_since_fenced.extend(fenced);
         doubted.iter().for_each(|&index| self.persons.doubt(index));
         self.reopen(&doubted);
     }
@@ -342,9 +348,12 @@ impl Erasures {
     /// How far the erasure of the whole person has come.
     pub fn stage(&self, pseudonym: Pseudonym) -> Option<Stage> {
         let is_fenced = |(_, member): &(_, Erasure)| member.fenced != 0;
-        Some(if self.get(pseudonym)?.completed != 0 {
+        let index = self.indexes.get(pseudonym)? as usize;
+        Some(if self.all[index].1.completed != 0 {
             Stage::Complete
-        } else if self.members(pseudonym).all(is_fenced) && self.is_resolved(pseudonym) {
+        } else if (self.members(pseudonym).all(is_fenced) && self.is_resolved(pseudonym))
+            || self.grown_since_fenced.contains(&index)
+        {
             Stage::Fenced
         } else {
             Stage::Accepted

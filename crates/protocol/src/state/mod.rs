@@ -14,7 +14,6 @@ mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use drafts::Drafts;
 pub use erasures::{Erasure, Erasures};
 use imbl::Vector;
 use links::Links;
@@ -29,8 +28,8 @@ use timeline::as_of;
 use crate::systems::Declarations;
 use crate::{
     ConfigChange, Digest, Entry, ErasureRequest, Event, Genesis, Header, Incarnation, Invitation,
-    LinkState, LogIndex, Millis, PatientLink, Publication, Revision, SiteId, SlotChange,
-    TrainingPlans,
+    LateLink, LinkState, LogIndex, Millis, PatientLink, Pseudonym, Publication, Revision, SiteId,
+    SlotChange, TrainingPlans,
 };
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -51,7 +50,8 @@ pub struct State {
     incarnations: BTreeSet<Incarnation>,
     erasures: Erasures,
     links: Links,
-    drafts: Drafts,
+    /// The late links that await a request, by site, time and ends.
+    drafts: Map<(SiteId, u64, [Pseudonym; 2]), LateLink>,
     versions: Map<Digest, LogIndex>,
     watermark: LogIndex,
     fenced_watermark: LogIndex,
@@ -84,7 +84,7 @@ impl State {
             incarnations: BTreeSet::new(),
             erasures: Erasures::default(),
             links: Links::default(),
-            drafts: Drafts::default(),
+            drafts: Map::default(),
             versions: Map::default(),
             watermark: 0,
             fenced_watermark: 0,

@@ -1,7 +1,7 @@
 //! Which sites keep a copy of which requests and links, in case the ledger loses them.
 //!
 //! Both are kept by the site that sent them, by the sites that hold the patient, and by every site
-//! once the sender has been removed. A request never travels without the rest of its person. Every
+//! once the sender has been removed. The sender of a request keeps its whole person too. Every
 //! site keeps every withdrawal, because losing one could erase a stranger.
 
 use std::collections::BTreeSet;

@@ -206,6 +206,7 @@ fn a_link_that_comes_back_after_the_erasure_was_accepted_extends_it() {
     script.attest(HOLDER);
     // The holder of the other end has a copy too.
     script.call(BYSTANDER, Call::RestoreRequests(lost.receipts(BYSTANDER)));
+    assert_eq!(script.stage(), Stage::Fenced, "it is never accepted again");
     assert_eq!(
         script.status(PATIENT).unwrap().waiting_for,
         [SiteId(BYSTANDER)]

@@ -70,9 +70,8 @@ impl LeaderState {
     fn announce_erasures(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let Written { state, now, .. } = *written;
         let log_index = state.last_index();
-        let pending: Vec<_> = state.erasures().pending_at(log_index).collect();
-        for (site, requests) in &pending {
-            self.slots.assign(now, *site, log_index);
+        for (site, requests) in state.erasures().pending_at(log_index) {
+            self.slots.assign(now, site, log_index);
             let requests = requests
                 .iter()
                 .map(|&request| self.receipt_key.issue(request))
@@ -80,22 +79,17 @@ impl LeaderState {
             self.tell(
                 state,
                 outputs,
-                *site,
+                site,
                 ToSite::Erase {
                     log_index,
                     requests,
                 },
             );
         }
-        for (site, requests) in pending {
-            let linked = requests.iter().filter(|request| request.linked);
-            let persons = state.subjects_for(linked.map(|request| request.pseudonym));
-            self.tell_receipts(state, outputs, site, persons);
-        }
     }
 
-    /// Gives a copy of each link to the site that made it and to those that hold either end. All get
-    /// each withdrawal, and whatever a removed hospital has given back. A site's copies travel
+    /// Gives a copy of each link to the site that made it and to those that hold either end. All
+    /// get each withdrawal, and whatever a removed hospital has given back. A site's copies travel
     /// together, so that another's many small calls cannot fill its outbox.
     fn spread_copies(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let state = written.state;

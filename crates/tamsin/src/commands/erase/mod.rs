@@ -20,9 +20,10 @@ use crate::target::{PATIENCE, Target};
 
 /// Erase patients from every hospital and from the model. This cannot be undone
 ///
-/// At a terminal, it first shows who would be found, and asks. It then prints each erasure's id and state, in the order asked. Asking again for the same patient is
-/// harmless, and is the way to see how far an erasure has come. Exits with 3 if the wait ends
-/// first; the erasures go on. Exits with 4 if the list needs a second person, and is only a draft.
+/// At a terminal, it first shows who would be found, and asks. It then prints each erasure's id and
+/// state, in the order asked. Asking again for the same patient is harmless, and is the way to see
+/// how far an erasure has come. Exits with 3 if the wait ends first; the erasures go on. Exits with
+/// 4 if the list needs a second person, and is only a draft.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin erase net/site-1 MRN-0012345 --reference DSR-42 --certificates proofs/

@@ -25,8 +25,8 @@ pub struct Args {
     /// ship]
     #[arg(long, value_name = "FILE", requires = "fhir_labels")]
     fhir_mapping: Option<PathBuf>,
-    /// The identifier system that each Patient.id is in, such as the server's address. Give the same
-    /// with every export [default: that of bare ids]
+    /// The identifier system that each Patient.id is in, such as the server's address. Give the
+    /// same with every export [default: that of bare ids]
     #[arg(long, value_name = "SYSTEM", requires = "fhir_labels")]
     fhir_id_system: Option<String>,
     #[command(flatten)]
