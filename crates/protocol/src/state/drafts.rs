@@ -6,7 +6,7 @@
 use itertools::Itertools;
 
 use super::State;
-use crate::{LateLink, LinkState, PatientLink, Pseudonym, SiteId};
+use crate::{LateLink, LinkState, PatientLink, SiteId};
 
 /// The rest are shown once these are approved or cancelled.
 const SHOWN_MAX: usize = 50_000;
