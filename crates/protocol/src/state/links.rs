@@ -126,12 +126,11 @@ impl Graph<'_> {
     pub(crate) fn links_among(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> usize {
         let (mut counted, mut ways) = (BTreeSet::new(), 0);
         for pseudonym in pseudonyms {
-            if self.neighbours(pseudonym).next().is_some() && !counted.contains(&pseudonym) {
-                let person = self.person(pseudonym);
-                ways += person
-                    .iter()
-                    .flat_map(|&member| self.neighbours(member))
-                    .count();
+            if !counted.contains(&pseudonym) {
+                let person = self.reach(pseudonym, |_, _| {
+                    ways += 1;
+                    true
+                });
                 counted.extend(person);
             }
         }
@@ -142,7 +141,7 @@ impl Graph<'_> {
     pub(crate) fn reach(
         &self,
         start: Pseudonym,
-        follows: impl Fn(Pseudonym, LinkState) -> bool,
+        mut follows: impl FnMut(Pseudonym, LinkState) -> bool,
     ) -> BTreeSet<Pseudonym> {
         let (mut reached, mut frontier) = (BTreeSet::from([start]), vec![start]);
         while let Some(from) = frontier.pop() {

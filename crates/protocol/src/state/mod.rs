@@ -197,11 +197,16 @@ impl State {
     }
 
     fn accept(&mut self, log_index: LogIndex, site: SiteId, mut request: ErasureRequest) {
-        let links: Vec<PatientLink> = self.links.of(request.pseudonym).collect();
-        // A restored request may meet links that its own history did not have.
-        request.linked |= links.iter().any(|link| link.state == LinkState::Active);
+        let mut late = Vec::new();
+        for (other, state) in self.links.neighbours(request.pseudonym) {
+            match state {
+                LinkState::Late => late.extend(self.links.get(ends(request.pseudonym, other))),
+                // A restored request may meet links that its own history did not have.
+                _ => request.linked = true,
+            }
+        }
         self.erasures.accept(log_index, site, request);
-        links.into_iter().for_each(|link| self.file_draft(link));
+        late.into_iter().for_each(|link| self.file_draft(link));
     }
 
     fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {

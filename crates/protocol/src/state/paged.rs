@@ -5,6 +5,7 @@
 //! `journal/libraries-or-handwork.md`.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,13 @@ pub(crate) struct Map<K: Ord, V> {
 struct Page<K, V> {
     keys: Vec<K>,
     values: Vec<V>,
+}
+
+impl<K: Copy, V: Copy> Page<K, V> {
+    fn starting_at(&self, start: usize) -> impl Iterator<Item = (K, V)> {
+        let keys = self.keys[start..].iter().copied();
+        keys.zip(self.values[start..].iter().copied())
+    }
 }
 
 impl<K: Ord, V> Default for Map<K, V> {
@@ -83,15 +91,12 @@ impl<K: Ord + Copy, V: Copy> Map<K, V> {
 
     /// The entries from `least` on, in order.
     pub(crate) fn starting_at(&self, least: K) -> impl Iterator<Item = (K, V)> {
-        self.pages
-            .range(self.page(least).0..)
-            .flat_map(move |(_, page)| {
-                let start = page.keys.partition_point(|key| *key < least);
-                page.keys[start..]
-                    .iter()
-                    .copied()
-                    .zip(page.values[start..].iter().copied())
-            })
+        // Most callers stop within the first page, so the others are looked up only on demand.
+        let (first, page) = self.page(least);
+        let later = std::iter::once_with(move || self.pages.range((Excluded(first), Unbounded)));
+        let start = page.keys.partition_point(|key| *key < least);
+        page.starting_at(start)
+            .chain(later.flatten().flat_map(|(_, page)| page.starting_at(0)))
     }
 
     fn page(&self, key: K) -> (&Option<K>, &Arc<Page<K, V>>) {

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use super::{Erasure, State};
-use crate::{LinkState, LogIndex, PatientLink, Pseudonym, SiteId, Subject};
+use super::{Erasure, State, ends};
+use crate::{ErasureRequest, LinkState, LogIndex, PatientLink, Pseudonym, SiteId, Subject};
 
 impl State {
     /// What `site` should keep and may not have, if it has seen the head at `log_index`.
@@ -89,11 +89,20 @@ impl State {
             .filter(|request| seen.insert(request.pseudonym))
             .collect();
         let linked = requests.iter().filter(|request| request.linked);
-        let links = self.links_of(linked.map(|request| request.pseudonym));
-        let mut subjects: Vec<_> = links
-            .unique_by(|link| link.ends)
-            .map(Subject::Link)
-            .collect();
+        // A link between two of them is taken from its lesser end only.
+        let links = linked.flat_map(
+            |&ErasureRequest {
+                 pseudonym: from, ..
+             }| {
+                let others = self.links.neighbours(from).map(|(to, _)| to);
+                let seen = &seen;
+                others
+                    .filter(move |to| from < *to || !seen.contains(to))
+                    .map(move |to| ends(from, to))
+            },
+        );
+        let links = links.filter_map(|ends| self.links.get(ends));
+        let mut subjects: Vec<_> = links.map(Subject::Link).collect();
         subjects.extend(requests.into_iter().map(Subject::Request));
         subjects
     }
