@@ -144,6 +144,16 @@ impl Core {
         self.finish(id, Outcome::Reply(Reply::Unavailable(reason)));
     }
 
+    pub(super) fn finish_once_saved(&mut self, id: CallId, outcome: Outcome) {
+        self.requests.remove(&id);
+        let head = (self.memory.head).expect("a welcome leaves a site with a head");
+        self.outputs.push(Output::Save {
+            head,
+            notes: Vec::new(),
+            then: Some((id, outcome)),
+        });
+    }
+
     pub(super) fn finish(&mut self, id: CallId, outcome: Outcome) {
         if self.requests.remove(&id).is_some() {
             self.outputs.push(Output::Finish(id, outcome));

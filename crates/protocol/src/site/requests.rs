@@ -2,7 +2,7 @@
 //! change of leader costs a client time and nothing else.
 
 use super::core::{Core, Pending};
-use super::interface::{ClientRequest, Outcome, Output};
+use super::interface::{ClientRequest, Outcome};
 use super::session::{Enrolment, Session};
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{Call, CallId, Commitment, Millis, Pseudonym, Reply, ToHub};
@@ -101,16 +101,7 @@ impl Session {
         }
         // The head goes to disk before the client hears, so a ledger that loses this write is
         // noticed. The receipts, which came just before the reply, go with it.
-        core.requests.remove(&id);
-        let head = core
-            .memory
-            .head
-            .expect("a welcome leaves a site with a head");
-        core.outputs.push(Output::Save {
-            head,
-            notes: Vec::new(),
-            then: Some((id, Outcome::Reply(reply))),
-        });
+        core.finish_once_saved(id, Outcome::Reply(reply));
     }
 
     fn enrolled(&mut self, core: &mut Core, enrolment: Enrolment, reply: Reply) {
@@ -135,7 +126,9 @@ impl Session {
                             enrolled.iter().all(is_listed),
                             "invariant 4: nothing is written of a patient who is not on the roster"
                         );
-                        core.finish(id, Outcome::Enrolled(enrolled));
+                        // Records must not outlive the site's memory of the head that enrolled them,
+                        // or a ledger that loses this write would go unnoticed.
+                        core.finish_once_saved(id, Outcome::Enrolled(enrolled));
                     }
                 }
             }

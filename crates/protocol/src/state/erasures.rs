@@ -360,6 +360,11 @@ impl Erasures {
         })
     }
 
+    pub(super) fn has_grown_since_fenced(&self, pseudonym: Pseudonym) -> bool {
+        let index = self.indexes.get(pseudonym);
+        index.is_some_and(|index| self.grown_since_fenced.contains(&(index as usize)))
+    }
+
     /// The identifiers that were erased together with `pseudonym`, itself among them, and where the
     /// ledger says so; nothing if it was erased alone.
     pub fn person(&self, pseudonym: Pseudonym) -> Option<(LogIndex, Vec<Pseudonym>)> {

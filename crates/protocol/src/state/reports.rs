@@ -55,7 +55,12 @@ impl State {
                 return self.status(pseudonym);
             };
             let own = self.erasures.get(pseudonym)?;
-            let alike = found.entry((person, own.accepted, own.accepted_ms, own.completed));
+            let steps = (own.accepted, own.accepted_ms, own.completed);
+            let alike = found.entry((
+                person,
+                steps,
+                self.erasures.has_grown_since_fenced(pseudonym),
+            ));
             let status = alike.or_insert_with(|| self.status(pseudonym)).clone()?;
             Some(ErasureStatus {
                 pseudonym,

@@ -277,3 +277,15 @@ fn every_member_keeps_what_a_removed_hospital_gives_back() {
     let (given, kept) = (lost.receipts(HOLDER), script.receipts(BYSTANDER));
     assert!(given.iter().all(|receipt| kept.contains(receipt)));
 }
+
+#[test]
+fn an_identifier_that_was_fenced_before_a_link_came_back_lends_that_to_no_other() {
+    let mut lost = with_alias();
+    lost.call(HOLDER, add(&[&[UNHELD, ALIAS]], false));
+    let mut script = with_alias();
+    script.call(HOLDER, Call::Erase(vec![UNHELD, ALIAS]));
+    script.call(BYSTANDER, Call::RestoreRequests(lost.receipts(BYSTANDER)));
+    let statuses = script.hub.state().statuses(&[UNHELD, ALIAS]);
+    let stages = Vec::from_iter(statuses.iter().flatten().map(|status| status.stage));
+    assert_eq!(stages, [Stage::Fenced, Stage::Accepted]);
+}
