@@ -56,3 +56,27 @@ other draft of that person, unseen. Writing the chaos judge from the promises sh
 **It missed one,** which a second reader found. Approving a draft followed every link that was not withdrawn: into the erased person,
 and out again through their *other* drafts, whose ends were erased with no approval. The oracle had the same idea of a person as the
 code. Now a late link is followed only to its erased end, and the stricter oracle fails 1,804 of 10,000 seeds with the old rule.
+
+A later change shifted the timing of its seeds, and one of them then showed an older bug. A site wrote records before it had saved the
+head that enrolled them. If it crashed there and the ledger was restored, it had no lost head to show, and an erasure could complete
+without it. Doubting every roster after a restore cured that, but stopped sites from serving in 59 of 20,000 seeds. A load now waits for
+the head to be saved, which costs it one more sync. That cost has not been measured.
+
+## What links cost a storm
+
+The aim was 20% at most, with three patients in ten linked. These are the storm's p99 in ms, in alternating runs on a 32-core AMD EPYC
+that ran nothing else, with 40 hospitals, 3 hubs and 12M records. `--shared 0.3` has the same people at the same hospitals under one id.
+
+| design | `--shared 0.3` | `--linked 0.3` | medians |
+|---|---|---|---|
+| each holder is sent the whole person's receipts (b819158) | 567, 583, 548, 604 | 805, 793, 661, 669 | +27% |
+| only its own request (78d2e67) | 588, 548, 567, 562, 537 | 758, 692, 681, 670, 675 | +21% |
+| and the leader walks the links fewer times (the next change to the protocol) | 570, 621, 539, 563, 579 | 695, 672, 718, 643, 678 | **+19%** |
+
+That meets the aim with no margin: single pairs range from +8% to +33%, and the last step is within the noise. Over half of what is left
+comes before the acknowledgement, where the leader has about twice as many identifiers to accept. The second design has a price. If
+the ledger is lost together with the sites that sent the request and the links, an identifier that nobody holds may be forgotten, as
+a request for it alone would be.
+
+The unlinked storm has become slower too: 454, 497, 565 and 508 ms at 1739822, alternating with the first row. Its acknowledgement
+grew by about as much, and now waits for the audit trail; we have not shown that to be the cause.
