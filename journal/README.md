@@ -64,6 +64,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 ## Testing
 
 - [What the simulator found](the-simulator.md): seven bugs, all after a rollback of the ledger.
+- [A loss is saved when it is seen](a-loss-is-saved-when-seen.md): three ways in which a site knew that it lacked records, and forgot.
 - [The real engine in the simulator](the-real-engine-in-the-simulator.md): judging bytes instead of a stand-in.
 - [A second reading](a-second-reading.md): bugs in what the simulator leaves out.
 - [Judging from outside](judging-from-outside.md): telling what a version owes to whom from what clients see.

@@ -4,7 +4,8 @@
 //! could be told from then on.
 
 use tamsin_protocol::{
-    ConfigChange, Configuration, Entry, ErasureStatus, Event, Pseudonym, SiteId, Stage, State,
+    ConfigChange, Configuration, Entry, ErasureStatus, Event, Genesis, Pseudonym, SiteId, Stage,
+    State,
 };
 
 use crate::disk::Disk;
@@ -178,6 +179,17 @@ impl Oracle {
         Told::of(pseudonyms.filter_map(|id| Some((id, erasures.stage(id)?))))
     }
 
+    /// The ledger has gone back to these entries.
+    pub fn roll_back(&mut self, genesis: &Genesis, entries: &[Entry]) {
+        self.persons.roll_back();
+        (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
+        for entry in entries {
+            let fenced = self.in_ledger().fenced;
+            (entry.events.iter()).for_each(|event| self.persons.follow(event, fenced));
+            self.ledger.apply(entry);
+        }
+    }
+
     pub fn committed(&mut self, entry: &Entry, counts: &mut Counts) {
         let (was_halted, before) = (self.ledger.is_halted(), self.in_ledger());
         entry
@@ -186,6 +198,7 @@ impl Oracle {
             .for_each(|event| self.judge(event, counts));
         let mut erased = before.accepted | self.ever.accepted;
         for event in &entry.events {
+            self.persons.follow(event, before.fenced);
             let verdict = self.persons.judge(event, erased);
             self.require(verdict);
             if let Event::Erase { requests, .. } = event {
@@ -195,18 +208,8 @@ impl Oracle {
         }
         self.ledger.apply(entry);
         let after = self.in_ledger();
-        // Only a link that a recovery gives back can reach an erasure that is fenced already.
-        let exempt = if self.rolled_back {
-            before.fenced
-        } else {
-            Patients::default()
-        };
-        self.require(self.persons.check_together(after.fenced, exempt));
+        self.require(self.persons.check_together(after));
         self.forbid(before.fenced - after.fenced, Violation::WrongStatus);
-        self.require(
-            self.persons
-                .check_together(after.complete, Patients::default()),
-        );
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
         let reopened = before.complete - after.complete;
         if !self.rolled_back {

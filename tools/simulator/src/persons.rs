@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
-    Entry, Event, LinkChange, LinkState, PatientLink, Pseudonym, State, Subject,
+    Event, LinkChange, LinkState, PatientLink, Pseudonym, Revision, State, Subject,
 };
 
 use crate::Patients;
 use crate::dice::Dice;
 use crate::disk::Disk;
+use crate::oracle::Told;
 
 type Ends = [Pseudonym; 2];
 
@@ -42,6 +43,12 @@ pub(crate) struct Persons {
     withdrawn: BTreeSet<Ends>,
     /// The links that were acknowledged.
     acknowledged: BTreeSet<Ends>,
+    /// Every word on a link in any history, and those of them from before the last rollback.
+    written: BTreeSet<(Ends, Revision)>,
+    restorable: BTreeSet<(Ends, Revision)>,
+    /// Those whose person a restored link enlarged after they were fenced. They stay fenced, and
+    /// only their completion waits for the new identifiers.
+    grown: Patients,
 }
 
 /// What a client might send. Most lists are of near numbers, so that withdrawals find their links.
@@ -120,24 +127,33 @@ impl Persons {
         forbid(unsaved.flatten().collect(), LinkViolation::NotDurable)
     }
 
-    /// The ledger has gone back to these entries.
-    pub fn roll_back(&mut self, entries: &[Entry]) {
+    /// The ledger has gone back, and what is left of it will be followed again.
+    pub fn roll_back(&mut self) {
+        self.restorable.clone_from(&self.written);
         self.acknowledged.clear();
         self.links.clear();
-        let events = entries.iter().flat_map(|entry| &entry.events);
-        events.for_each(|event| self.follow(event));
+        self.grown = Patients::default();
     }
 
-    fn follow(&mut self, event: &Event) {
-        if let Event::Link(links) = event {
-            self.links
-                .extend(links.iter().map(|&link| (link.ends, link)));
+    /// Takes in an event, of an entry before which `fenced` were fenced.
+    pub fn follow(&mut self, event: &Event, fenced: Patients) {
+        let Event::Link(links) = event else {
+            return;
+        };
+        let is_active = |link: &PatientLink| link.state == LinkState::Active;
+        for link in links {
+            let was = self.links.insert(link.ends, *link);
+            let is_restored = self.restorable.contains(&(link.ends, link.revision));
+            self.written.insert((link.ends, link.revision));
+            if is_restored && is_active(link) && !was.as_ref().is_some_and(is_active) {
+                let active = self.ends(|state| state == LinkState::Active);
+                self.grown |= closure(set(link.ends), active) & fenced;
+            }
         }
     }
 
     /// Judges an event by the links before it. A restored request may rest on links that are lost.
-    pub fn judge(&mut self, event: &Event, erased: Patients) -> Result<(), LinkViolation> {
-        self.follow(event);
+    pub fn judge(&self, event: &Event, erased: Patients) -> Result<(), LinkViolation> {
         let Event::Erase {
             requests, restored, ..
         } = event
@@ -166,17 +182,12 @@ impl Persons {
         forbid(ids(false) - (persons & linked), LinkViolation::Stranger)
     }
 
-    /// Whoever is linked to somebody at some stage, and not `exempt`, must be at that stage too.
-    pub fn check_together(
-        &self,
-        at_stage: Patients,
-        exempt: Patients,
-    ) -> Result<(), LinkViolation> {
-        let persons = closure(
-            at_stage - exempt,
-            self.ends(|state| state == LinkState::Active),
-        );
-        forbid(persons - at_stage, LinkViolation::LeftBehind)
+    /// Whoever is linked to somebody at some stage must be at that stage too.
+    pub fn check_together(&self, stages: Told) -> Result<(), LinkViolation> {
+        let persons = |start| closure(start, self.ends(|state| state == LinkState::Active));
+        let unfenced = persons(stages.fenced - self.grown) - stages.fenced;
+        let incomplete = persons(stages.complete) - stages.complete;
+        forbid(unfenced | incomplete, LinkViolation::LeftBehind)
     }
 
     /// Once all is calm, no word on a link may be lost, and no late link overlooked.

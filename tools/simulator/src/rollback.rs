@@ -4,7 +4,7 @@
 //! [`World::release_lost_promises`].
 
 use tamsin_protocol::site::Disk as _;
-use tamsin_protocol::{Millis, RosterStatus, SiteId, State};
+use tamsin_protocol::{Millis, RosterStatus, SiteId};
 
 use crate::Patients;
 use crate::env::{Env, Node};
@@ -40,13 +40,10 @@ impl World<'_> {
         let length = self.ledger.entries().len();
         let length = length - self.env.dice.span(length as u64) as usize;
         self.ledger.roll_back(&mut self.env, length);
-        let mut state = State::new(&self.env.scenario.genesis());
-        self.ledger
-            .entries()
-            .iter()
-            .for_each(|entry| state.apply(entry));
+        let genesis = self.env.scenario.genesis();
+        self.env.oracle.roll_back(&genesis, self.ledger.entries());
 
-        let witness = (0..self.sites.len()).find(|&site| self.can_witness(site, &state));
+        let witness = (0..self.sites.len()).find(|&site| self.can_witness(site));
         self.env.oracle.witness = witness;
         (0..self.hubs.len()).for_each(|hub| self.crash(Node::Hub(hub), until));
         self.env.note(format_args!(
@@ -57,11 +54,8 @@ impl World<'_> {
         let in_place = self.env.dice.one_in(3);
         self.env.restored.fill(!in_place);
         let oracle = &mut self.env.oracle;
-        oracle.persons.roll_back(self.ledger.entries());
-        oracle.heard = false;
         oracle.owed_configuration =
             witness.and_then(|site| self.disks[site].recovery_log.configuration().cloned());
-        (oracle.ledger, oracle.rolled_back) = (state, true);
         // What completed early, and was opened again in the entries now lost, is complete once
         // more.
         let complete = oracle.in_ledger().complete;
@@ -104,12 +98,14 @@ impl World<'_> {
         } else {
             disk.held
         };
+        let shown = (self.sites[site].as_ref()).map_or(Patients::default(), |it| it.shown_lost);
         oracle.accountable[site] &=
-            held | confirmed.chain(saved).chain(reported.flatten()).collect();
+            held | shown | confirmed.chain(saved).chain(reported.flatten()).collect();
     }
 
-    /// Whether a site is a member in good health that knows of a loss of which `ledger` does not.
-    fn can_witness(&self, site: usize, ledger: &State) -> bool {
+    /// Whether a site is a member in good health that knows of a loss of which the ledger does not.
+    fn can_witness(&self, site: usize) -> bool {
+        let ledger = &self.env.oracle.ledger;
         let Env { network, now, .. } = &self.env;
         // In mid-recovery a site is about to let go of what it knows.
         let process = self.sites[site]

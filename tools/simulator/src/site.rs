@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tamsin_protocol::hub::LinkId;
-use tamsin_protocol::site::{ClientRequest, Note, Outcome, Output, Settings, Site};
+use tamsin_protocol::site::{
+    ClientRequest, Disk as _, Note, Outcome, Output, Settings, Site, Trouble,
+};
 use tamsin_protocol::{
     Answer, CallId, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Reply,
-    SignedHead, SiteId, ToHub, ToSite,
+    RosterStatus, SignedHead, SiteId, ToHub, ToSite,
 };
 use tamsin_unlearn::Report;
 
@@ -78,6 +80,8 @@ pub(crate) struct SiteProcess {
     greeted_by: Option<LinkId>,
     installed: Vec<Installed>,
     has_served: bool,
+    /// The patients whom a welcome has shown as confirmed while the disk had nothing of them.
+    pub shown_lost: Patients,
     saves: VecDeque<Save>,
     reports: VecDeque<Report>,
     waiting: BTreeMap<CallId, Waiting>,
@@ -106,6 +110,7 @@ impl SiteProcess {
             greeted_by: None,
             installed: Vec::new(),
             has_served: false,
+            shown_lost: Patients::default(),
             saves: VecDeque::new(),
             reports: VecDeque::new(),
             waiting: BTreeMap::new(),
@@ -194,7 +199,11 @@ impl SiteProcess {
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if self.greeted_by == Some(link) {
+            let lost = self.shown_lost_by(&message);
             self.site.receive(env.clock(node), message, &self.engine);
+            if self.site.trouble() != Some(&Trouble::Forked) {
+                self.shown_lost |= lost;
+            }
         } else if message == ToSite::Greeting {
             self.greeted_by
                 .into_iter()
@@ -202,6 +211,17 @@ impl SiteProcess {
             self.greeted_by = Some(link);
             self.site.greeted();
         }
+    }
+
+    fn shown_lost_by(&self, message: &ToSite) -> Patients {
+        let ToSite::Welcome(welcome) = message else {
+            return Patients::default();
+        };
+        let lost = welcome.roster.iter().filter(|&&(pseudonym, status)| {
+            matches!(status, RosterStatus::Held(Some(_)))
+                && self.engine.holding(pseudonym).is_none()
+        });
+        lost.map(|&(pseudonym, _)| pseudonym).collect()
     }
 
     /// Makes the oldest `count` saves durable.
@@ -366,6 +386,7 @@ impl SiteProcess {
         disk: &mut Disk,
         enrolled: Vec<(Pseudonym, Option<Holding>)>,
     ) {
+        self.shown_lost -= enrolled.iter().map(|&(pseudonym, _)| pseudonym).collect();
         let holdings = self.engine.load(env, enrolled);
         self.step_engine(env, disk);
         env.note(format_args!(

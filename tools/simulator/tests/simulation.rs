@@ -48,6 +48,16 @@ fn ten_thousand_seeds_keep_every_promise() {
     );
 }
 
+/// Each of these once ended with a site that lacked records and did not say so.
+#[test]
+fn a_site_remembers_a_loss_that_it_learns_of_outside_an_ordinary_session() {
+    let removed_and_halted = [33_124, 34_889, 41_374];
+    let (recovering, disconnected) = ([30_552, 30_751], [106_336]);
+    for seed in [&removed_and_halted[..], &recovering, &disconnected].concat() {
+        run_all(seed..seed + 1);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {

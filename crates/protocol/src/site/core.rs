@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::interface::{ClientRequest, Outcome, Output, Settings, Trouble};
+use super::holdings::Holdings;
+use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
 use crate::{
@@ -23,6 +24,9 @@ pub(super) struct Core {
     pub(super) memory: Memory,
     /// The head last handed to [`Output::Save`].
     pub(super) saved: Option<SignedHead>,
+    pub(super) holdings: Holdings,
+    /// Whether [`Memory::losses`] has every loss that `holdings` knows of.
+    pub(super) losses_saved: bool,
     pub(super) serving: Serving,
     pub(super) requests: BTreeMap<CallId, Pending>,
     pub(super) last_call: CallId,
@@ -88,6 +92,18 @@ impl Core {
     pub(super) fn save_receipts(&mut self, receipts: Vec<Receipt>) {
         let notes = self.keep(receipts);
         self.save(notes);
+    }
+
+    /// Whatever the state of the session, and even in a halt: the ledger can lose what it has just
+    /// shown. A patient who turns out to be erased is dropped at the next welcome.
+    pub(super) fn save_losses(&mut self, disk: &dyn Disk) {
+        if !std::mem::replace(&mut self.losses_saved, true) {
+            let losses = self.holdings.losses(disk);
+            if losses != self.memory.losses {
+                self.memory.losses.clone_from(&losses);
+                self.outputs.push(Output::RememberLosses(losses));
+            }
+        }
     }
 
     pub(super) fn save(&mut self, notes: Vec<Note>) {

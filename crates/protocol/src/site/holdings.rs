@@ -7,7 +7,8 @@ use tamsin_transparency::{Hash, Roster};
 use super::interface::Disk;
 use crate::{Holding, Pseudonym, RosterStatus, Seal, SiteId};
 
-/// Built afresh from each welcome, because the disk may have been swapped since the last.
+/// Built afresh from each welcome, because the disk may have been swapped since the last. It is
+/// kept until the next, since records can also be lost while no hub is in reach.
 pub(super) struct Holdings {
     secret: [u8; 32],
     roster: Roster,
@@ -30,8 +31,8 @@ pub(super) struct CatchUp {
     pub(super) to_erase: Vec<Pseudonym>,
     /// Patients long gone, of whom the disk need keep no note.
     pub(super) attested: Vec<Pseudonym>,
-    /// Loads that reached the disk but not the ledger.
-    pub(super) unconfirmed: Vec<(Pseudonym, Holding)>,
+    /// Loads that reached the disk but not the ledger, and losses that only the site remembers.
+    pub(super) unconfirmed: Vec<(Pseudonym, Seal)>,
 }
 
 impl Holdings {
@@ -40,6 +41,7 @@ impl Holdings {
         secret: [u8; 32],
         listings: &[(Pseudonym, RosterStatus)],
         disk: Vec<(Pseudonym, Holding)>,
+        losses: &[(Pseudonym, Seal)],
     ) -> (Self, CatchUp) {
         let mut disk: BTreeMap<Pseudonym, Holding> = disk.into_iter().collect();
         let mut roster = Roster::new(site.0);
@@ -60,6 +62,7 @@ impl Holdings {
             doubted,
         };
         let mut catch_up = CatchUp::default();
+        let mut on_disk = Vec::new();
         for &(pseudonym, listing) in listings {
             let held = disk.remove(&pseudonym);
             if let RosterStatus::Held(seal) = listing {
@@ -69,9 +72,7 @@ impl Holdings {
                 if this.lacks(pseudonym, held) {
                     this.doubted.insert(pseudonym);
                 }
-                catch_up
-                    .unconfirmed
-                    .extend(held.map(|held| (pseudonym, held)));
+                on_disk.extend(held.map(|held| (pseudonym, held)));
                 continue;
             }
             this.erased.insert(pseudonym);
@@ -84,6 +85,8 @@ impl Holdings {
             };
             list.push(pseudonym);
         }
+        let losses = (losses.iter()).map(|(pseudonym, seal)| (*pseudonym, seal.open(&secret)));
+        catch_up.unconfirmed = this.confirm(&Vec::from_iter(losses.chain(on_disk)));
         (this, catch_up)
     }
 

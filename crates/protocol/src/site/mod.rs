@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use self::core::Core;
 use self::history::History;
+use self::holdings::Holdings;
 use self::interface::Verdict;
 pub use self::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble};
 pub use self::memory::{Memory, Note};
@@ -52,10 +53,14 @@ pub struct Site {
 impl Site {
     /// A site that has just started, with what its disk remembers.
     pub fn new(settings: Settings, memory: Memory) -> Self {
+        let (site, secret) = (settings.incarnation.site, settings.secret);
+        let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory.losses);
         let core = Core {
             settings,
             saved: memory.head,
             memory,
+            holdings,
+            losses_saved: true,
             serving: Serving::default(),
             requests: BTreeMap::new(),
             last_call: 0,
@@ -157,14 +162,11 @@ impl Site {
         }
     }
 
-    /// These patients' records were found damaged. Without a session, the next one finds that out
-    /// itself.
+    /// These patients' records were found damaged.
     pub fn damaged(&mut self, pseudonyms: Vec<Pseudonym>) {
-        self.core.records_missing = true;
-        if let Link::Open(session) = &mut self.link {
-            session.holdings.doubt(pseudonyms);
-            session.losses_saved = false;
-        }
+        let core = &mut self.core;
+        core.holdings.doubt(pseudonyms);
+        (core.records_missing, core.losses_saved) = (true, false);
     }
 
     /// No prediction can answer from the version installed at `log_index` any more.
@@ -183,6 +185,7 @@ impl Site {
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         let core = &mut self.core;
         core.expire_requests(now);
+        core.save_losses(disk);
         let may_serve = match &mut self.link {
             Link::Down => return,
             Link::Greeted(_) | Link::Recovering(_) => false,
@@ -256,10 +259,8 @@ impl Site {
         &self,
         held: impl Fn(Pseudonym) -> Option<Holding>,
     ) -> Option<BTreeSet<Pseudonym>> {
-        let Link::Open(session) = &self.link else {
-            return None;
-        };
-        Some(session.holdings.missing(held))
+        self.is_connected()
+            .then(|| self.core.holdings.missing(held))
     }
 
     /// The log index of the newest version, if it holds the site's latest contribution and nothing
@@ -284,19 +285,24 @@ impl Core {
         disk: &dyn Disk,
     ) -> Verdict<Link> {
         let history = History::open(self, &welcome, receipts)?;
-        let holdings = disk.holdings();
+        let on_disk = disk.holdings();
         let listed: BTreeSet<Pseudonym> = welcome
             .roster
             .iter()
             .map(|&(pseudonym, _)| pseudonym)
             .collect();
-        let known: BTreeSet<Pseudonym> = holdings
+        let known: BTreeSet<Pseudonym> = on_disk
             .iter()
             .map(|(pseudonym, _)| pseudonym)
             .chain(&self.memory.roster)
             .copied()
             .collect();
         let strays: Vec<Pseudonym> = known.difference(&listed).copied().collect();
+        let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
+        let (holdings, mut catch_up) =
+            Holdings::reconcile(site, secret, &welcome.roster, on_disk, &self.memory.losses);
+        (self.holdings, self.losses_saved) = (holdings, false);
+        self.save_losses(disk);
         let diverged = !history.is_consistent();
         let must_restore = match welcome.removed {
             true => diverged && self.recovery.is_some(),
@@ -311,8 +317,10 @@ impl Core {
             Link::Recovering(Box::new(Recovery::open(self, history, &welcome, strays)))
         } else {
             self.recovery = None;
+            // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them.
+            catch_up.to_erase.extend(strays);
             Link::Open(Box::new(Session::open(
-                self, history, welcome, holdings, strays, disk,
+                self, history, welcome, catch_up, disk,
             )))
         })
     }

@@ -19,7 +19,7 @@ impl Session {
             calls.push(match &pending.request {
                 ClientRequest::Enrol(_) => continue,
                 ClientRequest::Confirm(holdings) => {
-                    (id, Call::Confirm(self.holdings.confirm(holdings)))
+                    (id, Call::Confirm(core.holdings.confirm(holdings)))
                 }
                 ClientRequest::Erase(pseudonyms) => (id, Call::Erase(pseudonyms.clone())),
                 ClientRequest::Link(change) => (id, Call::Link(change.clone())),
@@ -46,7 +46,7 @@ impl Session {
                 pseudonyms.extend(
                     wanted
                         .iter()
-                        .filter(|&&pseudonym| self.holdings.is_unknown(pseudonym)),
+                        .filter(|&&pseudonym| core.holdings.is_unknown(pseudonym)),
                 );
                 requests.push(id);
             }
@@ -61,7 +61,7 @@ impl Session {
         let call = if pseudonyms.is_empty() {
             Call::Confirm(Vec::new())
         } else {
-            let (root, settings) = (self.holdings.root_with(&pseudonyms), &core.settings);
+            let (root, settings) = (core.holdings.root_with(&pseudonyms), &core.settings);
             let commitment = Commitment::sign(
                 root,
                 settings.incarnation.site,
@@ -107,7 +107,7 @@ impl Session {
     fn enrolled(&mut self, core: &mut Core, enrolment: Enrolment, reply: Reply) {
         match reply {
             Reply::Done => {
-                self.holdings.enrol(&enrolment.pseudonyms);
+                core.holdings.enrol(&enrolment.pseudonyms);
                 let notes = core.enrol(enrolment.pseudonyms.into_iter());
                 if !notes.is_empty() {
                     core.save(notes);
@@ -118,7 +118,7 @@ impl Session {
                         ..
                     }) = core.requests.get(&id)
                     {
-                        let enrolled = self.holdings.enrolled(pseudonyms);
+                        let enrolled = core.holdings.enrolled(pseudonyms);
                         let is_listed = |(pseudonym, _): &(Pseudonym, _)| {
                             core.memory.roster.contains(pseudonym)
                         };
@@ -133,7 +133,7 @@ impl Session {
                 }
             }
             // The client requests stay, and the next enrolment goes without these patients.
-            Reply::Erased(pseudonyms) => self.holdings.refuse(&pseudonyms),
+            Reply::Erased(pseudonyms) => core.holdings.refuse(&pseudonyms),
             refusal => enrolment
                 .requests
                 .into_iter()

@@ -7,13 +7,13 @@ use tamsin_transparency::{Hash, Head};
 
 use super::core::Core;
 use super::history::History;
-use super::holdings::Holdings;
+use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Trouble, Verdict};
 use super::recovery::take_some;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
-    Attestation, Call, CallId, Contribution, Digest, Holding, LogIndex, Millis, Pseudonym, Purge,
-    Receipt, Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
+    Attestation, Call, CallId, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge, Receipt,
+    Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// The one enrolment in flight. There is only one, because each commits to the roster after the
@@ -34,9 +34,6 @@ pub(super) struct Session {
     /// Set once the hub has refused holdings that this session counts as confirmed, which only a
     /// new welcome can undo. Until then it takes no load, but goes on attesting.
     pub(super) ends_at: Option<Millis>,
-    /// Whether [`Memory::losses`](super::Memory::losses) has every loss that this session knows of.
-    pub(super) losses_saved: bool,
-    pub(super) holdings: Holdings,
     pub(super) enrolment: Option<Enrolment>,
     /// The newest client request that this session has sent.
     pub(super) requests_sent: CallId,
@@ -56,13 +53,11 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// Only a removed hospital gets here with `strays`. It can enrol nobody, so it erases them.
     pub(super) fn open(
         core: &mut Core,
         history: History,
         welcome: Welcome,
-        on_disk: Vec<(Pseudonym, Holding)>,
-        strays: Vec<Pseudonym>,
+        catch_up: CatchUp,
         disk: &dyn Disk,
     ) -> Self {
         let Welcome {
@@ -71,16 +66,8 @@ impl Session {
             lease_ms,
             configuration,
             last_erasure,
-            roster,
             ..
         } = welcome;
-        let (holdings, mut catch_up) = Holdings::reconcile(
-            core.settings.incarnation.site,
-            core.settings.secret,
-            &roster,
-            on_disk,
-        );
-        catch_up.to_erase.extend(strays);
         let plans = configuration.configuration.plans.clone();
         let mut session = Self {
             history,
@@ -89,8 +76,6 @@ impl Session {
             halted,
             restoring: None,
             ends_at: None,
-            losses_saved: false,
-            holdings,
             enrolment: None,
             requests_sent: 0,
             lease_ms: lease_ms.min(core.settings.lease_ms),
@@ -106,22 +91,16 @@ impl Session {
         core.outputs
             .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
         session.batch(core, last_erasure, catch_up.to_erase);
-        let losses = core
-            .memory
-            .losses
-            .iter()
-            .map(|(pseudonym, seal)| (*pseudonym, seal.open(&core.settings.secret)));
-        let news: Vec<_> = losses.chain(catch_up.unconfirmed).collect();
         if removed {
-            // The ledger takes no more from it, but it still knows what it lacks.
-            session.holdings.confirm(&news);
             session.leave(core);
             // Without its operator it never adopts this history, so it cannot know what the ledger
             // has back.
             core.outputs
                 .extend((!session.history.is_consistent()).then_some(Output::Recall));
         } else {
-            session.confirm(core, &news);
+            for seals in catch_up.unconfirmed.chunks(CALL_PATIENTS_MAX) {
+                session.call(core, Call::Confirm(seals.to_vec()));
+            }
         }
         session.look_for_losses(core, disk);
         session
@@ -157,7 +136,7 @@ impl Session {
             ToSite::Attested(pseudonyms) => {
                 pseudonyms
                     .iter()
-                    .for_each(|&pseudonym| self.holdings.discharge(pseudonym));
+                    .for_each(|&pseudonym| core.holdings.discharge(pseudonym));
                 core.outputs.push(Output::Attested(pseudonyms));
             }
             ToSite::Version { version, yours } => {
@@ -168,7 +147,7 @@ impl Session {
                 core.serving
                     .install(&mut core.outputs, version, self.head().watermark);
             }
-            ToSite::SignRoster => self.roster_snapshot = Some((self.head(), self.holdings.root())),
+            ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
             ToSite::Configured(signed) => {
                 if self.plans != signed.configuration.plans {
                     self.plans = signed.configuration.plans.clone();
@@ -199,7 +178,7 @@ impl Session {
             .collect();
         pseudonyms
             .iter()
-            .for_each(|&pseudonym| self.holdings.owe(pseudonym));
+            .for_each(|&pseudonym| core.holdings.owe(pseudonym));
         self.batch(core, log_index, pseudonyms);
         // A second copy, in case the site that took the requests loses its own.
         core.save_receipts(requests);
@@ -222,19 +201,11 @@ impl Session {
         core.caught_up
     }
 
-    fn look_for_losses(&mut self, core: &mut Core, disk: &dyn Disk) {
+    fn look_for_losses(&self, core: &mut Core, disk: &dyn Disk) {
         // Only a removed hospital has a session in a halt. Until that ends, the ledger may list
         // patients as held whom it has rightly purged.
-        if self.halted {
-            return;
-        }
-        core.records_missing = self.holdings.lacks_records(disk);
-        if !std::mem::replace(&mut self.losses_saved, true) {
-            let losses = self.holdings.losses(disk);
-            if losses != core.memory.losses {
-                core.memory.losses.clone_from(&losses);
-                core.outputs.push(Output::RememberLosses(losses));
-            }
+        if !self.halted {
+            core.records_missing = core.holdings.lacks_records(disk);
         }
     }
 
@@ -291,12 +262,6 @@ impl Session {
         id
     }
 
-    pub(super) fn confirm(&mut self, core: &mut Core, holdings: &[(Pseudonym, Holding)]) {
-        for seals in self.holdings.confirm(holdings).chunks(CALL_PATIENTS_MAX) {
-            self.call(core, Call::Confirm(seals.to_vec()));
-        }
-    }
-
     fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
         core.last_batch += 1;
         self.batches.push_back((core.last_batch, last_erasure));
@@ -343,11 +308,11 @@ impl Session {
         let mut purges = std::mem::take(&mut self.unsent_purges);
         for Purge { pseudonyms, .. } in &mut purges {
             let unowed: Vec<Pseudonym> = pseudonyms
-                .extract_if(.., |pseudonym| !self.holdings.is_owed(*pseudonym))
+                .extract_if(.., |pseudonym| !core.holdings.is_owed(*pseudonym))
                 .collect();
             core.outputs
                 .extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
-            pseudonyms.retain(|&pseudonym| self.holdings.attest(pseudonym));
+            pseudonyms.retain(|&pseudonym| core.holdings.attest(pseudonym));
         }
         for batch in Attestation::batches(purges) {
             let settings = &core.settings;
@@ -364,6 +329,6 @@ impl Session {
 
     pub(super) fn is_settled(&self, core: &Core) -> bool {
         let is_included = |(batch, name)| batch == core.last_batch && self.included == Some(name);
-        self.latest.is_some_and(is_included) && self.holdings.owes_nothing()
+        self.latest.is_some_and(is_included) && core.holdings.owes_nothing()
     }
 }

@@ -1,0 +1,22 @@
+# A loss is saved when it is seen
+
+**The problem.** Seeds 33124, 34889 and 41374 ended with a removed hospital that lacked confirmed records and did not say so. In each,
+its disk was emptied or restored, and a *halted* ledger then welcomed it with the seals of what it had held. A site neither reported nor saved a
+loss during a halt, because the ledger may still list patients whom it has rightly purged. A second rollback took the seals, and
+nobody knew any more.
+
+Only the *report* has to wait for the halt to end. A saved loss is harmless, since the next welcome drops whoever turns out to be erased.
+
+**Two siblings.** Saving during a halt fixed the three seeds, and would have been the wrong place to stop.
+
+| when the site knew | how we found it | seeds that failed |
+|---|---|---|
+| removed, in a halt | the three seeds | 3 of 15,000 |
+| a member, in the session that gives the ledger back what it lost | The oracle had asked the site what it knew, and a recovering site said nothing. It now also reads each welcome itself. | 16 of 10,000 |
+| with no hub in reach, when the scrub found rot | fresh seeds: 106336 | 1 of 30,000 |
+
+**The fix** is the same for all three. What the ledger has confirmed was part of an ordinary session, and died with it. It now belongs to
+the site: every welcome replaces it, and nothing else drops it. Losses are saved whenever it or the disk has news.
+
+**A narrower exemption.** After any rollback, the check that linked identifiers are fenced together had excused every identifier that was
+fenced already. It now excuses only those that a restored link reaches after they were fenced. That uncovered nothing.
