@@ -16,6 +16,11 @@ The ledger's order settles every race. A link is either before the erasure, whic
 A late link opens a request of its own if its sender may erase. Otherwise it is a draft, and the draft is not stored anywhere: it *is*
 a late link with one end not erased. So it survives whatever links survive.
 
+Two answers to a *repeated* late link were wrong, because a repetition wrote nothing. Its reply lacked the request that the first had
+opened; that is now read from the ledger. And a second hospital was told of a draft that it did not list; its first repetition is now
+written, and files the draft there too. Moving the draft instead would have had two nightly feeds take it from each other. A recovery
+may bring it back only to the last sender, until the others send the link again.
+
 ## One erasure for each identifier
 
 The first design had one erasure for a request, with a list of identifiers. It failed on paper: a late link, or a recovery, makes two

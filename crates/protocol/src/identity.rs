@@ -18,7 +18,7 @@ pub struct PatientLink {
     pub ends: [Pseudonym; 2],
     /// Whether it holds.
     pub state: LinkState,
-    /// The site that said so.
+    /// The site that said so, or the last that repeated it to have its draft too.
     pub by: SiteId,
     /// When it came to this state, since 1970.
     pub changed_ms: u64,

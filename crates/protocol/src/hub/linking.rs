@@ -4,6 +4,7 @@
 //! erasure follows it. After, it is late, and leads to a request of its own or to a draft. So a
 //! link that races an erasure is never lost.
 
+use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -100,11 +101,25 @@ impl<'a> EntryBuilder<'a> {
         let late: Vec<Pseudonym> = late.into_iter().unique().collect();
         if may_erase {
             self.erase(quotas, site, &late)?;
-            reply.opened = late;
+            let earlier = (persons.iter()).flat_map(|person| self.opened_before(site, person));
+            reply.opened = earlier.chain(late).unique().collect();
         } else {
             reply.drafts = late;
         }
         Ok(reply)
+    }
+
+    /// The requests that `site` has already opened by the late links of this list. The reply that
+    /// named them may have been lost, and the audit trail with it.
+    fn opened_before(&self, site: SiteId, person: &[Pseudonym]) -> impl Iterator<Item = Pseudonym> {
+        let links = pairs(person).filter_map(|ends| self.links.get(ends));
+        let late = links.filter(|link| link.state == LinkState::Late);
+        late.filter_map(move |link| {
+            let [one, other] = (link.ends).map(|end| Some((end, self.state.erasures().get(end)?)));
+            let (end, erasure) = max_by_key(one?, other?, |(_, erasure)| erasure.accepted);
+            let follows = erasure.accepted_ms >= link.changed_ms;
+            (follows && erasure.asked && erasure.taken_at == site).then_some(end)
+        })
     }
 
     fn withdraw(
@@ -204,7 +219,8 @@ impl<'a> EntryBuilder<'a> {
     /// ledger does not know: a site that is still away may have an older word to the contrary.
     fn revise(&self, attempt: &mut Attempt, site: SiteId, ends: [Pseudonym; 2], state: LinkState) {
         let (known, epoch) = (attempt.graph.get(ends), self.state.epoch());
-        if known.is_some_and(|known| known.state == state && known.revision.epoch >= epoch) {
+        let same = known.filter(|known| known.state == state);
+        if same.is_some_and(|same| same.revision.epoch >= epoch && !self.lacks_draft(site, same)) {
             return;
         }
         let was = known.map_or_else(Revision::default, |known| known.revision);
@@ -212,12 +228,19 @@ impl<'a> EntryBuilder<'a> {
             ends,
             state,
             by: site,
-            changed_ms: self.wall_ms,
+            changed_ms: same.map_or(self.wall_ms, |same| same.changed_ms),
             revision: Revision {
                 epoch: epoch.max(was.epoch),
                 changes: was.changes + 1,
             },
         });
+    }
+
+    /// Whether `link` is a draft, but not yet at `site`. It is filed with whoever writes it.
+    fn lacks_draft(&self, site: SiteId, link: PatientLink) -> bool {
+        let is_draft =
+            link.state == LinkState::Late && !link.ends.iter().all(|&end| self.is_erased(end));
+        is_draft && link.by != site && !self.state.has_draft(site, link)
     }
 
     fn commit_links(

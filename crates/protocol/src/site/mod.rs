@@ -186,23 +186,25 @@ impl Site {
         let core = &mut self.core;
         core.expire_requests(now);
         core.save_losses(disk);
-        let may_serve = match &mut self.link {
+        let asking = match &mut self.link {
             Link::Down => return,
-            Link::Greeted(_) | Link::Recovering(_) => false,
+            Link::Greeted(_) | Link::Recovering(_) => None,
             Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => {
                 return self.hang_up();
             }
-            Link::Open(session) => session.advance(core, disk),
+            Link::Open(session) => session.advance(core, disk).then_some(session),
         };
         if self
             .asked_at
             .is_none_or(|asked_at| now >= asked_at + ASK_MS.min(core.settings.lease_ms / 8))
         {
             self.asked_at = Some(now);
-            core.send(if may_serve {
-                ToHub::Ask { asked_at: now }
-            } else {
-                ToHub::Ping
+            core.send(match asking {
+                Some(session) => {
+                    session.asked_at = Some(now);
+                    ToHub::Ask { asked_at: now }
+                }
+                None => ToHub::Ping,
             });
         }
     }

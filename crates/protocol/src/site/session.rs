@@ -37,6 +37,8 @@ pub(super) struct Session {
     pub(super) enrolment: Option<Enrolment>,
     /// The newest client request that this session has sent.
     pub(super) requests_sent: CallId,
+    /// When this session last asked for a lease.
+    pub(super) asked_at: Option<Millis>,
     lease_ms: Millis,
     /// Each batch of erasures handed to training, with the log index of the last erasure that it
     /// covers. Nothing from an older batch can be offered.
@@ -78,6 +80,7 @@ impl Session {
             ends_at: None,
             enrolment: None,
             requests_sent: 0,
+            asked_at: None,
             lease_ms: lease_ms.min(core.settings.lease_ms),
             batches: VecDeque::new(),
             unsent_offer: None,
@@ -110,18 +113,16 @@ impl Session {
         match message {
             ToSite::Head { head, proof } => return self.history.extend(core, head, &proof),
             ToSite::Grant { .. } | ToSite::Version { .. } if self.removed => {}
+            // Only the site knows whether its disk is fit to serve, and it says so by asking.
+            ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
                 asked_at,
                 watermark,
                 hubs_voting,
             } => {
                 core.hubs_voting = hubs_voting;
-                core.serving.grant(
-                    &mut core.outputs,
-                    asked_at.min(now),
-                    self.lease_ms,
-                    watermark,
-                );
+                core.serving
+                    .grant(&mut core.outputs, asked_at, self.lease_ms, watermark);
                 // The newer the heads that sites have saved, the smaller a rollback that they can
                 // miss.
                 if core.saved != core.memory.head {

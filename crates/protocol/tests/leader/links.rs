@@ -289,3 +289,58 @@ fn an_identifier_that_was_fenced_before_a_link_came_back_lends_that_to_no_other(
     let stages = Vec::from_iter(statuses.iter().flatten().map(|status| status.stage));
     assert_eq!(stages, [Stage::Fenced, Stage::Accepted]);
 }
+
+#[test]
+fn a_link_that_is_sent_again_still_names_the_request_that_it_opened() {
+    let mut script = with_alias();
+    script.erase();
+    let mut opened = |site, person: &[Pseudonym]| {
+        let reply = linked(script.call(site, add(&[person], true)));
+        Vec::from_iter(reply.erasures.iter().map(|status| status.pseudonym))
+    };
+    let person = [PATIENT, ALIAS, UNHELD];
+    assert_eq!(opened(BYSTANDER, &person), [ALIAS]);
+    assert_eq!(opened(BYSTANDER, &person), [ALIAS]);
+    assert_eq!(opened(HOLDER, &person), [], "it opened nothing here");
+}
+
+#[test]
+fn a_link_between_two_erased_identifiers_opens_nothing_however_often_it_is_sent() {
+    let mut script = with_alias();
+    script.erase();
+    script.call(HOLDER, Call::Erase(vec![ALIAS]));
+    for _ in 0..2 {
+        script.pass(100, &[]);
+        let reply = linked(script.call(HOLDER, add(&[&[PATIENT, ALIAS]], true)));
+        assert_eq!(reply, Linked::default());
+    }
+}
+
+#[test]
+fn a_late_link_is_a_draft_at_every_site_that_sends_it_until_one_decides() {
+    let decisions = [
+        Call::Link(LinkChange::Dismiss(UNHELD)),
+        Call::Erase(vec![UNHELD]),
+    ];
+    for decision in decisions {
+        let mut script = Script::founded(4);
+        script.call(1, Call::Erase(vec![PATIENT]));
+        let send = |script: &mut Script| {
+            for site in [2, 3] {
+                script.pass(100, &[]);
+                script.call(site, add(&[&[PATIENT, UNHELD]], false));
+            }
+        };
+        let drafts = |script: &Script| {
+            [1, 2, 3, 4].map(|site| script.hub.state().late_links(SiteId(site)).len())
+        };
+        send(&mut script);
+        assert_eq!(drafts(&script), [1, 1, 1, 0]);
+        send(&mut script);
+        let events = script.entries.iter().flat_map(|entry| &entry.events);
+        let links = events.filter(|event| matches!(event, Event::Link(_)));
+        assert_eq!(links.count(), 2, "each site's repetition writes nothing");
+        script.call(2, decision);
+        assert_eq!(drafts(&script), [0; 4]);
+    }
+}
