@@ -55,6 +55,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
 - [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.
 - [What a preview gives away](what-a-preview-gives-away.md): the look-up that catches a typing error is a membership oracle.
+- [The list of identifiers is the hub's word](the-list-is-the-hubs-word.md): why a completion fact would not prove it.
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.
 - [A name that pins the keys](a-name-that-pins-the-keys.md): one flipped bit made erasures erase nobody.
 - [Invitations](invitations.md): letting a hospital in without trusting the hubs.

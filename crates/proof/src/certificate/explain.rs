@@ -114,6 +114,12 @@ impl Certificate {
         };
         checked.insert(1, line);
         trusted.push(caveat.into());
+        // Only a recovery can add to a person, and the sites sign the epoch with the head.
+        let links = match self.evidence.head.head.epoch {
+            0 => "The hub followed every link that it had.",
+            _ => "The hub followed every link that it had, and those that a recovery gave back.",
+        };
+        trusted.push(links.into());
     }
 
     fn explain_clearing(

@@ -1,5 +1,7 @@
 //! The certificate of a person who has several identifiers.
 
+use tamsin_protocol::Event;
+
 use super::tests::refuses_every_change;
 use super::*;
 use crate::story::*;
@@ -136,4 +138,16 @@ fn the_person_can_be_neither_hidden_nor_cut_nor_padded() {
         excerpt.proofs.extend(theirs.proofs);
     }
     assert_eq!(judge(padded), Err(not_listed));
+}
+
+#[test]
+fn a_verifier_is_told_that_links_which_a_recovery_gave_back_are_the_hubs_word() {
+    let mut story = story();
+    let is_told = |story: &Story| {
+        let explanation = judge(story.evidence(1, &story.roster_snapshot(&SITES))).unwrap();
+        (explanation.trusted.iter()).any(|line| line.contains("a recovery gave back"))
+    };
+    assert!(!is_told(&story));
+    story.write([Event::Halt { epoch: 1 }, Event::Resume]);
+    assert!(is_told(&story));
 }
