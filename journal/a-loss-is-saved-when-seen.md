@@ -20,3 +20,8 @@ the site: every welcome replaces it, and nothing else drops it. Losses are saved
 
 **A narrower exemption.** After any rollback, the check that linked identifiers are fenced together had excused every identifier that was
 fenced already. It now excuses only those that a restored link reaches after they were fenced. That uncovered nothing.
+
+**A run that ended too soon.** Of 100,000 fresh seeds, 278565 and 296855 failed with a lost link. The ledger had been rolled back in the
+last second, and the only site had yet to notice that its hub was gone. It looked settled, so the run was judged before any recovery
+could begin. That was the simulator's mistake. A run now also waits until no site believes in a closed link, and then makes the same
+checks. Both seeds go on to a recovery that brings the link back.

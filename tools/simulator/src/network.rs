@@ -58,6 +58,10 @@ impl Network {
             .all(|&until| until <= now)
     }
 
+    pub fn is_open(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| !link.closed)
+    }
+
     pub fn carries(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|link| !link.broken)
     }

@@ -136,6 +136,11 @@ impl SiteProcess {
         self.has_served && self.serving(env).is_none()
     }
 
+    /// Whether it has yet to notice that its hub is gone, and so to see the ledger as it is now.
+    pub fn is_out_of_date(&self, env: &Env) -> bool {
+        (self.greeted_by).is_some_and(|link| !env.network.is_open(link))
+    }
+
     fn leased(&self, env: &Env) -> impl Iterator<Item = &Installed> {
         let now = env.clock(self.process.node);
         self.installed

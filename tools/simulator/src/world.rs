@@ -222,6 +222,8 @@ impl<'t> World<'t> {
             let settled = process.site.settled_at().is_some() && process.engine.is_idle();
             if !kept.is_empty() {
                 Some(format!("{id} still has {kept:?}"))
+            } else if process.is_out_of_date(&self.env) {
+                Some(format!("{id} has yet to notice that its link is closed"))
             } else if process.engine.scrubs_due > 0 {
                 Some(format!("{id} has yet to scrub its records"))
             } else if is_member(site) && (!settled || serving != Some(everyone)) {

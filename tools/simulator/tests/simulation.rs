@@ -58,6 +58,14 @@ fn a_site_remembers_a_loss_that_it_learns_of_outside_an_ordinary_session() {
     }
 }
 
+/// In these the ledger loses a link just before the faults end, and the site is slow to notice.
+#[test]
+fn a_run_goes_on_until_every_site_has_seen_the_last_rollback() {
+    for seed in [278_565, 296_855] {
+        assert!(run_all(seed..seed + 1).recoveries > 0);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
