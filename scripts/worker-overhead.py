@@ -18,7 +18,8 @@ from pathlib import Path
 import numpy as np
 import pandas
 import tamsin
-from tamsin.worker import read_slice, receive
+from tamsin.shard import Shard
+from tamsin.worker import receive
 
 EXAMPLES = Path(__file__).resolve().parent.parent / "python/examples"
 SHARDS, ROWS_A_SHARD, ROUNDS = 4, 15_000, 3
@@ -48,13 +49,20 @@ def in_site(site, group, propose):
 
 
 def in_loop(requests):
-    slices = [(request, *read_slice(arrow)) for request, _, arrow in requests]
+    steps, shard = [], Shard()
+    for request, _, arrow in requests:
+        if request["do"] == "read":
+            shard.append(arrow)
+        elif request["do"] == "forget":
+            shard = Shard()
+        elif request["do"] == "train":
+            steps.append((request, shard.inputs, shard.newest(request["slice"], request["slices"])))
     started = np.array([time.monotonic(), time.process_time()])
-    for request, inputs, data in slices:
+    for request, inputs, data in steps:
         if request["origin"] == "seed":
             learner = SepsisNet(inputs, request["start_seed"])
         learner.train(data, request["seed"])
-    rows = sum(len(data.labels) for *_, data in slices)
+    rows = sum(len(data.labels) - data.start for *_, data in steps)
     return (np.array([time.monotonic(), time.process_time()]) - started) / rows
 
 
@@ -91,11 +99,10 @@ def main(folder):
         run("model", "switch", "net", "--wait")
         run("learner", "install", worker, "net/site-1")
         with open(folder / "requests", "rb") as overheard:
-            # Every second request is for the sample model.
-            requests = list(iter(lambda: receive(overheard), None))[::2]
+            requests = list(iter(lambda: receive(overheard), None))
         in_loop(requests[:2])
 
-        print(f"{len(records) // len(requests)} rows a slice; microseconds a row in the site and in the loop")
+        print(f"{ROWS_A_SHARD // int(args.slices)} rows a slice; microseconds a row in the site and in the loop")
         for seed in range(2, 2 + ROUNDS):
             ours = in_site(site, node.pid, lambda: run("model", "propose", "net", "--seed", seed))
             run("model", "abandon", "net")

@@ -11,16 +11,13 @@ from federation import ROOT, TAMSIN
 from tamsin.fingerprint import fingerprint
 
 EXAMPLE = (ROOT / "python/examples/sepsis_net.py").read_text()
-SEEDING = "torch.manual_seed(seed)  # For the shuffle and the dropout."
-SHUFFLE = "torch.randperm(len(labels)"
+SEEDING = "torch.manual_seed(seed)  # For the dropout."
 
 # For each flaw: the edits that plant it, and words from the trial that must fail and from its finding.
 FLAWS = {
     "none": ([], None),
-    "unseeded dropout": (
-        [(SEEDING, "order = torch.Generator().manual_seed(seed)"), (SHUFFLE, f"{SHUFFLE}, generator=order")],
-        ("two processes", "not seeded"),
-    ),
+    "none, though it scales its inputs in place": ([(SEEDING, f"{SEEDING}\n        data.inputs[:] *= 2")], None),
+    "unseeded dropout": ([(SEEDING, "")], ("two processes", "not seeded")),
     "forgotten optimizer": (
         [("[self.network, self.optimizer]", "[self.network]")],
         ("resumes from a checkpoint", "optimizer's state"),

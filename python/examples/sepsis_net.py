@@ -24,12 +24,11 @@ class SepsisNet(TorchLearner):
         return [self.network, self.optimizer]
 
     def train(self, data: Slice, seed: int) -> None:
-        torch.manual_seed(seed)  # For the shuffle and the dropout.
+        torch.manual_seed(seed)  # For the dropout.
         inputs, labels = torch.from_numpy(data.inputs), torch.from_numpy(data.labels)
-        for _ in range(EPOCHS):
-            for batch in torch.randperm(len(labels)).split(BATCH_ROWS):
-                logits = self.network(inputs[batch])[:, 0]
-                loss = nn.functional.binary_cross_entropy_with_logits(logits, labels[batch])
-                self.optimizer.zero_grad()
-                loss.backward()
-                self.optimizer.step()
+        for batch in torch.from_numpy(data.draw_rows(EPOCHS, seed)).split(BATCH_ROWS):
+            logits = self.network(inputs[batch])[:, 0]
+            loss = nn.functional.binary_cross_entropy_with_logits(logits, labels[batch])
+            self.optimizer.zero_grad()
+            loss.backward()
+            self.optimizer.step()

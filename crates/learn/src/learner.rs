@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Contribution, Digest, Part};
 use tamsin_records::Row;
 
-use crate::{Error, Stop};
+use crate::{Error, Run, Stop};
 
 /// The key of a ChaCha stream.
 pub type Seed = [u8; 32];
@@ -22,20 +22,15 @@ pub trait Learner: Send + Sync {
     /// The checkpoint before any slice. `seed` differs from shard to shard.
     fn start(&self, seed: Seed) -> Result<Vec<u8>, Error>;
 
-    /// The checkpoint after one more slice. `stays` come in a canonical order and may be empty.
-    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
-        self.train_until(checkpoint, stays, seed, &Stop::default())
-    }
+    /// Begins a pass over a shard that has this many slices.
+    fn run(&self, slices: u32) -> Box<dyn Run>;
 
-    /// As [`Self::train`], but gives up promptly once `stop` is requested: erasures may be waiting
-    /// for that.
-    fn train_until(
-        &self,
-        checkpoint: Vec<u8>,
-        stays: &[&[Row]],
-        seed: Seed,
-        stop: &Stop,
-    ) -> Result<Vec<u8>, Error>;
+    /// The checkpoint after training on `stays` alone, as if they were a shard of one slice.
+    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
+        let mut run = self.run(1);
+        run.read(stays.iter().map(|stay| stay.to_vec()).collect());
+        run.train(checkpoint, seed, &Stop::default())
+    }
 
     /// Present if this learner can take a stay back out of a checkpoint.
     fn reversible(&self) -> Option<&dyn Reversible> {

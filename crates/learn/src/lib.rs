@@ -14,9 +14,11 @@ pub mod metrics;
 mod mlp;
 mod registry;
 pub mod ridge;
+mod run;
 mod stop;
 
 pub use error::Error;
 pub use learner::{Driver, Learner, Merger, Model, Reversible, Seed, Tally};
 pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner};
+pub use run::{Run, Summation};
 pub use stop::Stop;

@@ -179,21 +179,19 @@ impl Inspection {
     pub fn retrain(&self, shard: u32, progress: impl Fn(u64)) -> Result<Retrained, Error> {
         let Self { site, plan, .. } = self;
         let (mut state, mut heads, mut rows) = (plan.start(*site, shard)?, Vec::new(), 0);
+        let mut run = plan.run(*site, shard);
         for at in (0..plan.layout.slices).map(|slice| Placement { shard, slice }) {
             let patients: Vec<Frame> = self
                 .frames
                 .range(at.pseudonyms(plan.layout))
                 .map(|(_, frame)| frame.clone())
                 .collect();
-            state = plan.train(*site, at, state, &patients, &Stop::default())?;
+            let slice_rows = run.read(&patients);
+            state = run.train(state, &Stop::default())?;
             heads.push(ShardHead {
                 slices: at.slice + 1,
                 checkpoint: digest_of(&self.secret, &state),
             });
-            let slice_rows = patients
-                .iter()
-                .map(|patient| u64::from(patient.summary.rows))
-                .sum();
             progress(slice_rows);
             rows += slice_rows;
         }

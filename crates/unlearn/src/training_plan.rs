@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use tamsin_learn::{Learner, Seed, Stop};
+use tamsin_learn::{Learner, Run, Seed, Stop};
 use tamsin_protocol::{Digest, Layout, ModelSpec, SiteId};
-use tamsin_records::Row;
 use tamsin_store::{Frame, Index, Summary};
 
 use crate::error::Error;
@@ -53,21 +52,102 @@ pub(crate) struct Ancestry {
     pub name: Digest,
     pub slices: u32,
     pub rows: u64,
+    /// The sum of the fingerprints of all that the last step could draw on.
+    fingerprints: u128,
 }
 
 impl Ancestry {
-    /// The point after one more slice.
+    /// The point after one more slice, if the earlier ones are as they were.
     pub fn then(self, slice: &Content) -> Self {
+        self.step(self.fingerprints.wrapping_add(slice.fingerprints), slice)
+    }
+
+    /// The point after a step that could draw on these records, of which `slice` were new.
+    fn step(self, fingerprints: u128, slice: &Content) -> Self {
         let fields = [
             &self.name.0[..],
-            &slice.fingerprints.to_le_bytes(),
+            &fingerprints.to_le_bytes(),
             &slice.rows.to_le_bytes(),
         ];
         Self {
-            name: Digest::of("tamsin checkpoint 1", &fields),
+            name: Digest::of("tamsin checkpoint 2", &fields),
             slices: self.slices + 1,
             rows: self.rows + slice.rows,
+            fingerprints,
         }
+    }
+}
+
+/// A learner's [`Run`] over one shard, and an account of what it has read.
+pub(crate) struct ShardRun {
+    run: Box<dyn Run>,
+    seeds: Seeds,
+    slices_read: u32,
+    all: Content,
+    newest: Content,
+}
+
+impl ShardRun {
+    pub fn slices_read(&self) -> u32 {
+        self.slices_read
+    }
+
+    /// Takes in the next slice, whose patients come in order of pseudonym, and returns its rows.
+    pub fn read(&mut self, patients: &[Frame]) -> u64 {
+        assert!(
+            patients.is_sorted_by_key(|patient| patient.pseudonym),
+            "invariant 1: the order of training owes nothing to the order of arrival"
+        );
+        let summaries = || patients.iter().map(|patient| &patient.summary);
+        summaries().for_each(|patient| self.all.add(patient));
+        self.newest = Content::of(summaries());
+        self.slices_read += 1;
+        let charts = patients.iter().map(Frame::chart);
+        self.run
+            .read(charts.flat_map(|chart| chart.stays.into_values()).collect());
+        self.newest.rows
+    }
+
+    /// The shard's state after the slice that was read last.
+    pub fn train(&mut self, state: Vec<u8>, stop: &Stop) -> Result<Vec<u8>, Error> {
+        let seed = self.seeds.to_reach(self.slices_read);
+        Ok(self.run.train(state, seed, stop)?)
+    }
+
+    /// Where that leads from `base`. The earlier slices count as this run read them, since they may
+    /// have been corrected after `base` was made.
+    pub fn ancestry(&self, base: Ancestry) -> Ancestry {
+        assert_eq!(
+            base.slices + 1,
+            self.slices_read,
+            "invariant 1: a slice builds on exactly the slices before it"
+        );
+        base.step(self.all.fingerprints, &self.newest)
+    }
+}
+
+/// One shard's seeds. They owe nothing to any record.
+#[derive(Clone, Copy)]
+struct Seeds {
+    spec: u64,
+    site: SiteId,
+    shard: u32,
+}
+
+impl Seeds {
+    /// The seed with which the shard reaches `slices` slices.
+    fn to_reach(self, slices: u32) -> Seed {
+        let numbers = [
+            self.spec,
+            self.site.0.into(),
+            self.shard.into(),
+            slices.into(),
+        ];
+        Digest::of(
+            "tamsin seed 1",
+            &[numbers.map(u64::to_le_bytes).as_flattened()],
+        )
+        .0
     }
 }
 
@@ -88,12 +168,13 @@ impl TrainingPlan {
         let fields = [
             &self.learner.identity().0[..],
             shape.as_flattened(),
-            &self.seed(site, shard, 0),
+            &self.seeds(site, shard).to_reach(0),
         ];
         Ancestry {
             name: Digest::of("tamsin lineage 1", &fields),
             slices: 0,
             rows: 0,
+            fingerprints: 0,
         }
     }
 
@@ -113,40 +194,22 @@ impl TrainingPlan {
 
     /// A shard's state before any slice.
     pub(crate) fn start(&self, site: SiteId, shard: u32) -> Result<Vec<u8>, Error> {
-        Ok(self.learner.start(self.seed(site, shard, 0))?)
+        Ok(self.learner.start(self.seeds(site, shard).to_reach(0))?)
     }
 
-    /// A shard's state after one more slice, whose patients come in order of pseudonym.
-    pub(crate) fn train(
-        &self,
-        site: SiteId,
-        at: Placement,
-        state: Vec<u8>,
-        patients: &[Frame],
-        stop: &Stop,
-    ) -> Result<Vec<u8>, Error> {
-        assert!(
-            patients.is_sorted_by_key(|patient| patient.pseudonym),
-            "invariant 1: the order of training owes nothing to the order of arrival"
-        );
-        let charts: Vec<_> = patients.iter().map(Frame::chart).collect();
-        let stays: Vec<&[Row]> = charts
-            .iter()
-            .flat_map(|chart| chart.stays.values())
-            .map(Vec::as_slice)
-            .collect();
-        Ok(self.learner.train_until(
-            state,
-            &stays,
-            self.seed(site, at.shard, at.slice + 1),
-            stop,
-        )?)
+    /// Begins a pass over a shard.
+    pub(crate) fn run(&self, site: SiteId, shard: u32) -> ShardRun {
+        ShardRun {
+            run: self.learner.run(self.layout.slices),
+            seeds: self.seeds(site, shard),
+            slices_read: 0,
+            all: Content::default(),
+            newest: Content::default(),
+        }
     }
 
-    /// The seed with which a shard reaches `slices` slices. It owes nothing to any record.
-    fn seed(&self, site: SiteId, shard: u32, slices: u32) -> Seed {
-        let numbers =
-            [self.spec.seed, site.0.into(), shard.into(), slices.into()].map(u64::to_le_bytes);
-        Digest::of("tamsin seed 1", &[numbers.as_flattened()]).0
+    fn seeds(&self, site: SiteId, shard: u32) -> Seeds {
+        let spec = self.spec.seed;
+        Seeds { spec, site, shard }
     }
 }

@@ -7,7 +7,7 @@ use tamsin_records::Row;
 
 use crate::identity::Identity;
 use crate::launch::Launch;
-use crate::process::{Audience, Origin, Trained, Worker};
+use crate::process::{Audience, Origin, Step, Trained, Worker};
 use crate::sample::Sample;
 use crate::serving::read_network;
 use crate::slice::Slice;
@@ -103,15 +103,26 @@ fn straight_through(
     slices: &[Slice],
     shard_seed: u8,
 ) -> Result<Vec<Trained>, Error> {
+    worker.forget()?;
     let train = |(index, slice): (usize, &Slice)| {
         let origin = if index == 0 {
             Origin::Seed([shard_seed; 32])
         } else {
             Origin::Memory
         };
-        worker.train(origin, &slice.arrow, [index as u8; 32])
+        worker.read(slice)?;
+        worker.train(step(origin, index))
     };
     slices.iter().enumerate().map(train).collect()
+}
+
+fn step(origin: Origin, index: usize) -> Step {
+    Step {
+        origin,
+        seed: [index as u8; 32],
+        slice: index as u32,
+        slices: SLICES as u32,
+    }
 }
 
 struct Trials<'a> {
@@ -141,13 +152,11 @@ impl Trials<'_> {
     }
 
     fn resume(&self, fresh: &mut Worker) -> Result<Option<String>, Error> {
+        fresh.read(&self.slices[0])?;
         let resume = |index: usize| {
+            fresh.read(&self.slices[index])?;
             let state = &self.reference[index - 1].state;
-            fresh.train(
-                Origin::State(state),
-                &self.slices[index].arrow,
-                [index as u8; 32],
-            )
+            fresh.train(step(Origin::State(state), index))
         };
         let resumed = (1..self.slices.len())
             .map(resume)

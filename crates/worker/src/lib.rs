@@ -7,10 +7,13 @@
 //! each site's own setting: nothing that comes from a hub or the ledger is ever run.
 
 mod check;
+mod checkpoint;
 mod identity;
 mod launch;
 mod learner;
+mod pool;
 mod process;
+mod run;
 mod sample;
 mod serving;
 mod slice;

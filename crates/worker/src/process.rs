@@ -1,8 +1,16 @@
 //! One worker process, and what is said over its standard input and output.
 //!
 //! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the
-//! learner's state, and a payload. The worker speaks first, to say who it is. Then each request,
-//! whose payload is a slice as an Arrow stream, gets one reply, whose payload is an ONNX model. The
+//! learner's state, and a payload. The worker speaks first, to say who it is. The requests are:
+//!
+//! | `do` | payload | the worker |
+//! |---|---|---|
+//! | `read` | a slice, as an Arrow stream | keeps it after those that it has, and does not reply |
+//! | `train` | | takes a step for the last slice that it has, drawing on them all |
+//! | `sample` | a slice | trains on that alone, and keeps what it had |
+//! | `forget` | | drops its slices, and does not reply |
+//!
+//! So a run sends each slice once. A reply has the new state, and an ONNX model as its payload. The
 //! worker exits when its input ends, even in the middle of a slice.
 
 use std::io::{self, BufReader, ErrorKind, Read, Write};
@@ -18,8 +26,9 @@ use tamsin_learn::{Error, Seed, Stop};
 
 use crate::identity::Identity;
 use crate::launch::Launch;
+use crate::slice::Slice;
 
-const PROTOCOL: u32 = 1;
+const PROTOCOL: u32 = 2;
 const FIELD_BYTES_MAX: u64 = 1 << 30;
 
 /// Who reads what a worker prints.
@@ -58,11 +67,32 @@ struct Greeting {
     identity: serde_json::Value,
 }
 
+/// One step of a run.
+#[derive(Clone, Copy)]
+pub struct Step<'a> {
+    pub origin: Origin<'a>,
+    pub seed: Seed,
+    /// Which slice it is for, counted from zero, and how many the shard has. Empty ones count too.
+    pub slice: u32,
+    pub slices: u32,
+}
+
 #[derive(Serialize)]
-struct Request {
+#[serde(tag = "do", rename_all = "snake_case")]
+enum Request {
+    Read,
+    Train(Training),
+    Sample(Training),
+    Forget,
+}
+
+#[derive(Serialize)]
+struct Training {
     origin: &'static str,
     start_seed: u32,
     seed: u32,
+    slice: u32,
+    slices: u32,
     rehearsal: bool,
 }
 
@@ -131,21 +161,50 @@ impl Worker {
         }
     }
 
-    /// Trains one slice. After an error the worker must be dropped.
-    pub fn train(&mut self, origin: Origin, slice: &[u8], seed: Seed) -> Result<Trained, Error> {
-        let (origin, start_seed, state): (_, _, &[u8]) = match origin {
+    /// Hands over the shard's next slice that has rows. After any error, here or below, the worker
+    /// must be dropped.
+    pub fn read(&mut self, slice: &Slice) -> Result<(), Error> {
+        self.send(&Request::Read, &[], &slice.arrow)
+            .map_err(|error| self.explain(&error, "reading"))
+    }
+
+    /// Trains the slice that was read last.
+    pub fn train(&mut self, step: Step) -> Result<Trained, Error> {
+        self.ask(Request::Train, step, &[])
+    }
+
+    /// Trains on `slice` alone, without disturbing a run.
+    pub fn sample(&mut self, step: Step, slice: &Slice) -> Result<Trained, Error> {
+        self.ask(Request::Sample, step, &slice.arrow)
+    }
+
+    /// Has it drop every slice, so that an idle worker holds nothing of any patient.
+    pub fn forget(&mut self) -> Result<(), Error> {
+        self.send(&Request::Forget, &[], &[])
+            .map_err(|error| self.explain(&error, "forgetting"))
+    }
+
+    fn ask(
+        &mut self,
+        request: fn(Training) -> Request,
+        step: Step,
+        payload: &[u8],
+    ) -> Result<Trained, Error> {
+        let (origin, start_seed, state): (_, _, &[u8]) = match step.origin {
             Origin::Seed(seed) => ("seed", shorten(seed), &[]),
             Origin::State(state) => ("state", 0, state),
             Origin::Memory => ("memory", 0, &[]),
         };
-        let request = Request {
+        let request = request(Training {
             origin,
             start_seed,
-            seed: shorten(seed),
+            seed: shorten(step.seed),
+            slice: step.slice,
+            slices: step.slices,
             rehearsal: self.audience == Audience::Author,
-        };
+        });
         match self
-            .send(&request, state, slice)
+            .send(&request, state, payload)
             .and_then(|()| self.receive())
         {
             Ok((Reply { failure: None }, trained)) => Ok(trained),
@@ -182,12 +241,12 @@ impl Worker {
     }
 
     fn send(&mut self, request: &Request, state: &[u8], payload: &[u8]) -> io::Result<()> {
-        let mut message = Vec::new();
+        let link = self.link.get_mut();
         for field in [&serde_json::to_vec(request)?, state, payload] {
-            message.extend((field.len() as u64).to_le_bytes());
-            message.extend(field);
+            link.write_all(&(field.len() as u64).to_le_bytes())?;
+            link.write_all(field)?;
         }
-        self.link.get_mut().write_all(&message)
+        Ok(())
     }
 
     fn receive<Header: DeserializeOwned>(&mut self) -> io::Result<(Header, Trained)> {

@@ -9,7 +9,7 @@ use tamsin_learn::features::Features;
 use tamsin_protocol::Digest;
 use tamsin_records::Row;
 
-use crate::process::{Origin, Trained, Worker};
+use crate::process::{Origin, Step, Trained, Worker};
 use crate::slice::Slice;
 
 /// It is trained after every real slice, so it has to be small.
@@ -23,17 +23,19 @@ impl Sample {
         let stays: Vec<Vec<Row>> = (0..STAYS)
             .map(|stay| (1..=HOURS).map(|hour| row(stay, hour)).collect())
             .collect();
-        Self(Slice::new(
-            features,
-            &stays.iter().map(Vec::as_slice).collect::<Vec<_>>(),
-        ))
+        Self(Slice::new(features, &stays))
     }
 
     /// Has a new learner train on it. The export counts too, since frozen weights need not be in
     /// the state.
     pub fn digest(&self, worker: &mut Worker) -> Result<String, Error> {
-        let Trained { state, onnx } =
-            worker.train(Origin::Seed([1; 32]), &self.0.arrow, [2; 32])?;
+        let step = Step {
+            origin: Origin::Seed([1; 32]),
+            seed: [2; 32],
+            slice: 0,
+            slices: 1,
+        };
+        let Trained { state, onnx } = worker.sample(step, &self.0)?;
         Ok(Digest::of("tamsin sample model 1", &[&state, &onnx]).to_string())
     }
 }

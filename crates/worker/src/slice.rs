@@ -17,10 +17,10 @@ pub struct Slice {
 }
 
 impl Slice {
-    pub fn new(features: &Features, stays: &[&[Row]]) -> Self {
+    pub fn new(features: &Features, stays: &[impl AsRef<[Row]>]) -> Self {
         let (mut numbers, mut inputs, mut labels) = (Vec::new(), Vec::new(), Vec::new());
         for (number, stay) in (0..).zip(stays) {
-            features.each(stay, |row, values| {
+            features.each(stay.as_ref(), |row, values| {
                 if let Some(label) = row.label {
                     numbers.push(number);
                     inputs.extend(values);

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 # The parts of this package that decide what a checkpoint holds.
-_OWN_FILES = ["learner.py", "pytorch.py", "worker.py"]
+_OWN_FILES = ["learner.py", "pytorch.py", "shard.py", "worker.py"]
 
 
 def fingerprint(file: Path) -> dict[str, str]:

@@ -14,14 +14,45 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True)
 class Slice:
-    """Some whole stays, one row for each hour, in a fixed order. Never empty."""
+    """What a step may draw on: its own slice, and before that all the earlier slices of its shard.
+
+    They are whole stays, one row for each hour, in a fixed order. The step's own slice is never empty.
+    """
 
     inputs: NDArray[np.float32]
     """Rows by inputs. Never NaN: 0 is normal or unknown, and the normal range is about -1 to 1."""
     labels: NDArray[np.float32]
     """1 where sepsis has begun or begins within six hours, else 0."""
     stays: NDArray[np.uint32]
-    """Which stay each row belongs to, counted within this slice."""
+    """Which stay each row belongs to, counted within the shard."""
+    start: int
+    """The first row of the step's own slice."""
+    number: int
+    """Which slice that is, counted from 0."""
+    count: int
+    """How many slices the shard has."""
+
+    def draw_rows(self, epochs: int, seed: int) -> NDArray[np.int64]:
+        """Rows from all slices so far, as many as `epochs` passes over the step's own would take."""
+        return _draw(len(self.labels), epochs * (len(self.labels) - self.start), seed)
+
+    def draw_stays(self, epochs: int, seed: int) -> list[slice]:
+        """The same for whole stays, each given as its range of rows."""
+        import numpy as np
+
+        starts = np.unique(self.stays, return_index=True)[1].tolist()
+        stays = list(map(slice, starts, [*starts[1:], len(self.stays)]))
+        new = sum(start >= self.start for start in starts)
+        return [stays[index] for index in _draw(len(stays), epochs * new, seed)]
+
+
+def _draw(population: int, count: int, seed: int) -> NDArray[np.int64]:
+    """Shuffled passes over the population, of which the last may be cut short."""
+    import numpy as np
+
+    random = np.random.default_rng(seed)
+    sizes = [min(population, count - drawn) for drawn in range(0, count, population)]
+    return np.concatenate([random.choice(population, size, replace=False) for size in sizes])
 
 
 class Learner(ABC):
@@ -37,7 +68,10 @@ class Learner(ABC):
 
     @abstractmethod
     def train(self, data: Slice, seed: int) -> None:
-        """Learns from one slice, taking all randomness from `seed`."""
+        """Takes the step for one slice, with all randomness from `seed`.
+
+        Its work should be in proportion to that slice alone, or else slicing costs more than it saves.
+        """
 
     @abstractmethod
     def save(self) -> bytes:

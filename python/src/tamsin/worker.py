@@ -18,9 +18,10 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 from tamsin.fingerprint import fingerprint
-from tamsin.learner import Learner, Slice
+from tamsin.learner import Learner
+from tamsin.shard import Shard
 
-PROTOCOL = 1
+PROTOCOL = 2
 LENGTH = struct.Struct("<Q")
 
 # Numerical libraries choose their order of summation by thread count and processor unless told otherwise.
@@ -61,16 +62,22 @@ def exit_on_hangup() -> None:
 
 
 def answer(trainer: "Trainer", file: Path, replies: BinaryIO) -> bool:
-    """Answers one request, if the site is still there. An idle worker thus holds no slice and no model."""
+    """Carries out one request, if the site is still there. A worker holds no model between two."""
     if (message := receive(sys.stdin.buffer)) is None:
         return False
     request, state, arrow = message
-    try:
-        trained = trainer.train(request, state, arrow)
-    except Exception as error:
-        send(replies, {"failure": describe(error, file, in_full=request["rehearsal"])})
-    else:
-        send(replies, {}, *trained)
+    match request["do"]:
+        case "read":
+            trainer.shard.append(arrow)
+        case "forget":
+            trainer.shard = Shard()
+        case _:
+            try:
+                trained = trainer.train(request, state, arrow)
+            except Exception as error:
+                send(replies, {"failure": describe(error, file, in_full=request["rehearsal"])})
+            else:
+                send(replies, {}, *trained)
     return True
 
 
@@ -89,37 +96,26 @@ def load(file: Path) -> type[Learner]:
 
 
 class Trainer:
-    """Answers requests. At a site each slice gets a new learner, so nothing passes from shard to shard."""
+    """Trains. At a site each step gets a new learner, so nothing passes from shard to shard."""
 
     def __init__(self, kind: type[Learner]) -> None:
         self.kind = kind
+        self.shard = Shard()
         self.rehearsed: Learner | None = None
 
     def train(self, request: dict[str, Any], state: bytes, arrow: bytes) -> tuple[bytes, bytes]:
-        names, data = read_slice(arrow)
+        shard = Shard().append(arrow) if request["do"] == "sample" else self.shard
         if request["origin"] == "memory" and self.rehearsed is not None:
             learner = self.rehearsed
         else:
-            learner = self.kind(names, request["start_seed"])
+            learner = self.kind(shard.inputs, request["start_seed"])
         if request["origin"] == "state":
             learner.restore(state)
         if request["rehearsal"]:
             self.rehearsed = learner
             scramble_generators()
-        learner.train(data, request["seed"])
+        learner.train(shard.newest(request["slice"], request["slices"]), request["seed"])
         return learner.save(), learner.export()
-
-
-def read_slice(arrow: bytes) -> tuple[list[str], Slice]:
-    import pyarrow.ipc
-
-    batch = pyarrow.ipc.open_stream(arrow).read_next_batch()
-    names = batch.schema.metadata[b"names"].decode().split("\n")
-    inputs, labels, stays = (
-        column.to_numpy(zero_copy_only=False, writable=True)
-        for column in (batch["inputs"].values, batch["label"], batch["stay"])
-    )
-    return names, Slice(inputs.reshape(-1, len(names)), labels, stays)
 
 
 def scramble_generators() -> None:

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Seed, Stop, Tally};
+use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Run, Seed, Stop, Tally};
 use tamsin_protocol::{Contribution, Digest, Part, Pseudonym};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
@@ -69,6 +69,7 @@ fn marked(bytes: &[u8], mark: [u8; 4], number: impl Fn(&[u8]) -> Option<u8>) -> 
 /// Every checkpoint that a site's learners have made since the oracle last looked.
 pub(crate) type Made = Arc<Mutex<Vec<Vec<u8>>>>;
 
+#[derive(Clone)]
 pub(crate) struct Tiny {
     /// If not, its checkpoints also depend on every seed and on the order of training, so it must
     /// replay.
@@ -129,6 +130,31 @@ impl Reversible for Tiny {
     }
 }
 
+struct TinyRun {
+    learner: Tiny,
+    so_far: Vec<Term>,
+    newest: Vec<Vec<Row>>,
+}
+
+impl Run for TinyRun {
+    fn read(&mut self, stays: Vec<Vec<Row>>) {
+        self.so_far.extend(stays.iter().map(|stay| term(stay)));
+        self.newest = stays;
+    }
+
+    fn train(&mut self, checkpoint: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {
+        stop.check()?;
+        let stays: Vec<&[Row]> = self.newest.iter().map(Vec::as_slice).collect();
+        let mut next = sum(&checkpoint, &[], &stays);
+        if !self.learner.subtracts {
+            let fields = [&checkpoint[..], &seed, self.so_far.as_flattened()];
+            let memory = Digest::of("tamsin simulator", &fields);
+            next[..MEMORY_BYTES].copy_from_slice(&memory.0[..MEMORY_BYTES]);
+        }
+        Ok(self.learner.note(next))
+    }
+}
+
 impl Learner for Tiny {
     fn identity(&self) -> Digest {
         Digest([self.subtracts.into(); 32])
@@ -138,24 +164,12 @@ impl Learner for Tiny {
         Ok(seed[..MEMORY_BYTES].to_vec())
     }
 
-    fn train_until(
-        &self,
-        checkpoint: Vec<u8>,
-        stays: &[&[Row]],
-        seed: Seed,
-        stop: &Stop,
-    ) -> Result<Vec<u8>, Error> {
-        stop.check()?;
-        let mut next = sum(&checkpoint, &[], stays);
-        if !self.subtracts {
-            let batch: Vec<Term> = stays.iter().map(|stay| term(stay)).collect();
-            let memory = Digest::of(
-                "tamsin simulator",
-                &[&checkpoint, &seed, batch.as_flattened()],
-            );
-            next[..MEMORY_BYTES].copy_from_slice(&memory.0[..MEMORY_BYTES]);
-        }
-        Ok(self.note(next))
+    fn run(&self, _slices: u32) -> Box<dyn Run> {
+        Box::new(TinyRun {
+            learner: self.clone(),
+            so_far: Vec::new(),
+            newest: Vec::new(),
+        })
     }
 
     fn reversible(&self) -> Option<&dyn Reversible> {

@@ -5,24 +5,24 @@ mod serving;
 mod state;
 #[cfg(test)]
 mod tests;
+mod training;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
-use rand_chacha::rand_core::{RngCore, SeedableRng};
+use rand_chacha::rand_core::SeedableRng;
 use serde::Deserialize;
 use tamsin_protocol::{Contribution, Digest, ModelSpec, Part};
-use tamsin_records::Row;
 
-use self::network::{BLOCK, Input, Shape};
+use self::network::{BLOCK, Shape};
 use self::serving::{Ensemble, INPUTS_MAX};
 use self::state::State;
+use self::training::Training;
 use crate::features::Features;
-use crate::{Error, Learner, Merger, Model, Seed, Stop, Tally, ensemble};
+use crate::{Error, Learner, Merger, Model, Run, Seed, Tally, ensemble};
 
 /// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
-const CODE_VERSION: &str = "tamsin mlp 1";
+const CODE_VERSION: &str = "tamsin mlp 2";
 
 /// The settings that ship with the learner.
 pub const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
@@ -69,6 +69,7 @@ impl Settings {
 }
 
 /// The learner.
+#[derive(Clone)]
 pub struct Mlp {
     identity: Digest,
     features: Arc<Features>,
@@ -96,20 +97,6 @@ impl Mlp {
             settings,
         })
     }
-
-    /// The inputs of all labelled records, and for each record its range of them and its label.
-    fn examples(&self, stays: &[&[Row]]) -> (Vec<Input>, Vec<(Range<usize>, bool)>) {
-        let (mut inputs, mut examples) = (Vec::new(), Vec::new());
-        for stay in stays {
-            self.features.each(stay, |row, values| {
-                let start = inputs.len();
-                let present = (0..).zip(values).filter(|(_, value)| value.abs() > 1e-6);
-                inputs.extend(present.map(|(index, &value)| Input { index, value }));
-                examples.extend(row.label.map(|label| (start..inputs.len(), label)));
-            });
-        }
-        (inputs, examples)
-    }
 }
 
 impl Learner for Mlp {
@@ -121,33 +108,8 @@ impl Learner for Mlp {
         Ok(State::new(self.shape.initial_weights(&mut ChaCha8Rng::from_seed(seed))).encode())
     }
 
-    fn train_until(
-        &self,
-        checkpoint: Vec<u8>,
-        stays: &[&[Row]],
-        seed: Seed,
-        stop: &Stop,
-    ) -> Result<Vec<u8>, Error> {
-        let mut state = State::decode(&checkpoint, self.shape.weight_count())?;
-        let (inputs, mut examples) = self.examples(stays);
-        let mut random = ChaCha8Rng::from_seed(seed);
-        let mut hidden = vec![[0.0; BLOCK]; self.shape.width / BLOCK];
-        let mut gradient = vec![0.0; self.shape.weight_count()];
-        for _ in 0..self.settings.epochs {
-            stop.check()?;
-            shuffle(&mut examples, &mut random);
-            for batch in examples.chunks(self.settings.batch_rows) {
-                for (range, label) in batch {
-                    stop.check()?;
-                    let example = (&inputs[range.clone()], *label);
-                    self.shape
-                        .add_gradient(&state.weights, example, &mut hidden, &mut gradient);
-                }
-                state.step(&mut gradient, &self.settings);
-            }
-        }
-        state.rows += examples.len() as u64;
-        Ok(state.encode())
+    fn run(&self, slices: u32) -> Box<dyn Run> {
+        Box::new(Training::new(self.clone(), slices))
     }
 
     fn tally(&self) -> Box<dyn Tally> {
@@ -179,12 +141,5 @@ impl Learner for Mlp {
             self.shape,
             parts,
         )?))
-    }
-}
-
-/// Fisher and Yates's shuffle, written out because a library's may change between releases.
-fn shuffle<T>(items: &mut [T], random: &mut ChaCha8Rng) {
-    for last in (1..items.len()).rev() {
-        items.swap(last, (random.next_u64() % (last as u64 + 1)) as usize);
     }
 }

@@ -1,11 +1,12 @@
 //! That `mlp` learns, and gives the same bits however it is stopped and resumed.
 
 use tamsin_protocol::{Manifest, ShardHead};
+use tamsin_records::Row;
 
 use super::*;
 use crate::features::DEFAULT_FEATURES;
 use crate::fixtures::{FEATURES, absurd_stay, stay};
-use crate::metrics;
+use crate::{Stop, metrics};
 
 const SETTINGS: &str = "width = 32\nepochs = 8\nbatch_rows = 16\nlearning_rate = 0.01";
 
@@ -18,8 +19,13 @@ fn mlp(features: &str, settings: &str) -> Result<Mlp, Error> {
     })
 }
 
+/// Each stay is a slice.
 fn trained(mlp: &Mlp, stays: &[Vec<Row>]) -> Vec<u8> {
-    let slice = |checkpoint, stay: &Vec<Row>| mlp.train(checkpoint, &[stay], [2; 32]).unwrap();
+    let mut run = mlp.run(stays.len() as u32);
+    let slice = |checkpoint, stay: &Vec<Row>| {
+        run.read(vec![stay.clone()]);
+        run.train(checkpoint, [2; 32], &Stop::default()).unwrap()
+    };
     stays.iter().fold(mlp.start([1; 32]).unwrap(), slice)
 }
 
@@ -38,10 +44,10 @@ fn a_slice_that_would_take_years_can_be_stopped() {
         &SETTINGS.replace("epochs = 8", "epochs = 4000000000"),
     )
     .unwrap();
-    let (stop, stay) = (Stop::default(), stay(1));
+    let (stop, mut run) = (Stop::default(), mlp.run(1));
+    run.read(vec![stay(1)]);
     std::thread::scope(|scope| {
-        let training =
-            scope.spawn(|| mlp.train_until(mlp.start([1; 32]).unwrap(), &[&stay], [2; 32], &stop));
+        let training = scope.spawn(|| run.train(mlp.start([1; 32]).unwrap(), [2; 32], &stop));
         stop.request();
         assert!(matches!(training.join().unwrap(), Err(Error::Stopped)));
     });
@@ -61,7 +67,7 @@ fn golden_digests_pin_the_arithmetic() {
         .map(|bytes| format!("{:?}", Digest::of("golden", &[&bytes])));
     assert_eq!(
         digests,
-        ["ed4b48d7", "6910d55d"],
+        ["d2f152b5", "126bf01a"],
         "if this change is meant, change CODE_VERSION too"
     );
 }
@@ -79,6 +85,19 @@ fn training_resumes_from_a_checkpoint_as_if_it_had_never_stopped() {
         resumed.weights, unbroken.weights,
         "the checkpoint lost some of the optimizer's state"
     );
+}
+
+#[test]
+fn a_step_draws_on_the_slices_before_its_own() {
+    let mlp = mlp(FEATURES, SETTINGS).unwrap();
+    let second_step = |first: Vec<Row>| {
+        let mut run = mlp.run(2);
+        run.read(vec![first]);
+        run.read(vec![stay(2)]);
+        let checkpoint = mlp.start([1; 32]).unwrap();
+        run.train(checkpoint, [2; 32], &Stop::default()).unwrap()
+    };
+    assert_ne!(second_step(stay(1)), second_step(stay(3)));
 }
 
 #[test]

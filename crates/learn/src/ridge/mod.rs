@@ -31,11 +31,9 @@ use self::gram::{Batch, Kernel};
 use self::model::{Fit, Scorer};
 use self::settings::Settings;
 use crate::features::Features;
-use crate::{Error, Learner, Merger, Model, Reversible, Seed, Stop, Tally};
+use crate::{Error, Learner, Merger, Model, Reversible, Run, Seed, Summation, Tally};
 
 pub(crate) const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
-/// How much is trained before the learner looks whether it has been stopped.
-const STAYS_BETWEEN_CHECKS: usize = 4096;
 
 /// What the model spec fixes, shared by everything that the learner hands out.
 struct Form {
@@ -96,6 +94,7 @@ impl Form {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Ridge {
     identity: Digest,
     form: Arc<Form>,
@@ -122,21 +121,8 @@ impl Learner for Ridge {
         Ok(checkpoint::empty(self.form.side()))
     }
 
-    fn train_until(
-        &self,
-        checkpoint: Vec<u8>,
-        stays: &[&[Row]],
-        _seed: Seed,
-        stop: &Stop,
-    ) -> Result<Vec<u8>, Error> {
-        // The empty update refuses a malformed checkpoint even if the slice has no stays.
-        stays.chunks(STAYS_BETWEEN_CHECKS).try_fold(
-            self.update(checkpoint, &[], &[])?,
-            |checkpoint, stays| {
-                stop.check()?;
-                self.update(checkpoint, &[], stays)
-            },
-        )
+    fn run(&self, _slices: u32) -> Box<dyn Run> {
+        Summation::begin(self.clone())
     }
 
     fn reversible(&self) -> Option<&dyn Reversible> {

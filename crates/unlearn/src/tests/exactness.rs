@@ -170,8 +170,8 @@ fn names_seeds_and_placements_are_pinned() {
     assert_eq!(
         names,
         [
-            "66bd59e14c7e70f138c25acb89b3c332f68098712454f573a7b48321909f8f8c",
-            "1ef9d56ed5e71e6813285964c826df0121b48d1ff4988303f36c7f73b468b197"
+            "315c5386b64c1915f849bc9bc2e15b13399aac1c3065688027b90a797179a78a",
+            "4c1c094b80d3a29639337d3f465112c9305f0ae5f90f6c4dc973672b7ec94ab6"
         ]
     );
 }

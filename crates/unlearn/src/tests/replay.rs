@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use super::rig::{Rig, Setup, both_ways};
-use super::toy::{Person, marked, rows};
+use super::stepped::Stepped;
+use super::toy::{Person, marked, patient, rows};
 use crate::ShardState;
 
 /// One shard of four slices, and two people from each slice.
@@ -72,6 +73,47 @@ fn an_erasure_ahead_of_the_run_joins_it() {
     assert_eq!(
         rig.engine.status().rows_trained - before,
         rig.engine.status().records
+    );
+}
+
+#[test]
+fn a_replay_reads_each_slice_once_and_counts_only_those_that_it_trains() {
+    let (setup, rig, people) = four_slices();
+    rig.settle();
+    let read = || setup.toy.stays_read.load(Ordering::SeqCst);
+    let before = (read(), rig.engine.status().rows_trained);
+    rig.erase(&[people[2][0]]);
+    rig.settle();
+    let left = people.concat().into_iter().filter(|&it| it != people[2][0]);
+    let stays: usize = left.map(|person| patient(person, 0).stays.len()).sum();
+    assert_eq!(read() - before.0, stays);
+    assert_eq!(
+        rig.engine.status().rows_trained - before.1,
+        rows(people[2][1]) + rows(people[3][0]) + rows(people[3][1])
+    );
+}
+
+/// An erasure goes before the loads that have outdated the checkpoint that it resumes from.
+#[test]
+fn a_step_on_an_outdated_checkpoint_sees_no_newcomer_and_is_named_for_what_it_read() {
+    let (setup, _, people) = four_slices();
+    let last_name_after = |load: &dyn Fn(&mut Stepped)| {
+        let mut site = Stepped::holding(&setup, people.concat());
+        site.erase([people[3][0]]);
+        // Its first step has been handed out, and reads the store only when it runs.
+        load(&mut site);
+        site.run_until(|site| site.purges.contains_key(&people[3][0]));
+        site.scheduler.chain(0)[3].name
+    };
+    let undisturbed = last_name_after(&|_| ());
+    let newcomer = setup.people_in(0, 0)[2];
+    assert_eq!(
+        last_name_after(&|site| _ = site.load([newcomer], 0)),
+        undisturbed
+    );
+    assert_ne!(
+        last_name_after(&|site| _ = site.load([people[0][0]], 1)),
+        undisturbed
     );
 }
 

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 
 use parking_lot::{Condvar, Mutex};
-use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Seed, Stop, Tally};
+use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Run, Seed, Stop, Tally};
 use tamsin_protocol::{Contribution, Digest, Layout, ModelSpec, Part, Pseudonym};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
@@ -86,13 +86,16 @@ struct Gate {
 
 #[derive(Default)]
 pub struct Toy {
-    /// If not, checkpoints also depend on the order of stays and on every seed.
+    this: Weak<Self>,
+    /// If not, checkpoints also depend on every seed, and on all the stays so far and their order.
     reversible: bool,
     pub broken: AtomicBool,
     /// A slice ends only when it is stopped.
     pub endless: AtomicBool,
     /// How many such slices are under way.
     pub endless_slices: AtomicUsize,
+    /// How many stays its runs have read.
+    pub stays_read: AtomicUsize,
     /// Every checkpoint, if `keeps_made`.
     pub made: Mutex<Vec<Vec<u8>>>,
     pub keeps_made: AtomicBool,
@@ -102,7 +105,8 @@ pub struct Toy {
 
 impl Toy {
     pub fn new(reversible: bool) -> Arc<Self> {
-        Arc::new(Self {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
             reversible,
             ..Self::default()
         })
@@ -141,22 +145,28 @@ impl Toy {
         checkpoint
     }
 
+    /// A stay's term, once training may go past its patient.
     fn term(&self, stay: &[Row]) -> Term {
-        let values = stay
-            .iter()
-            .flat_map(|row| row.values[..3].iter().flat_map(|value| value.to_le_bytes()));
-        let bytes: Vec<u8> = values.collect();
-        let person = marked(&bytes).next().unwrap();
+        let term = term(stay);
+        let person = marked(&term).next().unwrap();
         let mut gate = self.gate.lock();
         gate.waiting.insert(person);
         self.gate_moved
             .wait_while(&mut gate, |gate| gate.closed_to.contains(&person));
         gate.waiting.remove(&person);
-        [&bytes[..8], &Digest::of("stay", &[&bytes]).0[..8]]
-            .concat()
-            .try_into()
-            .unwrap()
+        term
     }
+}
+
+fn term(stay: &[Row]) -> Term {
+    let values = stay
+        .iter()
+        .flat_map(|row| row.values[..3].iter().flat_map(|value| value.to_le_bytes()));
+    let bytes: Vec<u8> = values.collect();
+    [&bytes[..8], &Digest::of("stay", &[&bytes]).0[..8]]
+        .concat()
+        .try_into()
+        .unwrap()
 }
 
 impl Reversible for Toy {
@@ -193,30 +203,12 @@ impl Learner for Toy {
         Ok(seed.to_vec())
     }
 
-    fn train_until(
-        &self,
-        checkpoint: Vec<u8>,
-        stays: &[&[Row]],
-        seed: Seed,
-        stop: &Stop,
-    ) -> Result<Vec<u8>, Error> {
-        if self.endless.load(Ordering::SeqCst) {
-            let (interrupt, interrupted) = mpsc::channel::<()>();
-            self.endless_slices.fetch_add(1, Ordering::SeqCst);
-            let stopped = stop.interrupting(|| drop(interrupt), || interrupted.recv());
-            self.endless_slices.fetch_sub(1, Ordering::SeqCst);
-            _ = stopped?;
-        }
-        let mut checkpoint = self.update(checkpoint, &[], stays)?;
-        if !self.reversible {
-            let batch: Vec<Term> = stays.iter().map(|stay| self.term(stay)).collect();
-            let memory = Digest::of(
-                "memory",
-                &[&checkpoint[..seed.len()], &seed, batch.as_flattened()],
-            );
-            checkpoint[..seed.len()].copy_from_slice(&memory.0);
-        }
-        Ok(self.note(checkpoint))
+    fn run(&self, _slices: u32) -> Box<dyn Run> {
+        Box::new(ToyRun {
+            toy: self.this.upgrade().expect("toys are shared"),
+            earlier: Vec::new(),
+            newest: Vec::new(),
+        })
     }
 
     fn reversible(&self) -> Option<&dyn Reversible> {
@@ -237,6 +229,46 @@ impl Learner for Toy {
 
     fn model(&self, _: &[Part]) -> Result<Arc<dyn Model>, Error> {
         unreachable!("engines do not serve")
+    }
+}
+
+struct ToyRun {
+    toy: Arc<Toy>,
+    earlier: Vec<Term>,
+    newest: Vec<Vec<Row>>,
+}
+
+impl Run for ToyRun {
+    fn read(&mut self, stays: Vec<Vec<Row>>) {
+        self.toy.stays_read.fetch_add(stays.len(), Ordering::SeqCst);
+        let earlier = std::mem::replace(&mut self.newest, stays);
+        self.earlier.extend(earlier.iter().map(|stay| term(stay)));
+    }
+
+    fn train(&mut self, checkpoint: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {
+        let toy = &self.toy;
+        if toy.endless.load(Ordering::SeqCst) {
+            let (interrupt, interrupted) = mpsc::channel::<()>();
+            toy.endless_slices.fetch_add(1, Ordering::SeqCst);
+            let stopped = stop.interrupting(|| drop(interrupt), || interrupted.recv());
+            toy.endless_slices.fetch_sub(1, Ordering::SeqCst);
+            _ = stopped?;
+        }
+        let stays: Vec<&[Row]> = self.newest.iter().map(Vec::as_slice).collect();
+        let mut checkpoint = toy.update(checkpoint, &[], &stays)?;
+        if !toy.reversible {
+            let (memory, terms) = checkpoint.split_at(seed.len());
+            let had = BTreeSet::from_iter(marked(terms));
+            assert!(
+                marked(self.earlier.as_flattened()).all(|person| had.contains(&person)),
+                "a step drew on someone whose mark its checkpoint lacks"
+            );
+            let batch: Vec<Term> = stays.iter().map(|stay| term(stay)).collect();
+            let drawn_on = [self.earlier.as_flattened(), batch.as_flattened()];
+            let memory = Digest::of("memory", &[memory, &seed, drawn_on[0], drawn_on[1]]);
+            checkpoint[..seed.len()].copy_from_slice(&memory.0);
+        }
+        Ok(toy.note(checkpoint))
     }
 }
 

@@ -1,5 +1,8 @@
 //! Training with a checkpoint after every slice, which works for any learner.
 //!
+//! Slices are cumulative: each step may draw on all the slices so far. A run keeps in memory what it
+//! has read, so it reads each slice once, wherever it resumes.
+//!
 //! A checkpoint for which the disk has no room stays in memory until the next one is made, and is
 //! then dropped. So a full disk costs later replays a longer way, and holds up none.
 
@@ -7,6 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tamsin_learn::Stop;
 use tamsin_protocol::ShardHead;
 
@@ -20,7 +24,7 @@ use crate::error::Error;
 use crate::placement::Placement;
 use crate::resources::Resources;
 use crate::status::ChainEntry;
-use crate::training_plan::{Content, TrainingPlan};
+use crate::training_plan::{Content, ShardRun, TrainingPlan};
 
 #[derive(Default)]
 struct Shard {
@@ -28,6 +32,8 @@ struct Shard {
     slots: Vec<Checkpoint>,
     /// The last checkpoint of the run, in memory.
     carried: Option<Checkpoint>,
+    /// What the run has read, shared with its task.
+    run: Option<Arc<Mutex<ShardRun>>>,
     /// The chain that the run has built on and made.
     trail: Vec<ShardHead>,
     /// The slice that is being trained, and since when.
@@ -104,7 +110,8 @@ impl Replay {
 
     fn release_ended_run(&mut self, shard: u32) {
         if !self.replay_queue.is_running(shard) {
-            self.shards[shard as usize].carried = None;
+            let shard = &mut self.shards[shard as usize];
+            (shard.carried, shard.run) = (None, None);
         }
     }
 
@@ -114,6 +121,7 @@ impl Replay {
         Made { checkpoint, stored }: Made,
     ) -> Vec<(PendingId, Vec<ShardHead>)> {
         let trained = self.replay_queue.finish(at.shard);
+        self.release_ended_run(at.shard);
         let shard = &mut self.shards[at.shard as usize];
         shard.trail.push(checkpoint.head());
         shard.carried = trained.continues.then(|| checkpoint.clone());
@@ -195,12 +203,14 @@ impl Trainer for Replay {
             shard.trail = prefix.iter().map(Checkpoint::head).collect();
             prefix.last().cloned()
         });
+        let begin = || Arc::new(Mutex::new(self.plan.run(self.resources.site, at.shard)));
+        let run = Arc::clone(shard.run.get_or_insert_with(begin));
         shard.training = Some((at.slice, now));
         Some(Task {
             shard: at.shard,
             bulk: true,
             train: Box::new(move |resources, plan, stop| {
-                train_slice(resources, plan, at, base, stop)
+                train_slice(resources, plan, at, base, &mut run.lock(), stop)
             }),
             store_from_bytes: 0,
         })
@@ -222,6 +232,7 @@ impl Trainer for Replay {
             }
             Err(error) => {
                 self.replay_queue.fail(shard);
+                self.release_ended_run(shard);
                 if matches!(error, Error::CheckpointLost) {
                     self.roll_back(Placement {
                         shard,
@@ -288,6 +299,7 @@ fn train_slice(
     plan: &TrainingPlan,
     at: Placement,
     base: Option<Checkpoint>,
+    run: &mut ShardRun,
     stop: &Stop,
 ) -> Result<Checkpoint, Error> {
     let (ancestry, mut seen, state) = match base {
@@ -298,22 +310,24 @@ fn train_slice(
             Arc::new(plan.start(resources.site, at.shard)?),
         ),
     };
-    assert_eq!(
-        ancestry.slices, at.slice,
-        "invariant 1: a slice builds on exactly the slices before it"
-    );
-    let patients = resources.store.read_range(at.pseudonyms(plan.layout))?;
-    let content = Content::of(patients.iter().map(|patient| &patient.summary));
-    resources.count_trained(content.rows);
+    let read = |slice| {
+        let pseudonyms = Placement { slice, ..at }.pseudonyms(plan.layout);
+        resources.store.read_range(pseudonyms)
+    };
+    // A run that resumes has the earlier slices to read first. Patients who have joined those since
+    // are left to the run that their load calls for, so a checkpoint sees nobody whom neither its
+    // parent nor its own slice has.
+    for slice in run.slices_read()..at.slice {
+        stop.check()?;
+        let mut patients = read(slice)?;
+        patients.retain(|patient| seen.contains(&patient.pseudonym));
+        run.read(&patients);
+    }
+    let patients = read(at.slice)?;
     seen.extend(patients.iter().map(|patient| patient.pseudonym));
-    let state = plan.train(
-        resources.site,
-        at,
-        Arc::unwrap_or_clone(state),
-        &patients,
-        stop,
-    )?;
+    resources.count_trained(run.read(&patients));
+    let state = run.train(Arc::unwrap_or_clone(state), stop)?;
     Ok(resources
         .checkpoint_store
-        .make(plan, at.shard, ancestry.then(&content), seen, state))
+        .make(plan, at.shard, run.ancestry(ancestry), seen, state))
 }

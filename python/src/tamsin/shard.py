@@ -1,0 +1,61 @@
+"""The slices that a worker has been sent of one shard.
+
+NumPy and Arrow are imported late, so that the worker can configure them first.
+"""
+
+import mmap
+import os
+from typing import Any, Self
+
+from tamsin.learner import Slice
+
+
+class Column:
+    """An array in memory that grows without being copied, and that no learner can change for good.
+
+    A learner that scaled its inputs in place would otherwise find them scaled at the next slice, but not
+    after resuming from a checkpoint, and its erasures would not be exact.
+    """
+
+    def __init__(self, dtype: str) -> None:
+        self.dtype = dtype
+        self.memory = open(os.memfd_create("slices"), "wb")
+
+    def __del__(self) -> None:
+        self.memory.close()
+
+    def append(self, values: Any) -> None:
+        self.memory.write(values)
+        self.memory.flush()
+
+    def view(self) -> Any:
+        """All the values. Writing to them changes only this view."""
+        import numpy
+
+        return numpy.frombuffer(mmap.mmap(self.memory.fileno(), 0, access=mmap.ACCESS_COPY), self.dtype)
+
+
+class Shard:
+    def __init__(self) -> None:
+        self.inputs: list[str] = []
+        self.columns = Column("float32"), Column("float32"), Column("uint32")
+        self.stays = 0
+        self.rows = 0
+        self.start = 0
+
+    def append(self, arrow: bytes) -> Self:
+        import pyarrow.ipc
+
+        batch = pyarrow.ipc.open_stream(arrow).read_next_batch()
+        self.inputs = batch.schema.metadata[b"names"].decode().split("\n")
+        stays = batch["stay"].to_numpy() + self.stays
+        arrays = batch["inputs"].values.to_numpy(), batch["label"].to_numpy(), stays
+        for column, array in zip(self.columns, arrays, strict=True):
+            column.append(array.astype(column.dtype, copy=False))
+        self.stays = int(stays[-1]) + 1
+        self.start, self.rows = self.rows, self.rows + len(batch)
+        return self
+
+    def newest(self, number: int, count: int) -> Slice:
+        inputs, labels, stays = (column.view() for column in self.columns)
+        return Slice(inputs.reshape(-1, len(self.inputs)), labels, stays, self.start, number, count)
