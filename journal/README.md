@@ -12,6 +12,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Why there are no FedAvg rounds](why-not-fedavg.md): one round spreads a patient to every shard.
 - [Noise against differencing](noise-against-differencing.md): where it goes, and what no affordable noise hides.
 - [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
+- [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
 - [Pin a learner's effect](pin-the-effect.md): other pretrained weights had the same fingerprint.
 - [Changing the model](changing-the-model.md): a candidate must not be able to hurt other hospitals.

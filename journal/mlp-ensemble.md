@@ -1,5 +1,7 @@
 # The `mlp` learner: what a slice of eight stays can teach, and how to serve 800 networks
 
+*Overturned in part: [cumulative slices](cumulative-slices.md) win back what slicing cost.*
+
 **Problem.** At 40 x 20 x 50 and 12M records, a slice is about 300 rows from 8 stays, and most slices hold no septic
 patient. Every prediction runs 800 networks, and every site reads a new version after each erasure.
 

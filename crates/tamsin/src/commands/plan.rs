@@ -22,12 +22,12 @@ const RECORDS_A_PATIENT: u64 = 40;
 const SLICES: [u32; 3] = [1, 4, 50];
 /// `mlp` on real intensive-care records, by records a shard and then by [`SLICES`]; see
 /// docs/slow-models.md.
-const MLP_POOLED_AUROC: f64 = 82.4;
+const MLP_POOLED_AUROC: f64 = 82.1;
 const MLP_AUROC: [(u64, [f64; 3]); 4] = [
-    (75_000, [83.0, 80.7, 79.3]),
-    (15_000, [82.2, 81.2, 78.6]),
-    (3000, [80.6, 79.2, 74.7]),
-    (1200, [78.6, 77.3, 74.5]),
+    (75_000, [82.6, 82.3, 82.4]),
+    (15_000, [82.2, 82.2, 82.2]),
+    (3000, [80.4, 80.2, 79.9]),
+    (1200, [78.6, 78.0, 77.6]),
 ];
 /// Its model is the same under any layout; see docs/model-card.md.
 const RIDGE_AUROC_COST: f64 = 0.1;
