@@ -19,9 +19,13 @@ Only the *report* has to wait for the halt to end. A saved loss is harmless, sin
 the site: every welcome replaces it, and nothing else drops it. Losses are saved whenever it or the disk has news.
 
 **A narrower exemption.** After any rollback, the check that linked identifiers are fenced together had excused every identifier that was
-fenced already. It now excuses only those that a restored link reaches after they were fenced. That uncovered nothing.
+fenced already. It now excuses only those that a restored link reaches after they were fenced. That uncovered no bug, but it sees more:
+with late links wrongly made active after a recovery, 139 of 2,000 seeds fail, where 8 had.
 
 **A run that ended too soon.** Of 100,000 fresh seeds, 278565 and 296855 failed with a lost link. The ledger had been rolled back in the
 last second, and the only site had yet to notice that its hub was gone. It looked settled, so the run was judged before any recovery
 could begin. That was the simulator's mistake. A run now also waits until no site believes in a closed link, and then makes the same
 checks. Both seeds go on to a recovery that brings the link back.
+
+Of the next 200,000, seed 300414 was judged too soon in another way. A removed hospital's last scrub had found rot 176 ms earlier, and
+the report was still in the queue between the engine and the rules. A run had waited for the scrub; it now waits for its report too.

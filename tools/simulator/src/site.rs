@@ -141,6 +141,12 @@ impl SiteProcess {
         (self.greeted_by).is_some_and(|link| !env.network.is_open(link))
     }
 
+    /// Whether a scrub is due, or has found damage of which the rules have yet to hear.
+    pub fn is_scrubbing(&self) -> bool {
+        let is_damage = |report: &Report| matches!(report, Report::Damaged(_));
+        self.engine.scrubs_due > 0 || self.reports.iter().any(is_damage)
+    }
+
     fn leased(&self, env: &Env) -> impl Iterator<Item = &Installed> {
         let now = env.clock(self.process.node);
         self.installed

@@ -224,7 +224,7 @@ impl<'t> World<'t> {
                 Some(format!("{id} still has {kept:?}"))
             } else if process.is_out_of_date(&self.env) {
                 Some(format!("{id} has yet to notice that its link is closed"))
-            } else if process.engine.scrubs_due > 0 {
+            } else if process.is_scrubbing() {
                 Some(format!("{id} has yet to scrub its records"))
             } else if is_member(site) && (!settled || serving != Some(everyone)) {
                 Some(format!(

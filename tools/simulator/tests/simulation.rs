@@ -66,6 +66,12 @@ fn a_run_goes_on_until_every_site_has_seen_the_last_rollback() {
     }
 }
 
+/// Here a removed hospital's last scrub finds rot, and its report is slow to arrive.
+#[test]
+fn a_run_goes_on_until_the_last_scrub_is_heard() {
+    run_all(300_414..300_415);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
