@@ -29,3 +29,4 @@ checks. Both seeds go on to a recovery that brings the link back.
 
 Of the next 200,000, seed 300414 was judged too soon in another way. A removed hospital's last scrub had found rot 176 ms earlier, and
 the report was still in the queue between the engine and the rules. A run had waited for the scrub; it now waits for its report too.
+After that, seeds 500,000 to 699,999 all passed.
