@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rayon::prelude::*;
-use tamsin_learn::{Error, Learner, Model, metrics};
+use tamsin_learn::{Error, Learner, Members, Model, metrics};
 use tamsin_records::Row;
 
 /// One stay in this many, up to a limit, is kept from training to tell when to stop.
@@ -30,13 +30,16 @@ pub fn train_pooled(
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut seed = || std::array::from_fn(|_| random.next_u32() as u8);
     let mut checkpoint = learner.start(seed())?;
-    let (mut best, mut best_auroc, mut since_best) = (learner.model(&[])?, f64::MIN, 0);
+    let (mut best, mut best_auroc, mut since_best) = (None, f64::MIN, 0);
     for portion in training.chunks(PORTION_STAYS).cycle().take(PORTIONS_MAX) {
         checkpoint = learner.train(checkpoint, portion, seed())?;
         progress(portion.iter().map(|stay| stay.len() as u64).sum());
         let mut tally = learner.tally();
         tally.insert(0, &checkpoint)?;
-        let model = learner.model(&tally.parts(seed()))?;
+        let parts = tally.parts(seed());
+        let Some(model) = learner.combiner().combine(&Members::alone(&parts)).model else {
+            continue;
+        };
 
         let scored = |stay: &&'_ [Row]| {
             model
@@ -56,12 +59,12 @@ pub fn train_pooled(
             .auroc;
         since_best += 1;
         if auroc > best_auroc {
-            (best, best_auroc, since_best) = (model, auroc, 0);
+            (best, best_auroc, since_best) = (Some(model), auroc, 0);
         } else if since_best == PATIENCE_PORTIONS {
             break;
         }
     }
-    Ok(best)
+    best.ok_or_else(|| Error::Training("there are no records to train on".into()))
 }
 
 type Stays<'a> = Vec<&'a [Row]>;

@@ -151,8 +151,8 @@ fn life(genesis: &Genesis, patients: std::ops::Range<u64>, log_index: LogIndex) 
     let manifest = Manifest {
         spec: genesis.plan.spec.name(),
         shards,
-        rows_serving: 0,
-        rows_held: 0,
+        slices: genesis.plan.layout.slices,
+        ..Manifest::default()
     };
     let (mut loads, mut publication, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let mut endings = vec![Event::Fence {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
-use tamsin_protocol::{Genesis, ModelSpec, Query, State, ToSite, TrainingPlan};
+use tamsin_protocol::{Genesis, Query, State, ToSite, TrainingPlan};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -17,8 +17,6 @@ use tokio::time::timeout;
 use crate::answers::Question;
 use crate::changeover::Reports;
 use crate::input::{INPUTS_MAX, Input};
-use crate::learners::Learners;
-use crate::merging::{self, Job};
 use crate::peer::Peer;
 use crate::prover::ProofQueue;
 use crate::snapshots::{self, SnapshotWriter};
@@ -32,10 +30,6 @@ pub(crate) struct Driver {
     /// The federation that `trust.json` names.
     origin: String,
     ledger: Arc<dyn Ledger>,
-    learners: Arc<Learners>,
-    /// The model spec that `learners` was last prepared for.
-    spec: Option<ModelSpec>,
-    merging: std::sync::mpsc::Sender<Job>,
     inputs: mpsc::Sender<Input>,
     peers: HashMap<LinkId, Peer>,
     reports: Reports,
@@ -52,7 +46,6 @@ pub(crate) struct Driver {
 impl Driver {
     pub(crate) async fn open(
         config: &HubConfig,
-        learners: &Arc<Learners>,
         inputs: &mpsc::Sender<Input>,
         rewound: bool,
     ) -> Result<Self, Error> {
@@ -89,9 +82,6 @@ impl Driver {
                 inputs.clone(),
             )?,
             ledger,
-            learners: Arc::clone(learners),
-            spec: None,
-            merging: merging::start(Arc::clone(learners), inputs.clone())?,
             inputs: inputs.clone(),
             peers: HashMap::new(),
             reports: Reports::default(),
@@ -131,7 +121,6 @@ impl Driver {
             }
             Input::Disconnected(link) => self.close(link),
             Input::Message(link, message, _room) => self.rules.receive(now, link, *message),
-            Input::Rejected(link, reason) => self.rules.reject(link, reason),
             Input::Restored(state) => {
                 state
                     .into_iter()
@@ -150,14 +139,12 @@ impl Driver {
             Input::Written => {
                 self.rules.set_hubs_voting(self.ledger.voting());
                 self.rules.written(now);
-                self.prepare_learner();
                 self.carry_out();
             }
             Input::Overtaken => {
                 self.rules.overtaken(now);
                 self.caught_up = false;
             }
-            Input::Merged(id, parts) => self.rules.merged(id, parts),
             Input::Proven((link, call), reply) => self.send(link, ToSite::Reply(call, *reply)),
             Input::Inspect(look) => look(&self.rules),
             Input::Health(reply) => _ = reply.send(self.health()),
@@ -225,7 +212,6 @@ impl Driver {
                 leading = self.leading,
                 "changed role"
             );
-            _ = self.merging.send(Job::Forget);
         }
         for ((link, call), refusal) in self.proofs.advance(&mut self.rules, clock::now()) {
             self.send(link, ToSite::Reply(call, refusal));
@@ -239,7 +225,6 @@ impl Driver {
             match output {
                 Output::Send(link, message) => self.send(link, message),
                 Output::Close(link) => self.close(link),
-                Output::Merge(merge) => _ = self.merging.send(Job::Merge(merge)),
                 Output::Answer(link, site, call, Query::Proof(wanted)) => {
                     let reply = self
                         .proofs
@@ -267,17 +252,6 @@ impl Driver {
             behind.extend((!keeps_up).then_some(link));
         }
         behind.into_iter().for_each(|link| self.close(link));
-    }
-
-    /// Offers are checked by the learner, so it must exist before any site hears of its model spec.
-    fn prepare_learner(&mut self) {
-        let spec = &self.rules.state().plans().serving.spec;
-        if self.spec.as_ref() != Some(spec) {
-            if let Err(error) = self.learners.prepare(spec) {
-                tracing::error!(%error, "this hub cannot build the federation's learner");
-            }
-            self.spec = Some(spec.clone());
-        }
     }
 
     fn send(&mut self, link: LinkId, message: ToSite) {

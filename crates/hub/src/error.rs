@@ -24,9 +24,6 @@ pub enum Error {
     )]
     #[allow(missing_docs, reason = "the message says it")]
     ForeignLedger { found: String, own: String },
-    /// Its model spec is wrong.
-    #[error(transparent)]
-    ModelSpec(#[from] tamsin_learn::Error),
     /// The system refused it a thread or randomness.
     #[error("cannot start: {0}")]
     System(#[from] io::Error),

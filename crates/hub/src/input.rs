@@ -2,7 +2,7 @@
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::hub::{Hub, LinkId};
-use tamsin_protocol::{CallId, Entry, LogIndex, Part, Reply, State, ToHub, ToSite};
+use tamsin_protocol::{CallId, Entry, LogIndex, Reply, State, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::{Error, Health};
@@ -18,8 +18,6 @@ pub(crate) enum Input {
     Disconnected(LinkId),
     /// The permit is the message's room in its link's window, given back once it is handled.
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),
-    /// An offer failed the learner's check, for this reason.
-    Rejected(LinkId, String),
     /// The state in the hub's snapshot, if it has one that the ledger agrees with.
     Restored(Option<Box<State>>),
     Read {
@@ -30,7 +28,6 @@ pub(crate) enum Input {
     Written,
     /// The write in flight lost to another hub's.
     Overtaken,
-    Merged(LogIndex, Vec<Part>),
     Proven(Caller, Box<Reply>),
     Inspect(Box<dyn FnOnce(&Hub) + Send>),
     Health(oneshot::Sender<Health>),

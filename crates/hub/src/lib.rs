@@ -1,7 +1,7 @@
 //! The hub daemon: thin I/O around [`tamsin_protocol::hub`].
 //!
 //! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `ledger_io`
-//! reads and writes the ledger, `merging` makes models, `prover` makes proofs and `snapshots` saves
+//! reads and writes the ledger, `prover` makes proofs and `snapshots` saves
 //! the state, so that none holds up another.
 
 mod answers;
@@ -10,10 +10,8 @@ mod driver;
 mod error;
 mod health;
 mod input;
-mod learners;
 mod ledger_io;
 mod links;
-mod merging;
 mod peer;
 mod prover;
 mod snapshots;
@@ -24,7 +22,6 @@ use driver::Driver;
 pub use error::Error;
 pub use health::Health;
 use input::{INPUTS_MAX, Input};
-use learners::Learners;
 use tamsin_node::HubConfig;
 use tamsin_node::link::Listener;
 use tamsin_protocol::hub as rules;
@@ -41,20 +38,13 @@ impl Hub {
     pub async fn start(
         config: &HubConfig,
     ) -> Result<(Self, impl Future<Output = Error> + use<>), Error> {
-        let learners = Arc::new(Learners::default());
-        learners.prepare(&config.spec)?;
         let listener = Listener::bind(config.listen, &config.signing_key)
             .await
             .map_err(|error| Error::Listen(config.listen, error))?;
         let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
-        let mut driver = Driver::open(config, &learners, &inputs, false).await?;
+        let mut driver = Driver::open(config, &inputs, false).await?;
         let trust = Arc::new(config.trust.clone());
-        tokio::spawn(links::accept_all(
-            listener,
-            trust,
-            Arc::clone(&learners),
-            inputs.clone(),
-        ));
+        tokio::spawn(links::accept_all(listener, trust, inputs.clone()));
 
         let (config, hub) = (
             config.clone(),
@@ -70,7 +60,7 @@ impl Hub {
                     }
                     error => return error,
                 }
-                driver = match Driver::open(&config, &learners, &inputs, true).await {
+                driver = match Driver::open(&config, &inputs, true).await {
                     Ok(driver) => driver,
                     Err(error) => return error,
                 };

@@ -1,4 +1,4 @@
-//! One task for each site's link. Signatures and contributions are checked here, side by side, so
+//! One task for each site's link. Signatures are checked here, side by side, so
 //! that the driver's work for a message stays small.
 
 use std::collections::HashMap;
@@ -17,7 +17,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use crate::input::{Input, inspect};
-use crate::learners::Learners;
 
 /// Anybody can make a key and dial, so those that the ledger does not know get little room and
 /// little time.
@@ -39,7 +38,6 @@ struct Link {
     id: LinkId,
     key: VerifyingKey,
     trust: Arc<Trust>,
-    learners: Arc<Learners>,
     inputs: mpsc::Sender<Input>,
     window: Arc<Semaphore>,
 }
@@ -66,7 +64,6 @@ impl Places {
 pub(crate) async fn accept_all(
     mut listener: Listener,
     trust: Arc<Trust>,
-    learners: Arc<Learners>,
     inputs: mpsc::Sender<Input>,
 ) {
     let places = Arc::new(Places::default());
@@ -76,7 +73,6 @@ pub(crate) async fn accept_all(
             id,
             key,
             trust: Arc::clone(&trust),
-            learners: Arc::clone(&learners),
             inputs: inputs.clone(),
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
         };
@@ -161,18 +157,8 @@ impl Link {
                     "a message is not authentic",
                 ));
             }
-            let fault = match &message {
-                ToHub::Offer { contribution, .. } => self.learners.check(contribution).err(),
-                _ => None,
-            };
             let room = self.room_for(&message).await?;
-            let input = match fault {
-                None => Input::Message(self.id, Box::new(message), room),
-                Some(error) => {
-                    tracing::warn!(%site, %error, "rejected a contribution");
-                    Input::Rejected(self.id, error.to_string())
-                }
-            };
+            let input = Input::Message(self.id, Box::new(message), room);
             self.inputs
                 .send(input)
                 .await

@@ -1,12 +1,12 @@
-//! What all ensembles share: each shard is one member, each member is one part, and a merge lists
-//! them all.
+//! What all ensembles share: each shard is one member, each member is one part, and they all
+//! vote.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tamsin_protocol::{Contribution, Part};
+use tamsin_protocol::{Part, Parts};
 
-use crate::{Error, Merger, Seed, Tally};
+use crate::{Combined, Combiner, Error, Members, Model, Seed, Tally};
 
 /// The risk that an ensemble without members gives, and that members start from: about one ICU hour
 /// in fifty.
@@ -26,21 +26,6 @@ pub fn read_member(part: &Part) -> Result<(u64, &[u8]), Error> {
         .map(|(rows, model)| (u64::from_le_bytes(*rows), model))
         .filter(|(rows, _)| (1..ROWS_MAX).contains(rows))
         .ok_or_else(|| Error::Malformed("ensemble member: impossible number of rows".into()))
-}
-
-/// Refuses a contribution that has more members than shards, or more weight than records.
-pub fn check_weights(contribution: &Contribution) -> Result<(), Error> {
-    let Contribution { manifest, parts } = contribution;
-    let rows: u64 = parts
-        .iter()
-        .map(|part| Ok(read_member(part)?.0))
-        .sum::<Result<_, Error>>()?;
-    if parts.len() > manifest.shards.len() || rows > manifest.rows_serving {
-        return Err(Error::Malformed(
-            "contribution: its members outweigh its manifest".into(),
-        ));
-    }
-    Ok(())
 }
 
 /// The mean of members' probabilities, weighted by their rows. Members must come in the model's
@@ -72,18 +57,18 @@ impl Vote {
 pub fn tally(
     export: impl Fn(&[u8]) -> Result<Option<Part>, Error> + Send + 'static,
 ) -> Box<dyn Tally> {
-    Box::new(Members {
+    Box::new(Exports {
         export,
         by_shard: BTreeMap::new(),
     })
 }
 
-struct Members<F> {
+struct Exports<F> {
     export: F,
     by_shard: BTreeMap<u32, Part>,
 }
 
-impl<F: Fn(&[u8]) -> Result<Option<Part>, Error> + Send> Tally for Members<F> {
+impl<F: Fn(&[u8]) -> Result<Option<Part>, Error> + Send> Tally for Exports<F> {
     fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
         self.by_shard
             .extend((self.export)(checkpoint)?.map(|part| (shard, part)));
@@ -95,19 +80,40 @@ impl<F: Fn(&[u8]) -> Result<Option<Part>, Error> + Send> Tally for Members<F> {
         Ok(())
     }
 
-    fn parts(&self, _noise: Seed) -> Vec<Part> {
-        self.by_shard.values().cloned().collect()
+    fn parts(&self, _noise: Seed) -> Parts {
+        Parts {
+            shared: self.by_shard.values().cloned().collect(),
+            home: Vec::new(),
+        }
     }
 }
 
-/// Merges by listing every site's members.
-pub struct Concatenation;
+/// A combiner that lists the members of every hospital whose members `build` takes.
+pub fn combiner(
+    build: impl Fn(&[Part]) -> Result<Arc<dyn Model>, Error> + Send + 'static,
+) -> Box<dyn Combiner> {
+    Box::new(Concatenation(build))
+}
 
-impl Merger for Concatenation {
-    fn merge(&mut self, contributions: &[Arc<Contribution>]) -> Result<Vec<Part>, Error> {
-        Ok(contributions
-            .iter()
-            .flat_map(|contribution| contribution.parts.iter().cloned())
-            .collect())
+struct Concatenation<F>(F);
+
+impl<F: Fn(&[Part]) -> Result<Arc<dyn Model>, Error> + Send> Combiner for Concatenation<F> {
+    fn combine(&mut self, members: &Members) -> Combined {
+        let own = (members.own.iter()).flat_map(|own| own.shared.iter().chain(&own.home));
+        let (mut parts, mut refused): (Vec<Part>, _) = (own.cloned().collect(), Vec::new());
+        // Kept until the end, so that a learner that caches reads each member once.
+        let mut tried = Vec::new();
+        for (place, theirs) in members.others.iter().enumerate() {
+            match self.0(theirs) {
+                Ok(model) => {
+                    tried.push(model);
+                    parts.extend_from_slice(theirs);
+                }
+                Err(error) => refused.push((place, error)),
+            }
+        }
+        parts.sort_by_key(Part::digest);
+        let model = (!parts.is_empty()).then(|| self.0(&parts).ok()).flatten();
+        Combined { model, refused }
     }
 }

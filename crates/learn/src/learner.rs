@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::{Contribution, Digest, Part};
+use tamsin_protocol::{Digest, Part, Parts};
 use tamsin_records::Row;
 
 use crate::{Error, Run, Stop};
@@ -40,14 +40,8 @@ pub trait Learner: Send + Sync {
     /// An empty tally of a site's shards.
     fn tally(&self) -> Box<dyn Tally>;
 
-    /// Refuses a contribution that must not reach a merge.
-    fn check(&self, contribution: &Contribution) -> Result<(), Error>;
-
-    /// A merger for a hub.
-    fn merger(&self) -> Box<dyn Merger>;
-
-    /// Reads what a merger made.
-    fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error>;
+    /// What makes this site's model of all hospitals' members.
+    fn combiner(&self) -> Box<dyn Combiner>;
 }
 
 /// A learner whose checkpoint is a sum of integers with one term for each stay.
@@ -72,15 +66,52 @@ pub trait Tally: Send {
     /// Takes a shard out, given the checkpoint that was inserted for it.
     fn remove(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error>;
 
-    /// The parts of the contribution. `noise` is a secret function of the checkpoints in the tally.
-    fn parts(&self, noise: Seed) -> Vec<Part>;
+    /// The site's members. `noise` is a secret function of the checkpoints in the tally.
+    fn parts(&self, noise: Seed) -> Parts;
 }
 
-/// Makes one model of many contributions. It may cache, but its result never depends on earlier
-/// calls.
-pub trait Merger: Send {
-    /// Merges checked contributions, given in order of site.
-    fn merge(&mut self, contributions: &[Arc<Contribution>]) -> Result<Vec<Part>, Error>;
+/// What one hospital has of a version.
+#[derive(Clone, Debug, Default)]
+pub struct Members<'a> {
+    /// Its own, unless the version goes without them.
+    pub own: Option<&'a Parts>,
+    /// What each other hospital shares, in order of site. It may be anything at all.
+    pub others: Vec<&'a [Part]>,
+}
+
+impl<'a> Members<'a> {
+    /// A hospital that has only its own.
+    pub fn alone(own: &'a Parts) -> Self {
+        Self {
+            own: Some(own),
+            others: Vec::new(),
+        }
+    }
+
+    /// What the hospital at `place` among `all` has; with no place, one that contributes nothing.
+    pub fn among(all: &'a [Parts], place: Option<usize>) -> Self {
+        let others = (all.iter().enumerate()).filter(|&(other, _)| Some(other) != place);
+        Self {
+            own: place.map(|place| &all[place]),
+            others: others.map(|(_, parts)| &parts.shared[..]).collect(),
+        }
+    }
+}
+
+/// What a [`Combiner`] made.
+pub struct Combined {
+    /// Nothing if no member has seen a record.
+    pub model: Option<Arc<dyn Model>>,
+    /// The places in [`Members::others`] that were left out, and why. No hospital can stop another
+    /// from serving.
+    pub refused: Vec<(usize, Error)>,
+}
+
+/// Makes one hospital's model of a version. It may keep what the last call read, and nothing older,
+/// which may owe something to erased patients. Its result never depends on earlier calls.
+pub trait Combiner: Send {
+    /// Combines the members.
+    fn combine(&mut self, members: &Members) -> Combined;
 }
 
 /// A measurement's share in a risk.

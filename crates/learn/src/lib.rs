@@ -1,8 +1,8 @@
-//! Features, learners and merging; pure and deterministic.
+//! Features, learners and how their members combine; pure and deterministic.
 //!
 //! A [`Learner`] trains a shard slice by slice, as in SISA. A site's [`Tally`] combines its shards'
-//! checkpoints into a contribution, a hub's [`Merger`] aggregates those, and a [`Model`] serves the
-//! result. `mlp` unlearns by replaying. [`ridge`] is also [`Reversible`], so it can subtract.
+//! checkpoints into a contribution, and at each site a [`Combiner`] makes a [`Model`] of all
+//! hospitals' contributions. `mlp` unlearns by replaying. [`ridge`] is also [`Reversible`], so it can subtract.
 
 pub mod ensemble;
 mod error;
@@ -18,7 +18,7 @@ mod run;
 mod stop;
 
 pub use error::Error;
-pub use learner::{Driver, Learner, Merger, Model, Reversible, Seed, Tally};
+pub use learner::{Combined, Combiner, Driver, Learner, Members, Model, Reversible, Seed, Tally};
 pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner};
 pub use run::{Run, Summation};
 pub use stop::Stop;

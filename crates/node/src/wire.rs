@@ -1,18 +1,18 @@
 //! Messages on a link.
 //!
-//! A message is a few *blobs*: an envelope, then those parts of its model or contribution that the
-//! last such message did not have. A blob is a frame with its length and then frames with its
+//! A message is a few *blobs*: an envelope, then those parts of its version or contribution that
+//! the last such message did not have. A blob is a frame with its length and then frames with its
 //! bytes, so that a slow link shows signs of life all through a large one. An empty frame is a
 //! keepalive.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Part, ToHub, ToSite};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -20,10 +20,13 @@ use tokio::time::timeout;
 use crate::link::{FrameReader, FrameWriter};
 
 /// The first byte of every envelope.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const FRAME_BYTES: usize = 256 << 10;
 /// The most bytes of one envelope, and of one message's parts.
 pub const BYTES_MAX: usize = 512 << 20;
+/// What a part counts for besides its bytes, so that empty ones are not free.
+const PART_OVERHEAD_BYTES: usize = size_of::<Part>();
+
 const KEEPALIVE: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 
@@ -42,7 +45,7 @@ pub trait Message: Serialize + DeserializeOwned {
 impl Message for ToHub {
     fn parts(&self) -> Option<&[Part]> {
         if let Self::Offer { contribution, .. } = self {
-            Some(&contribution.parts)
+            Some(&contribution.members)
         } else {
             None
         }
@@ -50,7 +53,7 @@ impl Message for ToHub {
 
     fn set_parts(&mut self, parts: Vec<Part>) {
         if let Self::Offer { contribution, .. } = self {
-            Arc::make_mut(contribution).parts = parts;
+            Arc::make_mut(contribution).members = parts;
         }
     }
 }
@@ -66,9 +69,34 @@ impl Message for ToSite {
 
     fn set_parts(&mut self, parts: Vec<Part>) {
         if let Self::Version { version, .. } = self {
-            version.parts = parts;
+            version.parts = parts.into();
         }
     }
+}
+
+/// A stretch of a message's parts. A version of 400 hospitals in which one has changed is a few of
+/// these, where a list of digests would be far longer than the change.
+#[derive(Serialize, Deserialize)]
+enum Stretch {
+    /// So many of the last such message's parts, from this one on.
+    Kept { start: usize, count: usize },
+    /// The next blob.
+    New,
+}
+
+/// `peer_has` gives the place of each part in the last such message.
+fn stretches(parts: &[Part], peer_has: &HashMap<Digest, usize>) -> Vec<Stretch> {
+    let mut stretches = Vec::new();
+    for part in parts {
+        match (peer_has.get(&part.digest()), stretches.last_mut()) {
+            (Some(&at), Some(Stretch::Kept { start, count })) if at == *start + *count => {
+                *count += 1
+            }
+            (Some(&start), _) => stretches.push(Stretch::Kept { start, count: 1 }),
+            (None, _) => stretches.push(Stretch::New),
+        }
+    }
+    stretches
 }
 
 fn invalid(problem: impl Into<String>) -> io::Error {
@@ -80,7 +108,7 @@ pub async fn send_all<M: Message>(
     mut frames: FrameWriter,
     mut outbox: mpsc::Receiver<M>,
 ) -> io::Result<()> {
-    let mut peer_has = HashSet::new();
+    let mut peer_has = HashMap::new();
     let mut batch = Vec::new();
     loop {
         match timeout(KEEPALIVE, outbox.recv_many(&mut batch, OUTBOX_MESSAGES)).await {
@@ -94,18 +122,18 @@ pub async fn send_all<M: Message>(
                 Some(_) if Some(index) != newest => continue,
                 parts => parts,
             };
-            let digests: Vec<Digest> = parts.unwrap_or_default().iter().map(Part::digest).collect();
+            let stretches = stretches(parts.unwrap_or_default(), &peer_has);
             let envelope =
-                postcard::to_stdvec(&(FORMAT, &message, &digests)).map_err(io::Error::other)?;
+                postcard::to_stdvec(&(FORMAT, &message, &stretches)).map_err(io::Error::other)?;
             send_blob(&mut frames, &envelope).await?;
             if let Some(parts) = parts {
                 for part in parts
                     .iter()
-                    .filter(|part| !peer_has.contains(&part.digest()))
+                    .filter(|part| !peer_has.contains_key(&part.digest()))
                 {
                     send_blob(&mut frames, part.bytes()).await?;
                 }
-                peer_has = digests.into_iter().collect();
+                peer_has = parts.iter().map(Part::digest).zip(0..).collect();
             }
         }
         frames.flush().await?;
@@ -126,8 +154,8 @@ async fn send_blob(frames: &mut FrameWriter, blob: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-/// Reads an envelope: a message without its parts, and their digests.
-fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Digest>)> {
+/// Reads an envelope: a message without its parts, and where to find those.
+fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Stretch>)> {
     match envelope {
         [FORMAT, rest @ ..] => {
             postcard::from_bytes(rest).map_err(|_| invalid("the peer sent a malformed message"))
@@ -141,7 +169,7 @@ fn open_envelope<M: Message>(envelope: &[u8]) -> io::Result<(M, Vec<Digest>)> {
 /// The receiving end of a link.
 pub struct Inbox {
     frames: FrameReader,
-    last_parts: HashMap<Digest, Part>,
+    last_parts: Vec<Part>,
     envelope_bytes_max: usize,
     parts_bytes_max: usize,
 }
@@ -161,7 +189,7 @@ impl Inbox {
         frames.limit(FRAME_BYTES);
         Self {
             frames,
-            last_parts: HashMap::new(),
+            last_parts: Vec::new(),
             envelope_bytes_max,
             parts_bytes_max,
         }
@@ -170,23 +198,26 @@ impl Inbox {
     /// The next message. It fails when the link closes, breaks or falls silent.
     pub async fn receive<M: Message>(&mut self) -> io::Result<M> {
         let mut room = self.envelope_bytes_max;
-        let (mut message, digests) = open_envelope::<M>(&self.blob(&mut room).await?)?;
+        let (mut message, stretches) = open_envelope::<M>(&self.blob(&mut room).await?)?;
         if message.parts().is_some() {
             let (mut parts, mut room) = (Vec::new(), self.parts_bytes_max);
-            for digest in digests {
-                let part = match self.last_parts.get(&digest) {
-                    Some(part) => take(&mut room, part.bytes().len()).map(|()| part.clone())?,
-                    None => Part::new(self.blob(&mut room).await?),
-                };
-                if part.digest() != digest {
-                    return Err(invalid("a part does not match its digest"));
+            for stretch in stretches {
+                match stretch {
+                    Stretch::New => {
+                        take(&mut room, PART_OVERHEAD_BYTES)?;
+                        parts.push(Part::new(self.blob(&mut room).await?));
+                    }
+                    Stretch::Kept { start, count } => {
+                        let kept = (self.last_parts.get(start..start.saturating_add(count)))
+                            .ok_or_else(|| invalid("the peer named parts that it never sent"))?;
+                        for part in kept {
+                            take(&mut room, PART_OVERHEAD_BYTES + part.bytes().len())?;
+                        }
+                        parts.extend_from_slice(kept);
+                    }
                 }
-                parts.push(part);
             }
-            self.last_parts = parts
-                .iter()
-                .map(|part| (part.digest(), part.clone()))
-                .collect();
+            self.last_parts.clone_from(&parts);
             message.set_parts(parts);
         }
         Ok(message)

@@ -165,8 +165,8 @@ impl Story {
         let manifest = Manifest {
             spec: digest(0),
             shards,
-            rows_serving: 9,
-            rows_held: 9,
+            slices: LAYOUT.slices,
+            ..Manifest::default()
         };
         let clean_through = self.state.erasures().last_erasure(site);
         let slot = self.state.member(site).unwrap().slot;

@@ -7,12 +7,12 @@ use tamsin_transparency::{Hash, Tree, leaf_hash};
 use crate::encoding::encode;
 use crate::systems::Declaration;
 use crate::{
-    Admission, Attestation, Commitment, Configuration, Digest, Invitation, LogIndex, Manifest,
-    Millis, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Admission, Attestation, Commitment, Configuration, Coverage, Digest, Invitation, LogIndex,
+    Manifest, Millis, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// One write to the ledger: all that the leading hub decided since its last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -286,15 +286,14 @@ impl SlotChange {
             None => Slot {
                 contribution: None,
                 clean_through,
-                coverage: slot.coverage.withdrawn(),
+                coverage: Coverage::default(),
                 ..slot
             },
             Some((name, manifest)) => Slot {
                 contribution: Some(name),
                 clean_through,
                 shards: manifest.shards.len() as u32,
-                rows_held: manifest.rows_held,
-                coverage: slot.coverage.after(manifest),
+                coverage: Coverage::of(manifest),
             },
         };
         Self {

@@ -18,12 +18,14 @@ mod names;
 pub mod overview;
 mod query;
 mod receipt;
+pub mod sealing;
 pub mod site;
 mod slot;
 mod state;
 mod statement;
 mod status;
 pub mod systems;
+mod version;
 
 pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
 pub use configuration::{Configuration, Removal, Revision, SignedConfiguration};
@@ -37,9 +39,9 @@ pub use identity::{
     LateLink, LinkChange, LinkRefusal, LinkState, Linked, PERSON_IDENTIFIERS_MAX, PatientLink,
     Preview,
 };
-pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Version, Welcome};
+pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
-    Contribution, Keep, Layout, Manifest, ModelSpec, Part, Purge, Retirement, ShardHead,
+    Contribution, Keep, Layout, Manifest, ModelSpec, Part, Parts, Purge, Retirement, ShardHead,
     TrainingPlan, TrainingPlans,
 };
 pub use names::{
@@ -52,3 +54,4 @@ pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{Attestation, Attested, Commitment, RosterSignature, SignedHead, Signer, Work};
 pub use status::{ErasureStatus, Finding, RosterStatus, Stage};
+pub use version::{Provenance, Version};

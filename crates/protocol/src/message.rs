@@ -6,11 +6,11 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
+use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::{
-    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Contribution, Denial,
-    Digest, ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis, Part,
-    Pseudonym, Query, Receipt, RosterSignature, RosterStatus, Seal, SignedConfiguration,
-    SignedHead, SiteId,
+    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Denial, ErasureStatus,
+    Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis, Provenance, Pseudonym, Query,
+    Receipt, RosterSignature, RosterStatus, Seal, SignedConfiguration, SignedHead, SiteId, Version,
 };
 
 /// Matches a reply to its call.
@@ -26,10 +26,12 @@ pub enum ToHub {
     Ping,
     /// Asks for a lease, at this time on the site's clock.
     Ask { asked_at: Millis },
+    /// The copies of the key under which the site seals its next offers.
+    Keys(Arc<Keyring>),
     /// A contribution that owes nothing to the site's pending erasures up to `applied`.
     Offer {
         applied: LogIndex,
-        contribution: Arc<Contribution>,
+        contribution: Arc<SealedContribution>,
     },
     /// The site has checked this head, and left every version before its low watermark.
     Cosign(SignedHead),
@@ -56,6 +58,7 @@ impl ToHub {
             Self::Hello(hello) => hello.is_authentic(hubs, origin),
             Self::Cosign(head) => head.is_by(key, origin),
             Self::RosterSignature(roster_signature) => roster_signature.is_by(site, key, origin),
+            Self::Offer { contribution, .. } => contribution.is_by(site, key, origin),
             Self::Attest(attestation) => attestation.is_by(site, key, origin),
             Self::Call(
                 _,
@@ -66,7 +69,7 @@ impl ToHub {
             }
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
-            Self::Ping | Self::Ask { .. } | Self::Offer { .. } | Self::Call(..) => true,
+            Self::Ping | Self::Ask { .. } | Self::Keys(_) | Self::Call(..) => true,
         }
     }
 }
@@ -179,17 +182,18 @@ pub enum ToSite {
     Receipts(Vec<Receipt>),
     /// The ledger has the site's attestation for these.
     Attested(Vec<Pseudonym>),
-    /// The newest version, and the name of this site's contribution to it.
+    /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
+    /// has yet to hear of this one has made no copy for it.
+    Keys(Vec<(SiteId, Option<KeyCopy>)>),
+    /// The newest version.
     Version {
         version: Version,
-        yours: Option<Digest>,
+        provenance: Box<Provenance>,
     },
     /// Asks the site to sign the head last sent, together with its roster.
     SignRoster,
     /// An operator has changed the membership, or what is trained.
     Configured(Arc<SignedConfiguration>),
-    /// The site's contribution was refused, for this reason.
-    Rejected(String),
     /// The outcome of a call.
     Reply(CallId, Reply),
     /// An operator has removed the site. It gets pending erasures, and nothing else.
@@ -233,26 +237,4 @@ pub struct Welcome {
     pub last_erasure: LogIndex,
     /// Every pseudonym that the site has ever enrolled.
     pub roster: Vec<(Pseudonym, RosterStatus)>,
-}
-
-/// A merged model.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Version {
-    /// Where it was published. Names can recur, so only log indexes are ever compared.
-    pub log_index: LogIndex,
-    /// The hash of the contributions in it.
-    pub name: Digest,
-    /// The name of their model spec.
-    pub spec: Digest,
-    /// Shards in service.
-    pub shards_serving: u32,
-    /// Shards of all sites, withdrawn ones too.
-    pub shards_total: u32,
-    /// Records behind the model.
-    pub rows_serving: u64,
-    /// Records of all sites, as last heard.
-    pub rows_held: u64,
-    /// The model itself. A link sends these apart from the rest.
-    #[serde(skip)]
-    pub parts: Vec<Part>,
 }

@@ -3,7 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::encode;
 use crate::{Digest, Pseudonym, SiteId};
+
+/// A symmetric key.
+pub type Key = [u8; 32];
 
 /// Everything, besides records, that decides what a federation learns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +76,7 @@ pub struct TrainingPlan {
 /// What every site trains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrainingPlans {
-    /// The one whose contributions are merged and served.
+    /// The one whose contributions are served.
     pub serving: TrainingPlan,
     /// One that trains beside it, under the same erasures, until an operator switches to it.
     pub candidate: Option<TrainingPlan>,
@@ -89,7 +93,7 @@ pub enum Keep {
     Head,
 }
 
-/// A piece of a contribution or of a served model. Links send only the parts that changed.
+/// Some bytes of a model, plain or sealed. Links send only the parts that changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {
     digest: Digest,
@@ -111,7 +115,7 @@ impl Part {
         self.digest
     }
 
-    /// The content, which only the learner understands.
+    /// The content.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
@@ -126,53 +130,111 @@ pub struct ShardHead {
     pub checkpoint: Digest,
 }
 
-/// The public description of a contribution.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The public description of a contribution. It counts no records, since the difference of two
+/// counts would be the length of a stay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The name of the model spec that trained it.
     pub spec: Digest,
+    /// How many slices a whole shard has.
+    pub slices: u32,
     /// One head for each of the site's shards, in order.
     pub shards: Vec<ShardHead>,
-    /// Records behind those heads.
-    pub rows_serving: u64,
-    /// Records that the site holds.
-    pub rows_held: u64,
+    /// The keyed digest of the members that all hospitals get.
+    pub shared: Digest,
+    /// The keyed digest of those that stay at home.
+    pub home: Digest,
 }
 
 impl Manifest {
-    /// Several times the records of a whole country's hospitals.
-    const ROWS_MAX: u64 = 1 << 32;
-
-    /// Whether any site could mean it. Its counts decide whether all other sites may serve.
+    /// Whether any site could mean it.
     pub fn is_possible(&self) -> bool {
-        self.shards.len() <= Layout::SHARDS_MAX as usize
-            && self.rows_serving.max(self.rows_held) <= Self::ROWS_MAX
+        let (shards, slices) = (self.shards.len(), self.slices);
+        u32::try_from(shards).is_ok_and(|shards| Layout { shards, slices }.is_possible())
+            && self.shards.iter().all(|head| head.slices <= slices)
+    }
+
+    /// Names the contribution by its maker and content.
+    pub fn name(&self, site: SiteId) -> Digest {
+        contribution_name(site, self.spec, self.shared, self.remainder())
+    }
+
+    /// Stands for all that other hospitals need not see.
+    pub(crate) fn remainder(&self) -> Digest {
+        let fields = encode(&(self.slices, &self.shards, self.home));
+        Digest::of("tamsin manifest 1", &[&fields])
     }
 }
 
+pub(crate) fn contribution_name(
+    site: SiteId,
+    spec: Digest,
+    shared: Digest,
+    remainder: Digest,
+) -> Digest {
+    let fields = [&site.0.to_le_bytes()[..], &spec.0, &shared.0, &remainder.0];
+    Digest::of("tamsin contribution 2", &fields)
+}
+
+/// What a member is encrypted under, and named with.
+pub(crate) fn member_key(secret: &Key, member: &Part) -> Key {
+    Digest::of("tamsin member key 1", &[secret, &member.digest().0]).0
+}
+
+/// Names members by their plain bytes. Without their keys, nobody can test a guess at those.
+pub(crate) fn members_digest<'a>(members: impl Iterator<Item = (Key, &'a Part)>) -> Digest {
+    let names: Vec<u8> = members
+        .flat_map(|(key, member)| Digest::of("tamsin member 1", &[&key, &member.digest().0]).0)
+        .collect();
+    Digest::of("tamsin members 1", &[&names])
+}
+
+/// The keyed digest of `members`, made at the site whose secret this is.
+fn name_members(secret: &Key, members: &[Part]) -> Digest {
+    members_digest((members.iter()).map(|member| (member_key(secret, member), member)))
+}
+
+/// Names a version by its contributions, in order of site.
+pub(crate) fn version_name(spec: Digest, contributions: impl Iterator<Item = Digest>) -> Digest {
+    let names: Vec<u8> = contributions.flat_map(|name| name.0).collect();
+    Digest::of("tamsin version 1", &[&spec.0, &names])
+}
+
+/// A site's members of the model, in plain bytes that only the learner understands.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Parts {
+    /// Those that every hospital serves. They leave the site [sealed](crate::sealing).
+    pub shared: Vec<Part>,
+    /// Those that only this hospital serves. They never leave it.
+    pub home: Vec<Part>,
+}
+
 /// What a site makes of its shards' checkpoints. Confidential, and never written to a disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Contribution {
     /// What it was made from.
     pub manifest: Manifest,
-    /// What the hub merges. A link sends these apart from the rest.
-    #[serde(skip)]
-    pub parts: Vec<Part>,
+    /// Its members.
+    pub parts: Parts,
 }
 
 impl Contribution {
-    /// Names the contribution by its maker and content.
-    pub fn name(&self, site: SiteId) -> Digest {
-        let mut heads = Vec::new();
-        for head in &self.manifest.shards {
-            heads.extend(head.slices.to_le_bytes());
-            heads.extend(head.checkpoint.0);
-        }
-        let parts: Vec<u8> = self.parts.iter().flat_map(|part| part.digest.0).collect();
-        Digest::of(
-            "tamsin contribution 1",
-            &[&site.0.to_le_bytes(), &self.manifest.spec.0, &heads, &parts],
-        )
+    /// The contribution that the site whose `secret` this is makes of these heads.
+    pub fn new(
+        secret: &Key,
+        spec: Digest,
+        slices: u32,
+        shards: Vec<ShardHead>,
+        parts: Parts,
+    ) -> Self {
+        let manifest = Manifest {
+            spec,
+            slices,
+            shards,
+            shared: name_members(secret, &parts.shared),
+            home: name_members(secret, &parts.home),
+        };
+        Self { manifest, parts }
     }
 }
 

@@ -14,8 +14,6 @@ pub struct Slot {
     pub clean_through: LogIndex,
     /// How many shards the site had, as last heard.
     pub shards: u32,
-    /// How many records it had, as last heard.
-    pub rows_held: u64,
     /// How much of the site its contribution covers.
     pub coverage: Coverage,
 }
@@ -23,45 +21,31 @@ pub struct Slot {
 /// How much of a site its contribution covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
-    /// The records behind it.
-    pub rows: u64,
     /// Shards with all their slices.
     pub whole_shards: u32,
     /// Shards with some.
     pub partial_shards: u32,
-    /// How many slices a whole shard has, which a manifest shows only while one is whole.
-    slices: u32,
+    /// The slices in service, of all shards together.
+    pub slices_serving: u32,
+    /// How many there would be if every shard were whole.
+    pub slices_total: u32,
 }
 
 impl Coverage {
-    pub(crate) fn after(self, manifest: &Manifest) -> Self {
-        let lengths = || {
-            manifest
-                .shards
-                .iter()
-                .map(|head| head.slices)
-                .filter(|&slices| slices > 0)
-        };
-        let remembered = if manifest.rows_serving < manifest.rows_held {
-            self.slices
-        } else {
-            0
-        };
-        let slices = lengths().fold(remembered, u32::max);
-        let whole_shards = lengths().filter(|&length| length == slices).count() as u32;
-        let partial_shards = lengths().count() as u32 - whole_shards;
+    /// What a manifest says.
+    pub fn of(manifest: &Manifest) -> Self {
+        let lengths = || manifest.shards.iter().map(|head| head.slices);
+        let whole_shards = lengths().filter(|&it| it == manifest.slices).count() as u32;
         Self {
-            rows: manifest.rows_serving,
             whole_shards,
-            partial_shards,
-            slices,
+            partial_shards: lengths().filter(|&it| it > 0).count() as u32 - whole_shards,
+            slices_serving: lengths().sum(),
+            slices_total: manifest.shards.len() as u32 * manifest.slices,
         }
     }
 
-    pub(crate) fn withdrawn(self) -> Self {
-        Self {
-            slices: self.slices,
-            ..Self::default()
-        }
+    /// The share of the site's slices that is in service.
+    pub fn share(self) -> f64 {
+        f64::from(self.slices_serving) / f64::from(self.slices_total.max(1))
     }
 }

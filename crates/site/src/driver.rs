@@ -76,7 +76,11 @@ impl Driver {
             disk: SiteDisk {
                 engine: Arc::clone(&site.engine),
             },
-            installer: Installer::start(Arc::clone(&site.serving), site.inputs.clone())?,
+            installer: Installer::start(
+                Arc::clone(&site.serving),
+                site.config.min_serving_share,
+                site.inputs.clone(),
+            )?,
             serving: Arc::clone(&site.serving),
             log_tasks: log_writer::start(recovery_log, site.inputs.clone())?,
             config: Arc::clone(&site.config),
@@ -223,13 +227,15 @@ impl Driver {
                 Output::Attested(pseudonyms) => self.disk.engine.attested(&pseudonyms),
                 Output::Install {
                     version,
+                    members,
                     watermark,
                     until,
                 } => {
                     let learner = self.learners.get(&version.spec).cloned();
                     self.installed_spec = version.spec;
                     self.forget_learners();
-                    self.installer.install(version, learner, watermark, until);
+                    self.installer
+                        .install(version, members, learner, watermark, until);
                 }
                 Output::Extend { watermark, until } => self.installer.extend(watermark, until),
                 Output::Withdraw => self.installer.withdraw(),

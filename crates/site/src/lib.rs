@@ -6,6 +6,7 @@
 
 mod audit;
 mod changeover;
+mod combining;
 mod driver;
 mod error;
 mod identifiers;
@@ -26,6 +27,7 @@ use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+pub use combining::LeftOut;
 use driver::Driver;
 pub use error::{Error, StartError};
 use input::Input;
@@ -44,6 +46,20 @@ use tamsin_protocol::{
 };
 use tamsin_unlearn::Engine;
 use tokio::sync::{mpsc, oneshot};
+
+/// What the rules are told in this `run` of the site's process.
+pub fn rules_settings(config: &SiteConfig, run: u64) -> rules::Settings {
+    let site = config.id;
+    rules::Settings {
+        incarnation: Incarnation { site, run },
+        origin: config.trust.origin.clone(),
+        signer: Box::new(config.signing_key.clone()),
+        identity: Box::new(config.signing_key.clone()),
+        founders: config.trust.sites.clone(),
+        secret: config.secret,
+        lease_ms: config.lease.as_millis() as u64,
+    }
+}
 
 /// A running site.
 #[derive(Clone)]
@@ -69,17 +85,8 @@ impl Site {
             _ = reports.send(Input::Report(report))
         })?;
         let (recovery_log, memory) = RecoveryLog::open(&config.data_dir)?;
-        let settings = rules::Settings {
-            incarnation: Incarnation {
-                site: config.id,
-                run: getrandom::u64().map_err(StartError::Random)?,
-            },
-            origin: config.trust.origin.clone(),
-            signer: Box::new(config.signing_key.clone()),
-            secret: config.secret,
-            lease_ms: config.lease.as_millis() as u64,
-        };
-        let serving = Arc::new(Serving::new(config.min_serving_share));
+        let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
+        let serving = Arc::new(Serving::new());
         let remembered = memory.configuration.as_deref();
         let systems = Systems::of(&config, remembered.map(|signed| &signed.configuration));
         let site = Self {

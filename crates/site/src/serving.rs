@@ -11,10 +11,12 @@ use std::sync::{Arc, Weak, mpsc};
 use arc_swap::ArcSwapOption;
 use tamsin_learn::{Learner, Model};
 use tamsin_node::clock;
+use tamsin_protocol::sealing::Members;
 use tamsin_protocol::site::Site as Rules;
 use tamsin_protocol::{Digest, LogIndex, Millis, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::combining::{Combining, LeftOut};
 use crate::error::Error;
 use crate::input::Input;
 
@@ -64,6 +66,7 @@ impl Drop for Lease {
 /// Fields drop in order, so the model is gone before the rules hear that it is.
 struct Leased {
     model: Result<Arc<dyn Model>, Error>,
+    left_out: Vec<LeftOut>,
     version: Version,
     lease: Arc<Lease>,
 }
@@ -86,15 +89,13 @@ pub(crate) struct Serving {
     current: ArcSwapOption<Leased>,
     /// The low watermark that came with `current`, stored after it.
     watermark: AtomicU64,
-    min_share: f64,
 }
 
 impl Serving {
-    pub(crate) fn new(min_share: f64) -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             current: ArcSwapOption::empty(),
             watermark: AtomicU64::new(0),
-            min_share,
         }
     }
 
@@ -171,54 +172,42 @@ impl Serving {
         })
     }
 
-    /// The version before lives on until its last prediction ends.
-    fn replace(&self, delivery: Option<Delivery>) {
-        let watermark = delivery.as_ref().map_or(0, |delivery| delivery.watermark);
-        let leased = delivery.map(|delivery| Leased {
-            model: self.read_model(&delivery.version, delivery.learner.as_deref()),
-            version: delivery.version,
-            lease: delivery.lease,
-        });
-        self.current.store(leased.map(Arc::new));
-        self.watermark.store(watermark, Ordering::SeqCst);
+    /// The hospitals whose members the newest version has, and this site does not serve.
+    pub(crate) fn left_out(&self) -> Vec<LeftOut> {
+        let current = self.current.load();
+        current
+            .as_ref()
+            .map_or(Vec::new(), |it| it.left_out.clone())
     }
 
-    fn read_model(
-        &self,
-        version: &Version,
-        learner: Option<&dyn Learner>,
-    ) -> Result<Arc<dyn Model>, Error> {
-        let Version {
-            rows_serving,
-            rows_held,
-            ..
-        } = *version;
-        if rows_held == 0 {
-            return Err(Error::unavailable(
-                "there is no model yet, because no records have been trained",
-            ));
-        }
-        if rows_serving == 0 || (rows_serving as f64) < self.min_share * rows_held as f64 {
-            return Err(Error::unavailable(format!(
-                "too little of the model is serving: {rows_serving} of {rows_held} records"
-            )));
-        }
-        let learner = learner
-            .ok_or_else(|| Error::unavailable("this site cannot build the version's learner"))?;
-        learner
-            .model(&version.parts)
-            .map_err(|error| Error::unavailable(format!("the model is unusable: {error}")))
+    /// The version before lives on until its last prediction ends.
+    fn replace(&self, combining: &mut Combining, delivery: Option<Delivery>) {
+        let Some(delivery) = delivery else {
+            combining.forget();
+            self.current.store(None);
+            return self.watermark.store(0, Ordering::SeqCst);
+        };
+        let learner = delivery.learner.as_deref();
+        let model = combining.model(&delivery.version, &delivery.members, learner);
+        self.current.store(Some(Arc::new(Leased {
+            model,
+            left_out: combining.left_out().to_vec(),
+            version: delivery.version,
+            lease: delivery.lease,
+        })));
+        self.watermark.store(delivery.watermark, Ordering::SeqCst);
     }
 }
 
 struct Delivery {
     version: Version,
+    members: Members,
     learner: Option<Arc<dyn Learner>>,
     watermark: LogIndex,
     lease: Arc<Lease>,
 }
 
-/// The driver's end of serving. Reading a model can be slow, so a thread of its own does that.
+/// The driver's end of serving. Combining members can be slow, so a thread of its own does that.
 pub(crate) struct Installer {
     /// Nothing means: serve nothing. Only the newest delivery is read, which bounds the work.
     deliveries: mpsc::Sender<Option<Delivery>>,
@@ -227,13 +216,21 @@ pub(crate) struct Installer {
 }
 
 impl Installer {
-    pub(crate) fn start(serving: Arc<Serving>, inputs: UnboundedSender<Input>) -> io::Result<Self> {
+    pub(crate) fn start(
+        serving: Arc<Serving>,
+        min_share: f64,
+        inputs: UnboundedSender<Input>,
+    ) -> io::Result<Self> {
         let (deliveries, queue) = mpsc::channel::<Option<Delivery>>();
         std::thread::Builder::new()
             .name("installer".into())
             .spawn(move || {
+                let mut combining = Combining::new(min_share);
                 while let Ok(first) = queue.recv() {
-                    serving.replace(queue.try_iter().fold(first, |_, later| later));
+                    serving.replace(
+                        &mut combining,
+                        queue.try_iter().fold(first, |_, later| later),
+                    );
                 }
             })?;
         Ok(Self {
@@ -246,6 +243,7 @@ impl Installer {
     pub(crate) fn install(
         &mut self,
         version: Version,
+        members: Members,
         learner: Option<Arc<dyn Learner>>,
         watermark: LogIndex,
         until: Millis,
@@ -265,6 +263,7 @@ impl Installer {
         self.leases.push((log_index, Arc::downgrade(&lease)));
         _ = self.deliveries.send(Some(Delivery {
             version,
+            members,
             learner,
             watermark,
             lease,
@@ -312,17 +311,10 @@ mod tests {
         log_index: LogIndex,
         watermark: LogIndex,
     ) {
-        let (name, spec) = (Digest([log_index as u8; 32]), Digest::default());
-        let (shards_serving, shards_total, rows_serving, rows_held, parts) = Default::default();
         let version = Version {
             log_index,
-            name,
-            spec,
-            shards_serving,
-            shards_total,
-            rows_serving,
-            rows_held,
-            parts,
+            name: Digest([log_index as u8; 32]),
+            ..Version::default()
         };
         let lease = Arc::new(Lease {
             log_index,
@@ -331,6 +323,7 @@ mod tests {
         });
         serving.current.store(Some(Arc::new(Leased {
             model: Ok(Arc::new(Blank)),
+            left_out: Vec::new(),
             version,
             lease,
         })));
@@ -341,7 +334,7 @@ mod tests {
     fn a_long_batch_starts_again_only_for_an_erasure() {
         for (watermark, answered_by) in [(1, 1), (2, 2)] {
             let (serving, (inputs, _inbox)) =
-                (Serving::new(0.0), tokio::sync::mpsc::unbounded_channel());
+                (Serving::new(), tokio::sync::mpsc::unbounded_channel());
             serve(&serving, &inputs, 1, 1);
             let served = serving.predict_batch(|_, must_give_way| {
                 serve(&serving, &inputs, 2, watermark);

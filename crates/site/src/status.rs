@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::input::Input;
-use crate::{Error, Site};
+use crate::{Error, LeftOut, Site};
 
 /// A site's state at one moment.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct Status {
     pub hubs_voting: u32,
     /// What an operator should know about its dealings with the hubs.
     pub trouble: Option<Trouble>,
+    /// The hospitals whose members it refuses to serve.
+    pub left_out: Vec<LeftOut>,
     /// Its records, checkpoints and training.
     pub engine: tamsin_unlearn::Status,
 }
@@ -53,6 +55,7 @@ impl Site {
                 records_missing: rules.records_missing(),
                 hubs_voting: rules.hubs_voting(),
                 trouble: rules.trouble().cloned(),
+                left_out: serving.left_out(),
                 engine,
             }
         })

@@ -3,8 +3,6 @@
 //!
 //! `cargo run --release -p tamsin-unlearn --example accuracy_by_layout -- mlp icu-a.parquet icu-b.parquet`
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tamsin_protocol::{Digest, Layout, Pseudonym};
@@ -73,7 +71,10 @@ fn auroc(learner: &str, stays: &[Stay], shard_records: u64, slices: u32, seed: u
     let contribution = Inspection::imagine(plan.clone(), training).contribution(|_| ())?;
     let model = plan
         .learner
-        .model(&plan.learner.merger().merge(&[Arc::new(contribution)])?)?;
+        .combiner()
+        .combine(&tamsin_learn::Members::alone(&contribution.parts))
+        .model
+        .ok_or_else(|| anyhow::anyhow!("there are no records"))?;
     let scored = held_out.iter().flat_map(|(_, stay)| {
         model
             .risks(&stay.rows)

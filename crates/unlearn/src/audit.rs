@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tamsin_learn::Stop;
-use tamsin_protocol::{Contribution, Digest, Manifest, Part, Pseudonym, ShardHead, SiteId};
+use tamsin_protocol::{Contribution, Digest, Pseudonym, ShardHead, SiteId};
 use tamsin_records::{Row, Stay};
 use tamsin_store::{Chart, Disk, Folders, Frame, Secret, SystemDisk};
 
@@ -146,22 +146,7 @@ impl Inspection {
     /// Retrains every shard, and gives what the site would then contribute.
     pub fn contribution(&self, progress: impl Fn(u64)) -> Result<Contribution, Error> {
         let all = (0..self.plan.layout.shards).map(|shard| self.retrain(shard, &progress));
-        let all = all.collect::<Result<Vec<_>, _>>()?;
-        let shards = all
-            .iter()
-            .filter_map(|shard| shard.heads.last().copied())
-            .collect();
-        let rows = all.iter().map(|shard| shard.rows).sum();
-        let manifest = Manifest {
-            spec: self.plan.spec.name(),
-            shards,
-            rows_serving: rows,
-            rows_held: rows,
-        };
-        Ok(Contribution {
-            manifest,
-            parts: self.parts(&all)?,
-        })
+        self.contribution_of(&all.collect::<Result<Vec<_>, _>>()?)
     }
 
     /// The stays in the wanted shards, in order of pseudonym.
@@ -204,7 +189,7 @@ impl Inspection {
     }
 
     /// What the site would contribute with `all` its shards, given in order, trained to the end.
-    pub fn parts(&self, all: &[Retrained]) -> Result<Vec<Part>, Error> {
+    pub fn contribution_of(&self, all: &[Retrained]) -> Result<Contribution, Error> {
         let mut tally = self.plan.learner.tally();
         for Retrained { shard, state, .. } in all.iter().filter(|retrained| retrained.rows > 0) {
             tally.insert(*shard, state)?;
@@ -213,6 +198,7 @@ impl Inspection {
             .iter()
             .filter_map(|retrained| retrained.heads.last().copied())
             .collect();
-        Ok(tally.parts(noise_seed(&self.secret, &heads)))
+        let parts = tally.parts(noise_seed(&self.secret, &heads));
+        Ok(self.plan.contribution(&self.secret, heads, parts))
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tamsin_learn::{Learner, Run, Seed, Stop};
-use tamsin_protocol::{Digest, Layout, ModelSpec, SiteId};
-use tamsin_store::{Frame, Index, Summary};
+use tamsin_protocol::{Contribution, Digest, Layout, ModelSpec, Parts, ShardHead, SiteId};
+use tamsin_store::{Frame, Index, Secret, Summary};
 
 use crate::error::Error;
 use crate::placement::Placement;
@@ -160,6 +160,22 @@ impl TrainingPlan {
     /// Whether the two differ in their layout at most.
     pub(crate) fn is_same_model(&self, other: &Self) -> bool {
         self.spec == other.spec && self.learner.identity() == other.learner.identity()
+    }
+
+    /// Names the members that were made of these heads.
+    pub(crate) fn contribution(
+        &self,
+        secret: &Secret,
+        heads: Vec<ShardHead>,
+        parts: Parts,
+    ) -> Contribution {
+        Contribution::new(
+            &secret.0,
+            self.spec.name(),
+            self.layout.slices,
+            heads,
+            parts,
+        )
     }
 
     /// The root of a shard's chain.

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tamsin_learn::features::Features;
-use tamsin_learn::{Error, Learner, Merger, Model, Run, Seed, Tally, ensemble};
-use tamsin_protocol::{Contribution, Digest, ModelSpec, Part};
+use tamsin_learn::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
+use tamsin_protocol::{Digest, ModelSpec};
 
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
@@ -19,7 +19,6 @@ pub struct WorkerLearner {
     identity: Digest,
     pool: Arc<Pool>,
     features: Arc<Features>,
-    networks: Networks,
 }
 
 impl WorkerLearner {
@@ -29,7 +28,6 @@ impl WorkerLearner {
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
             pool: Arc::new(Pool::new(wanted, &features, site_folder)),
-            networks: Networks::new(Arc::clone(&features)),
             features,
         })
     }
@@ -60,16 +58,8 @@ impl Learner for WorkerLearner {
         })
     }
 
-    fn check(&self, contribution: &Contribution) -> Result<(), Error> {
-        ensemble::check_weights(contribution)?;
-        self.networks.ensemble(&contribution.parts).map(drop)
-    }
-
-    fn merger(&self) -> Box<dyn Merger> {
-        Box::new(ensemble::Concatenation)
-    }
-
-    fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error> {
-        Ok(Arc::new(self.networks.ensemble(parts)?))
+    fn combiner(&self) -> Box<dyn Combiner> {
+        let networks = Networks::new(Arc::clone(&self.features));
+        ensemble::combiner(move |parts| Ok(Arc::new(networks.ensemble(parts)?)))
     }
 }

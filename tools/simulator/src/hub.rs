@@ -5,7 +5,6 @@ use tamsin_protocol::{
     Answer, Entry, LogIndex, Millis, Query, ReceiptKey, Reply, State, ToHub, ToSite,
 };
 
-use crate::Patients;
 use crate::env::{Env, Event, Node, Process};
 use crate::ledger::Request;
 use crate::scenario::{blank_signer, site_key};
@@ -29,7 +28,6 @@ pub(crate) enum Input {
         attempt: u64,
         written: bool,
     },
-    Merged(LogIndex, Patients),
 }
 
 pub(crate) struct HubProcess {
@@ -105,7 +103,6 @@ impl HubProcess {
                     None => {}
                 }
             }
-            Input::Merged(id, model) => self.hub.merged(id, model.to_model()),
         }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
             let attempt = env.serial();
@@ -158,14 +155,6 @@ impl HubProcess {
                 env.send_to_site(link, message);
             }
             Output::Close(link) => env.close(link),
-            Output::Merge(merge) => {
-                let model =
-                    Patients::in_model(merge.contributions.iter().flat_map(|each| &each.parts));
-                env.soon(
-                    env.scenario.brief_work_ms,
-                    Event::Hub(self.process, Input::Merged(merge.id, model)),
-                );
-            }
             Output::Answer(link, _, id, query) => {
                 let Query::Erasures { pseudonyms, .. } = query else {
                     unreachable!("clients ask nothing else")

@@ -1,10 +1,11 @@
 //! Tiny records and a tiny learner, whose bytes show whose they are wherever they turn up.
 
 use std::collections::BTreeMap;
+use std::ops::BitOr;
 use std::sync::{Arc, Mutex};
 
-use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Run, Seed, Stop, Tally};
-use tamsin_protocol::{Contribution, Digest, Part, Pseudonym};
+use tamsin_learn::{Combiner, Error, Learner, Reversible, Run, Seed, Stop, Tally};
+use tamsin_protocol::{Digest, Parts, Pseudonym};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
 use crate::Patients;
@@ -180,15 +181,7 @@ impl Learner for Tiny {
         Box::new(Union::default())
     }
 
-    fn check(&self, _: &Contribution) -> Result<(), Error> {
-        unreachable!("simulated hubs check nothing")
-    }
-
-    fn merger(&self) -> Box<dyn Merger> {
-        unreachable!("simulated hubs merge sets")
-    }
-
-    fn model(&self, _: &[Part]) -> Result<Arc<dyn Model>, Error> {
+    fn combiner(&self) -> Box<dyn Combiner> {
         unreachable!("simulated sites serve sets")
     }
 }
@@ -208,10 +201,12 @@ impl Tally for Union {
         Ok(())
     }
 
-    fn parts(&self, _: Seed) -> Vec<Part> {
-        self.0
-            .values()
-            .fold(Patients::default(), |all, &shard| all | shard)
-            .to_model()
+    /// A member for each shard, and one of them all that stays at home.
+    fn parts(&self, _: Seed) -> Parts {
+        let shards = || self.0.values().copied();
+        Parts {
+            shared: shards().flat_map(Patients::to_model).collect(),
+            home: shards().fold(Patients::default(), BitOr::bitor).to_model(),
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Sub, SubAssign};
 
+use tamsin_protocol::sealing::Members;
 use tamsin_protocol::{Part, Pseudonym};
 
 /// Some of the 64 patients that a simulation can have. Patient `n`'s pseudonym is one byte,
@@ -40,12 +41,16 @@ impl Patients {
         vec![Part::new(self.0.to_le_bytes().to_vec())]
     }
 
-    /// The patients that a model saw.
-    pub(crate) fn in_model<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Self {
+    /// The patients that a site's members saw.
+    pub(crate) fn in_members(members: &Members) -> Self {
+        assert_eq!(members.unreadable, [], "all sites seal honestly");
+        let own =
+            (members.own.iter()).flat_map(|own| own.parts.shared.iter().chain(&own.parts.home));
+        let parts = own.chain(members.others.iter().flat_map(|(_, parts)| &parts[..]));
         let seen = |part: &Part| {
             u64::from_le_bytes(part.bytes()[..].try_into().expect("made by `to_model`"))
         };
-        Self(parts.into_iter().map(seen).fold(0, u64::bitor))
+        Self(parts.map(seen).fold(0, u64::bitor))
     }
 }
 

@@ -4,6 +4,7 @@
 use std::sync::LazyLock;
 
 use ed25519_dalek::{Signature, SignatureError, SigningKey, VerifyingKey};
+use tamsin_protocol::sealing::{Identity, Key, WrappedKey};
 use tamsin_protocol::{Genesis, Layout, Millis, ModelSpec, Signer, TrainingPlan};
 
 use crate::Fault;
@@ -185,6 +186,24 @@ pub(crate) fn site_key(site: usize) -> VerifyingKey {
 
 pub(crate) fn signing_key(site: usize) -> SigningKey {
     SigningKey::from_bytes(&[site as u8; 32])
+}
+
+/// Stands in for the identity of the site with this key. Only that site can unwrap what was wrapped
+/// for it, but nothing is hidden.
+pub(crate) struct Transparent(pub VerifyingKey);
+
+impl Identity for Transparent {
+    fn verify(&self, _: &VerifyingKey, _: &[u8], _: &Signature) -> bool {
+        true
+    }
+
+    fn wrap(&self, recipient: &VerifyingKey, key: &Key, _: Key) -> WrappedKey {
+        WrappedKey([&recipient.as_bytes()[..], key].concat())
+    }
+
+    fn unwrap_key(&self, wrapped: &WrappedKey) -> Option<Key> {
+        wrapped.0.strip_prefix(self.0.as_bytes())?.try_into().ok()
+    }
 }
 
 /// Links check signatures, not the state machines, and real ones would be most of a simulation's

@@ -17,7 +17,7 @@ use crate::disk::Disk;
 use crate::engine::Engine;
 use crate::env::{Env, Event, Node, Process};
 use crate::oracle::Told;
-use crate::scenario::blank_signer;
+use crate::scenario::{Transparent, blank_signer, site_key};
 
 const TICK_MS: Millis = 100;
 
@@ -97,6 +97,8 @@ impl SiteProcess {
             },
             origin: env.oracle.ledger.origin().into(),
             signer: blank_signer(),
+            identity: Box::new(Transparent(site_key(index))),
+            founders: env.scenario.genesis().sites,
             secret: [index as u8; 32],
             lease_ms: env.scenario.lease_ms,
         };
@@ -351,9 +353,14 @@ impl SiteProcess {
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
             Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
             Output::Attested(pseudonyms) => self.engine.attested(&pseudonyms),
-            Output::Install { version, until, .. } => {
+            Output::Install {
+                version,
+                members,
+                until,
+                ..
+            } => {
                 self.retire(env);
-                let (log_index, model) = (version.log_index, Patients::in_model(&version.parts));
+                let (log_index, model) = (version.log_index, Patients::in_members(&members));
                 env.note(format_args!(
                     "{:?} installs version {log_index}, of {model:?}",
                     self.process.node

@@ -102,6 +102,9 @@ async fn status_of(app: &App) -> Result<Status> {
             .map(|trouble| trouble.to_string())
             .or(engine.trouble)
             .or(app.office.trouble()),
+        left_out: (status.left_out.into_iter())
+            .map(|it| (it.site.to_string(), it.reason))
+            .collect(),
         drafts: (app.office.open_list_count() + app.late_links.load(Ordering::Relaxed)) as u64,
     })
 }
@@ -213,8 +216,8 @@ fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOvervi
             _ => Presence::Online,
         },
         silent_ms: standing.silent_ms,
-        records: slot.rows_held,
-        records_serving: coverage.rows,
+        enrolled: standing.enrolled,
+        share_serving: coverage.share(),
         shards: ShardCounts {
             serving: coverage.whole_shards,
             rolled_back: coverage.partial_shards,

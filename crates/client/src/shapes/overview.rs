@@ -84,7 +84,7 @@ pub struct ErasurePage {
 }
 
 /// The whole federation, as the leading hub sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Network {
     /// The hub's time.
     pub as_of: Timestamp,
@@ -128,7 +128,7 @@ pub enum Presence {
 }
 
 /// One site, as the leading hub sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteOverview {
     /// Such as `site-3`.
     pub site: String,
@@ -138,10 +138,11 @@ pub struct SiteOverview {
     pub state: Presence,
     /// How long the hub has not heard from it, counted at most from when that hub began to lead.
     pub silent_ms: u64,
-    /// Its records, as last heard.
-    pub records: u64,
-    /// Those behind the newest version.
-    pub records_serving: u64,
+    /// The patients that it has ever loaded, erased ones included. No hub is told a number of
+    /// records.
+    pub enrolled: u64,
+    /// The share of its slices that the newest version has, from 0 to 1.
+    pub share_serving: f64,
     /// Its shards in the newest version.
     pub shards: ShardCounts,
     /// Erasures that wait for it.

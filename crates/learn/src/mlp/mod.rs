@@ -12,14 +12,14 @@ use std::sync::Arc;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::Deserialize;
-use tamsin_protocol::{Contribution, Digest, ModelSpec, Part};
+use tamsin_protocol::{Digest, ModelSpec};
 
 use self::network::{BLOCK, Shape};
 use self::serving::{Ensemble, INPUTS_MAX};
 use self::state::State;
 use self::training::Training;
 use crate::features::Features;
-use crate::{Error, Learner, Merger, Model, Run, Seed, Tally, ensemble};
+use crate::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
 
 /// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
 const CODE_VERSION: &str = "tamsin mlp 2";
@@ -123,23 +123,14 @@ impl Learner for Mlp {
         })
     }
 
-    fn check(&self, contribution: &Contribution) -> Result<(), Error> {
-        ensemble::check_weights(contribution)?;
-        contribution
-            .parts
-            .iter()
-            .try_for_each(|part| serving::check(self.shape, part))
-    }
-
-    fn merger(&self) -> Box<dyn Merger> {
-        Box::new(ensemble::Concatenation)
-    }
-
-    fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error> {
-        Ok(Arc::new(Ensemble::new(
-            Arc::clone(&self.features),
-            self.shape,
-            parts,
-        )?))
+    fn combiner(&self) -> Box<dyn Combiner> {
+        let (features, shape) = (Arc::clone(&self.features), self.shape);
+        ensemble::combiner(move |parts| {
+            Ok(Arc::new(Ensemble::new(
+                Arc::clone(&features),
+                shape,
+                parts,
+            )?))
+        })
     }
 }

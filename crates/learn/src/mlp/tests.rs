@@ -1,12 +1,12 @@
 //! That `mlp` learns, and gives the same bits however it is stopped and resumed.
 
-use tamsin_protocol::{Manifest, ShardHead};
+use tamsin_protocol::Part;
 use tamsin_records::Row;
 
 use super::*;
 use crate::features::DEFAULT_FEATURES;
 use crate::fixtures::{FEATURES, absurd_stay, stay};
-use crate::{Stop, metrics};
+use crate::{Members, Model, Stop, metrics};
 
 const SETTINGS: &str = "width = 32\nepochs = 8\nbatch_rows = 16\nlearning_rate = 0.01";
 
@@ -34,7 +34,16 @@ fn parts(mlp: &Mlp, shards: &[&[Vec<Row>]]) -> Vec<Part> {
     for (shard, stays) in (0..).zip(shards) {
         tally.insert(shard, &trained(mlp, stays)).unwrap();
     }
-    tally.parts([0; 32])
+    tally.parts([0; 32]).shared
+}
+
+fn combine(mlp: &Mlp, theirs: &[Part]) -> crate::Combined {
+    let others = vec![theirs];
+    mlp.combiner().combine(&Members { own: None, others })
+}
+
+fn model(mlp: &Mlp, parts: &[Part]) -> Option<Arc<dyn Model>> {
+    combine(mlp, parts).model
 }
 
 #[test]
@@ -57,7 +66,7 @@ fn a_slice_that_would_take_years_can_be_stopped() {
 fn golden_digests_pin_the_arithmetic() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let stays = [stay(1), stay(2), stay(3)];
-    let model = mlp.model(&parts(&mlp, &[&stays, &stays[1..]])).unwrap();
+    let model = model(&mlp, &parts(&mlp, &[&stays, &stays[1..]])).unwrap();
     let risks: Vec<u8> = model
         .risks(&stay(4))
         .into_iter()
@@ -104,9 +113,7 @@ fn a_step_draws_on_the_slices_before_its_own() {
 fn learns_a_signal_that_is_not_linear() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let stays: Vec<_> = (0..20).map(stay).collect();
-    let model = mlp
-        .model(&parts(&mlp, &[&stays[..10], &stays[10..]]))
-        .unwrap();
+    let model = model(&mlp, &parts(&mlp, &[&stays[..10], &stays[10..]])).unwrap();
     let unseen = stay(99);
     let labels = unseen.iter().map(|row| row.label.unwrap());
     assert!(
@@ -120,7 +127,7 @@ fn learns_a_signal_that_is_not_linear() {
 #[test]
 fn a_batch_has_the_bits_of_single_predictions() {
     let mlp = mlp(DEFAULT_FEATURES, DEFAULT_SETTINGS).unwrap();
-    let model = mlp.model(&parts(&mlp, &[&[stay(1)], &[stay(2)]])).unwrap();
+    let model = model(&mlp, &parts(&mlp, &[&[stay(1)], &[stay(2)]])).unwrap();
     let unseen = stay(3);
     let singly: Vec<_> = (1..=unseen.len())
         .map(|hours| model.risk(&unseen[..hours]))
@@ -133,18 +140,16 @@ fn shards_weigh_as_their_rows_and_empty_ones_are_left_out() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let parts = parts(&mlp, &[&[stay(1)], &[], &[stay(2), stay(3), stay(4)]]);
     assert_eq!(parts.len(), 2);
-    let risk = |parts: &[Part]| mlp.model(parts).unwrap().risk(&stay(5));
+    let risk = |parts: &[Part]| model(&mlp, parts).unwrap().risk(&stay(5));
     assert!((risk(&parts) - (0.25 * risk(&parts[..1]) + 0.75 * risk(&parts[1..]))).abs() < 1e-12);
-    assert_eq!(risk(&[]), ensemble::BASE_RATE);
+    assert!(model(&mlp, &[]).is_none());
 }
 
 #[test]
 fn absurd_records_give_a_probability() {
     let mlp = mlp(DEFAULT_FEATURES, &SETTINGS.replace("0.01", "0.1")).unwrap();
     let absurd = absurd_stay();
-    let model = mlp
-        .model(&parts(&mlp, &[std::slice::from_ref(&absurd)]))
-        .unwrap();
+    let model = model(&mlp, &parts(&mlp, &[std::slice::from_ref(&absurd)])).unwrap();
     assert!(
         model
             .risks(&absurd)
@@ -158,29 +163,13 @@ fn a_contribution_that_training_could_not_have_made_is_refused() {
     let mlp = mlp(FEATURES, SETTINGS).unwrap();
     let sound = parts(&mlp, &[&[stay(1)]])[0].bytes().to_vec();
     let accepts = |bytes: &[u8]| {
-        let shards = vec![ShardHead {
-            slices: 1,
-            checkpoint: Digest::default(),
-        }];
-        let manifest = Manifest {
-            spec: Digest::default(),
-            shards,
-            rows_serving: 50,
-            rows_held: 50,
-        };
-        mlp.check(&Contribution {
-            manifest,
-            parts: vec![Part::new(bytes.to_vec())],
-        })
-        .is_ok()
+        combine(&mlp, &[Part::new(bytes.to_vec())])
+            .refused
+            .is_empty()
     };
     let with = |at: usize, patch: [u8; 4]| [&sound[..at], &patch, &sound[at + 4..]].concat();
     assert!(accepts(&sound));
     assert!(!accepts(&sound[..sound.len() - 1]));
-    assert!(
-        !accepts(&with(0, 51u32.to_le_bytes())),
-        "more rows than the manifest"
-    );
     assert!(!accepts(&with(8, f32::NAN.to_le_bytes())));
     assert!(!accepts(&with(12, 1e9f32.to_le_bytes())));
 }

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::{Contribution, Part};
+use tamsin_protocol::{Part, Parts};
 
 use super::basis::{ONE, TERM_LIMIT};
 use super::{Form, checkpoint, triangle};
@@ -66,7 +66,7 @@ impl Tally for Sum {
         self.combine(checkpoint, i64::wrapping_sub)
     }
 
-    fn parts(&self, noise: Seed) -> Vec<Part> {
+    fn parts(&self, noise: Seed) -> Parts {
         let (rows, cells) = (self.sums[0] as u64, self.triangle());
         let deviation = noise_deviation(&self.form, rows);
         // No cell of a sum of squares is further from zero than the largest on its diagonal.
@@ -96,7 +96,10 @@ impl Tally for Sum {
                 ((cell.wrapping_add(noise + half_step) >> exponent) as i16).to_le_bytes()
             }));
         }
-        vec![Part::new(bytes)]
+        Parts {
+            shared: Vec::from_iter((rows > 0).then(|| Part::new(bytes))),
+            home: Vec::new(),
+        }
     }
 }
 
@@ -157,11 +160,8 @@ impl<'a> NoisySum<'a> {
 }
 
 /// Refuses whatever no set of records could have made, as far as one pass over the cells can tell.
-pub(super) fn check(form: &Form, contribution: &Contribution) -> Result<(), Error> {
-    let noisy = NoisySum::read(form, &contribution.parts)?;
-    if noisy.rows != contribution.manifest.rows_serving {
-        return Err(refusal("its count of records is not its manifest's"));
-    }
+pub(super) fn check(form: &Form, parts: &[Part]) -> Result<(), Error> {
+    let noisy = NoisySum::read(form, parts)?;
     let cell = |index: usize| f64::from(i16::from_le_bytes(noisy.cells[index]));
     let step = noisy.step();
     let noise = DRAW_REACH * noise_deviation(form, noisy.rows);

@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tamsin_protocol::{Contribution, Digest, Part};
+use tamsin_protocol::{Digest, Part};
 
 use super::basis::{ONE, TERM_LIMIT};
-use super::contribution::NoisySum;
-use super::model::Fit;
+use super::contribution::{self, NoisySum};
+use super::model::{Fit, Scorer};
 use super::{Form, triangle};
-use crate::{Error, Merger};
+use crate::{Combined, Combiner, Error, Members};
 
 /// Noise of deviation σ moves the eigenvalues of a matrix of side n by up to 2σ√n. The ridge grows
 /// by this many times that.
@@ -40,12 +40,9 @@ impl Solver {
     }
 
     /// Makes `sum` that of these contributions, which have all been read once.
-    fn update(&mut self, contributions: &[Arc<Contribution>]) -> Result<(), Error> {
+    fn update(&mut self, parts: &[&Part]) -> Result<(), Error> {
         let mut wanted = HashMap::new();
-        for part in contributions
-            .iter()
-            .flat_map(|contribution| &contribution.parts)
-        {
+        for &part in parts {
             wanted.entry(part.digest()).or_insert((part.clone(), 0)).1 += 1;
         }
         let mut changes = wanted.clone();
@@ -65,14 +62,39 @@ impl Solver {
     }
 }
 
-impl Merger for Solver {
-    fn merge(&mut self, contributions: &[Arc<Contribution>]) -> Result<Vec<Part>, Error> {
+impl Solver {
+    fn solve(&mut self, mut parts: Vec<&Part>) -> Result<Fit, Error> {
+        parts.sort_by_key(|part| part.digest());
         let mut variance = 0.0;
-        for contribution in contributions {
-            variance += NoisySum::read(&self.form, &contribution.parts)?.variance(&self.form);
+        for &part in &parts {
+            let noisy = NoisySum::read(&self.form, std::slice::from_ref(part))?;
+            variance += noisy.variance(&self.form);
         }
-        self.update(contributions)?;
-        Ok(vec![fit(&self.form, &self.sum, variance.sqrt())?.write()])
+        self.update(&parts)?;
+        fit(&self.form, &self.sum, variance.sqrt())
+    }
+}
+
+impl Combiner for Solver {
+    fn combine(&mut self, members: &Members) -> Combined {
+        let mut parts: Vec<&Part> = members.own.iter().flat_map(|own| &own.shared).collect();
+        let mut refused = Vec::new();
+        for (place, &theirs) in members.others.iter().enumerate() {
+            match theirs {
+                [] => {}
+                [known] if self.summed.contains_key(&known.digest()) => parts.push(known),
+                _ => match contribution::check(&self.form, theirs) {
+                    Ok(()) => parts.extend(theirs),
+                    Err(error) => refused.push((place, error)),
+                },
+            }
+        }
+        let (form, is_empty) = (self.form.clone(), parts.is_empty());
+        let fit = self.solve(parts).ok().filter(|_| !is_empty);
+        Combined {
+            model: fit.map(|fit| Arc::new(Scorer { form, fit }) as _),
+            refused,
+        }
     }
 }
 

@@ -23,15 +23,15 @@ use std::sync::Arc;
 
 use pulp::Arch;
 use rayon::prelude::*;
-use tamsin_protocol::{Contribution, Digest, ModelSpec, Part};
+use tamsin_protocol::{Digest, ModelSpec};
 use tamsin_records::Row;
 
 use self::basis::{Basis, TERM_LIMIT};
 use self::gram::{Batch, Kernel};
-use self::model::{Fit, Scorer};
+use self::model::Scorer;
 use self::settings::Settings;
 use crate::features::Features;
-use crate::{Error, Learner, Merger, Model, Reversible, Run, Seed, Summation, Tally};
+use crate::{Combiner, Error, Learner, Model, Reversible, Run, Seed, Summation, Tally};
 
 pub(crate) const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
 
@@ -133,19 +133,8 @@ impl Learner for Ridge {
         Box::new(contribution::Sum::new(self.form.clone()))
     }
 
-    fn check(&self, contribution: &Contribution) -> Result<(), Error> {
-        contribution::check(&self.form, contribution)
-    }
-
-    fn merger(&self) -> Box<dyn Merger> {
+    fn combiner(&self) -> Box<dyn Combiner> {
         Box::new(merge::Solver::new(self.form.clone()))
-    }
-
-    fn model(&self, parts: &[Part]) -> Result<Arc<dyn Model>, Error> {
-        Ok(Arc::new(Scorer {
-            fit: Fit::read(&self.form, parts)?,
-            form: self.form.clone(),
-        }))
     }
 }
 

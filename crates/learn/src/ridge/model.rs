@@ -2,14 +2,11 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::Part;
 use tamsin_records::Row;
 
 use super::Form;
 use super::basis::ONE;
-use crate::{Driver, Error, Model};
-
-const FORMAT: [u8; 8] = *b"curmod01";
+use crate::{Driver, Model};
 
 /// Far beyond any weight or spread that records produce, since scores lie mostly between 0 and 1.
 const MAGNITUDE_MAX: f64 = 100.0;
@@ -35,41 +32,6 @@ impl Fit {
             .chain([&self.spread])
             .all(|number| number.abs() <= MAGNITUDE_MAX);
         bounded && self.base > 0.0 && self.base < 1.0
-    }
-
-    /// A format tag, then the fields in order as little-endian doubles.
-    pub fn write(&self) -> Part {
-        let numbers = [&self.base, &self.spread].into_iter().chain(&self.weights);
-        Part::new(
-            FORMAT
-                .into_iter()
-                .chain(numbers.flat_map(|number| number.to_le_bytes()))
-                .collect::<Vec<_>>(),
-        )
-    }
-
-    pub fn read(form: &Form, parts: &[Part]) -> Result<Self, Error> {
-        let refusal = |why| Error::Malformed(format!("model: {why}"));
-        let [part] = parts else {
-            return Err(refusal("it must have one part"));
-        };
-        let rest = part.bytes().strip_prefix(&FORMAT);
-        let fit = match rest
-            .ok_or_else(|| refusal("its format is unknown to this release"))?
-            .as_chunks()
-        {
-            ([base, spread, weights @ ..], []) if weights.len() == form.basis.width() => Self {
-                base: f64::from_le_bytes(*base),
-                spread: f64::from_le_bytes(*spread),
-                weights: weights.iter().copied().map(f64::from_le_bytes).collect(),
-            },
-            _ => return Err(refusal("its size does not suit the model spec")),
-        };
-        if fit.is_sane() {
-            Ok(fit)
-        } else {
-            Err(refusal("it is not finite, or absurdly large"))
-        }
     }
 }
 

@@ -1,12 +1,12 @@
 //! That `ridge` gives the same bits by every route, and refuses what training could not have made.
 
 use proptest::prelude::*;
-use tamsin_protocol::Manifest;
+use tamsin_protocol::{Part, Parts};
 
 use super::*;
 use crate::features::DEFAULT_FEATURES;
 use crate::fixtures::{FEATURES, absurd_stay, stay};
-use crate::metrics;
+use crate::{Members, metrics};
 
 const SETTINGS: &str = r#"
     septic_weight = 3
@@ -47,44 +47,29 @@ fn trained(learner: &Ridge, stays: &[Vec<Row>]) -> Vec<u8> {
         .unwrap()
 }
 
-fn contribution(rows: u64, parts: Vec<Part>) -> Contribution {
-    let manifest = Manifest {
-        spec: Digest::default(),
-        shards: vec![],
-        rows_serving: rows,
-        rows_held: rows,
-    };
-    Contribution { manifest, parts }
-}
-
 /// The checked contribution of a site that holds `stays`.
-fn site(learner: &Ridge, stays: &[Vec<Row>]) -> Arc<Contribution> {
+fn site(learner: &Ridge, stays: &[Vec<Row>]) -> Parts {
     let checkpoint = trained(learner, stays);
     let mut tally = learner.tally();
     tally.insert(0, &checkpoint).unwrap();
-    let rows = stays.iter().map(|stay| stay.len() as u64).sum();
-    let contribution = contribution(rows, tally.parts(blake3::hash(&checkpoint).into()));
-    learner.check(&contribution).unwrap();
-    Arc::new(contribution)
+    tally.parts(blake3::hash(&checkpoint).into())
 }
 
-fn merged(learner: &Ridge, sites: &[Arc<Contribution>]) -> Arc<dyn Model> {
-    learner
-        .model(&learner.merger().merge(sites).unwrap())
-        .unwrap()
+fn merged(learner: &Ridge, sites: &[Parts]) -> Arc<dyn Model> {
+    let combined = learner.combiner().combine(&Members::among(sites, None));
+    assert!(combined.refused.is_empty());
+    combined.model.unwrap()
 }
 
-/// Short digests of a checkpoint, a contribution, a model and its risks.
-fn digests(learner: &Ridge) -> [String; 4] {
+/// Short digests of a checkpoint, a contribution and a model's risks.
+fn digests(learner: &Ridge) -> [String; 3] {
     let stays = stays(1..9);
     let sites = [site(learner, &stays), site(learner, &stays[5..])];
-    let model = learner.merger().merge(&sites).unwrap();
-    let risks = learner.model(&model).unwrap().risks(&stay(0));
+    let risks = merged(learner, &sites).risks(&stay(0));
     let risks: Vec<u8> = risks.into_iter().flat_map(f64::to_le_bytes).collect();
     [
         &trained(learner, &stays)[..],
-        sites[0].parts[0].bytes(),
-        model[0].bytes(),
+        sites[0].shared[0].bytes(),
         &risks,
     ]
     .map(|bytes| format!("{:?}", Digest::of("golden", &[bytes])))
@@ -93,8 +78,8 @@ fn digests(learner: &Ridge) -> [String; 4] {
 #[test]
 fn golden_digests_pin_the_arithmetic() {
     let golden = [
-        ["3c12301f", "a5b65a25", "0d2768e8", "de9a3d0a"],
-        ["84d1f1e0", "0406e099", "953b982b", "4ab847d4"],
+        ["3c12301f", "a5b65a25", "de9a3d0a"],
+        ["84d1f1e0", "0406e099", "4ab847d4"],
     ];
     assert_eq!(
         [digests(&small()), digests(&shipped())],
@@ -165,11 +150,11 @@ proptest! {
     fn whatever_passes_the_check_merges_to_a_probability(damage: Vec<(prop::sample::Index, u8)>) {
         let learner = small();
         let sound = site(&learner, &stays(0..4));
-        let mut bytes = sound.parts[0].bytes().to_vec();
+        let mut bytes = sound.shared[0].bytes().to_vec();
         damage.iter().take(2).for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
-        let damaged = contribution(200, vec![Part::new(bytes)]);
-        if learner.check(&damaged).is_ok() {
-            prop_assert!((0.0..1.0).contains(&merged(&learner, &[sound, Arc::new(damaged)]).risk(&stay(9))));
+        let damaged = Parts { shared: vec![Part::new(bytes)], home: Vec::new() };
+        if contribution::check(&learner.form, &damaged.shared).is_ok() {
+            prop_assert!((0.0..1.0).contains(&merged(&learner, &[sound, damaged]).risk(&stay(9))));
         }
     }
 }
@@ -192,13 +177,14 @@ fn a_contribution_owes_nothing_to_the_layout_or_to_a_removed_shard() {
 fn a_merge_owes_nothing_to_earlier_merges() {
     let learner = small();
     let sites = [1, 2, 3].map(|seed| site(&learner, &[stay(seed)]));
-    let mut merger = learner.merger();
+    let mut combiner = learner.combiner();
     for chosen in [&[0, 1][..], &[0, 2], &[2, 2, 1], &[2], &[], &[0, 1, 2]] {
         let sites: Vec<_> = chosen.iter().map(|site| sites[*site].clone()).collect();
-        assert_eq!(
-            merger.merge(&sites).unwrap(),
-            learner.merger().merge(&sites).unwrap()
-        );
+        let risk = |combiner: &mut dyn Combiner| {
+            let model = combiner.combine(&Members::among(&sites, None)).model;
+            model.map(|model| model.risk(&stay(9)))
+        };
+        assert_eq!(risk(&mut *combiner), risk(&mut *learner.combiner()));
     }
 }
 
@@ -265,14 +251,13 @@ fn any_federation_gives_a_probability() {
             .collect()
     };
     let holdings = [
-        vec![],
         vec![stay(1)[..1].to_vec()],
         vec![labelled(true)],
         vec![labelled(false)],
         vec![absurd_stay()],
     ];
     let federations = holdings.iter().map(|stays| vec![site(&learner, stays)]);
-    for sites in federations.chain([vec![]]) {
+    for sites in federations {
         let model = merged(&learner, &sites);
         let risks = [model.risks(&stay(2)), model.risks(&absurd_stay())].concat();
         assert!(risks.iter().all(|risk| *risk > 0.0 && *risk < 1.0));
@@ -289,9 +274,8 @@ fn half_a_billion_records_do_not_overflow() {
     }
     let mut tally = learner.tally();
     tally.insert(0, &checkpoint).unwrap();
-    let huge = contribution(50 * times as u64, tally.parts([0; 32]));
-    learner.check(&huge).unwrap();
-    let risks = merged(&learner, &[Arc::new(huge)]).risks(&stay(1));
+    let huge = tally.parts([0; 32]);
+    let risks = merged(&learner, &[huge]).risks(&stay(1));
     let labels = stay(1).into_iter().map(|row| row.label == Some(true));
     assert!(metrics::areas(risks.into_iter().zip(labels)).unwrap().auroc > 0.9);
 }
@@ -299,14 +283,13 @@ fn half_a_billion_records_do_not_overflow() {
 #[test]
 fn a_contribution_that_no_records_could_make_is_refused() {
     let learner = small();
-    let sound = site(&learner, &stays(0..4)).parts[0].bytes().to_vec();
+    let sound = site(&learner, &stays(0..4)).shared[0].bytes().to_vec();
     let patched =
         |at: usize, patch: &[u8]| [&sound[..at], patch, &sound[at + patch.len()..]].concat();
     let cell = |index: usize, value: i16| patched(17 + 2 * index, &value.to_le_bytes());
     for (bytes, complaint) in [
         (patched(6, b"02"), "format is unknown"),
         (sound[..sound.len() - 1].to_vec(), "its size"),
-        (patched(8, &[201]), "not its manifest's"),
         (patched(15, &[1]), "absurdly large"),
         (patched(16, &[30]), "total weight"),
         (
@@ -318,15 +301,13 @@ fn a_contribution_that_no_records_could_make_is_refused() {
         (cell(triangle::diagonal(3), -1000), "sum of squares"),
         (cell(1, i16::MIN), "sum of products"),
     ] {
-        let error = learner
-            .check(&contribution(200, vec![Part::new(bytes)]))
-            .unwrap_err();
+        let error = contribution::check(&learner.form, &[Part::new(bytes)]).unwrap_err();
         assert!(error.to_string().contains(complaint), "{error}");
     }
 }
 
 #[test]
-fn foreign_checkpoints_and_models_are_refused() {
+fn foreign_checkpoints_are_refused() {
     let learner = small();
     assert!(
         learner
@@ -338,10 +319,6 @@ fn foreign_checkpoints_and_models_are_refused() {
             .update(trained(&learner, &[]), &[&stay(1)], &[])
             .is_err()
     );
-    let mut fit = Fit::read(&learner.form, &learner.merger().merge(&[]).unwrap()).unwrap();
-    assert!(shipped().model(&[fit.write()]).is_err());
-    fit.weights[1] = f64::NAN;
-    assert!(learner.model(&[fit.write()]).is_err());
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod linking;
 mod output;
 mod quota;
 mod recovery;
+mod relay;
 mod roster_snapshot;
 mod session;
 mod settings;
@@ -33,10 +34,9 @@ pub use quota::QUOTA_BYTES_DEFAULT;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
 use settings::GRACE_MS;
 pub use settings::Settings;
-pub use slots::Merge;
 
 use crate::overview::Overview;
-use crate::{Entry, Event, LogIndex, Millis, Part, SiteId, State, ToHub, ToSite};
+use crate::{Entry, Event, LogIndex, Millis, SiteId, State, ToHub};
 
 /// Hubs take over one after another, this far apart, so that they seldom race.
 const STAGGER_MS: Millis = 150;
@@ -195,28 +195,10 @@ impl Hub {
         }
     }
 
-    /// An authentic message has arrived. An offer must have passed the learner's check.
+    /// An authentic message has arrived.
     pub fn receive(&mut self, now: Millis, link: LinkId, message: ToHub) {
         if let (Role::Leading(leader), Some(key)) = (&mut self.role, self.links.get(&link)) {
             leader.receive(&self.state, &mut self.outputs, now, link, key, message);
-        }
-    }
-
-    /// An offer has arrived that failed the learner's check.
-    pub fn reject(&mut self, link: LinkId, reason: String) {
-        if let Role::Leading(leader) = &mut self.role
-            && let Some(site) = leader.site_at(link)
-        {
-            leader.slots.reject(site);
-            self.outputs
-                .push(Output::Send(link, ToSite::Rejected(reason)));
-        }
-    }
-
-    /// The merge with this id has finished; with no parts if it failed, and then nothing is served.
-    pub fn merged(&mut self, id: LogIndex, parts: Vec<Part>) {
-        if let Role::Leading(leader) = &mut self.role {
-            leader.slots.merged(id, parts);
         }
     }
 

@@ -1,6 +1,5 @@
 //! What the rules ask their driver to do.
 
-use super::slots::Merge;
 use crate::{CallId, Entry, LogIndex, Query, SiteId, ToSite};
 
 /// Names one connection from a site. Never reused.
@@ -22,8 +21,6 @@ pub enum Output {
     Send(LinkId, ToSite),
     /// Closes a link, after what was sent on it.
     Close(LinkId),
-    /// Merges contributions and reports to [`Hub::merged`](super::Hub::merged).
-    Merge(Merge),
     /// Answers a query from [`Hub::state`](super::Hub::state), now or later.
     Answer(LinkId, SiteId, CallId, Query),
 }

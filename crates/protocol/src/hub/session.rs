@@ -1,8 +1,10 @@
 //! What the leader keeps for each site that is connected.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use super::output::LinkId;
+use crate::sealing::KeyringTree;
 use crate::{
     Attestation, Call, CallId, Hello, Incarnation, LogIndex, Millis, Pseudonym, RosterStatus,
     State, encoded_bytes,
@@ -21,6 +23,8 @@ pub(super) struct Session {
     /// The newest request for a lease that no write has followed yet.
     pub(super) asked_at: Option<Millis>,
     pub(super) calls: Calls,
+    /// What opens its next offers.
+    pub(super) keyring: Option<Arc<KeyringTree>>,
     /// The patients of its attestations that are not in the ledger yet.
     pub(super) attesting: BTreeSet<Pseudonym>,
     /// The size of the last head sent; zero before the welcome.
@@ -35,6 +39,7 @@ impl Session {
             hello: Some(hello),
             asked_at: None,
             calls: Calls::default(),
+            keyring: None,
             attesting: BTreeSet::new(),
             told: 0,
         }

@@ -2,13 +2,13 @@
 //! long.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
+use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
 use crate::{
-    Attestation, Contribution, Digest, Event, LogIndex, Member, Millis, ModelSpec, Part,
-    Publication, SiteId, SlotChange, State, Version, encoded_bytes,
+    Attestation, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange, State,
+    encoded_bytes,
 };
 
 /// Versions that clear no erasure are at least this far apart.
@@ -17,23 +17,8 @@ const REFRESH_MS: Millis = 250;
 /// longer than the grace of a silent one, because withdrawing every busy site would stop all
 /// serving.
 const PATIENCE_MS: Millis = 10_000;
-
-/// Contributions to merge.
-#[derive(Debug)]
-pub struct Merge {
-    /// To be handed back with the result.
-    pub id: LogIndex,
-    /// What trained them.
-    pub spec: ModelSpec,
-    /// In order of site.
-    pub contributions: Vec<Arc<Contribution>>,
-}
-
-struct Offer {
-    applied: LogIndex,
-    name: Digest,
-    contribution: Arc<Contribution>,
-}
+/// How long sites have to answer when all of them are asked for a new offer.
+const CALL_MS: Millis = 3 * GRACE_MS;
 
 #[derive(Default)]
 struct SiteProgress {
@@ -41,7 +26,8 @@ struct SiteProgress {
     offer: Option<Offer>,
     /// A newer offer, whose manifest the site's quota has yet to pay for.
     unpaid: Option<Offer>,
-    rejected: bool,
+    /// When it joined, if that was under this leader.
+    admitted_at: Option<Millis>,
     /// The site's pending erasures that its slot is not yet clean of, with when each was written.
     pending: VecDeque<(LogIndex, Millis)>,
     /// Held back until the offers that came before them are published, so that by the time an
@@ -62,18 +48,11 @@ enum Verdict<'a> {
     Wait,
 }
 
-enum Step {
-    Merging,
-    Merged,
-    Writing,
-}
-
 /// A version on its way to the ledger.
 struct Next {
-    id: LogIndex,
-    step: Step,
+    is_being_written: bool,
     changes: Vec<SlotChange>,
-    version: Version,
+    relay: Relay,
     /// The manifests that are not in the ledger yet.
     descriptions: Vec<Event>,
 }
@@ -86,7 +65,7 @@ pub(super) struct Slots {
     called_at: Millis,
     planned_at: Millis,
     next: Option<Next>,
-    current: Option<Version>,
+    current: Option<Relay>,
     /// Whose attestation was written last. Sites take turns.
     last_attester: SiteId,
 }
@@ -119,7 +98,7 @@ impl Slots {
         self.sites.entry(site).or_default()
     }
 
-    pub(super) fn current(&self) -> Option<&Version> {
+    pub(super) fn current(&self) -> Option<&Relay> {
         self.current.as_ref()
     }
 
@@ -140,6 +119,7 @@ impl Slots {
         self.called_at += deaf_ms;
         for progress in self.sites.values_mut() {
             progress.heard_at += deaf_ms;
+            progress.admitted_at = progress.admitted_at.map(|at| at + deaf_ms);
             progress
                 .pending
                 .iter_mut()
@@ -155,24 +135,12 @@ impl Slots {
         self.progress(site).pending.push_back((log_index, now));
     }
 
-    pub(super) fn offer(
-        &mut self,
-        site: SiteId,
-        applied: LogIndex,
-        contribution: Arc<Contribution>,
-    ) {
-        let progress = self.progress(site);
-        progress.unpaid = Some(Offer {
-            applied,
-            name: contribution.name(site),
-            contribution,
-        });
-        progress.rejected = false;
+    pub(super) fn admit(&mut self, now: Millis, site: SiteId) {
+        self.progress(site).admitted_at = Some(now);
     }
 
-    pub(super) fn reject(&mut self, site: SiteId) {
-        let progress = self.progress(site);
-        (progress.offer, progress.unpaid, progress.rejected) = (None, None, true);
+    pub(super) fn offer(&mut self, site: SiteId, offer: Offer) {
+        self.progress(site).unpaid = Some(offer);
     }
 
     pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) {
@@ -205,23 +173,26 @@ impl Slots {
         }
     }
 
-    /// Starts the next version if one is due. Also returns the sites whose offers were thrown away.
+    /// Starts the next version if one is due, and returns the sites whose offers it threw away.
     pub(super) fn plan(
         &mut self,
         state: &State,
         quotas: &mut Quotas,
         now: Millis,
-    ) -> Option<(Merge, Vec<SiteId>)> {
+    ) -> Option<Vec<SiteId>> {
         if self.next.is_some() {
             return None;
         }
         self.pay_for_offers(quotas, now);
-        let spec = &state.plans().serving.spec;
-        let spec_name = spec.name();
+        let (spec, readers) = (state.plans().serving.spec.name(), self.readers(state, now));
         let mut choices = Vec::new();
         let (mut changed, mut urgent) = (self.current.is_none(), false);
         for (site, member) in state.members() {
-            let (offer, clean_through) = match self.judge(state, now, spec_name, site, member) {
+            let is_fit = |offer: &Offer| {
+                offer.contribution.manifest.spec == spec
+                    && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
+            };
+            let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {
                 Verdict::Include(offer) => (Some(offer), offer.applied),
                 Verdict::Withdraw => (None, state.erasures().last_erasure(site)),
                 Verdict::StayEmpty => (None, member.slot.clean_through),
@@ -231,7 +202,7 @@ impl Slots {
                 clean_through >= member.slot.clean_through,
                 "invariant 8: the log index that a slot is clean through never goes back"
             );
-            changed |= offer.map(|offer| offer.name) != member.slot.contribution;
+            changed |= (self.current.as_ref()).is_some_and(|relay| !relay.has(site, offer));
             urgent |= clean_through != member.slot.clean_through;
             choices.push((site, member, offer, clean_through));
         }
@@ -249,7 +220,7 @@ impl Slots {
             return None;
         }
 
-        let (next, contributions, mut excluded) = assemble(state.last_index(), spec_name, choices);
+        let (next, mut excluded) = assemble(spec, choices);
 
         // An offer that is not included may have seen an erased patient, so it may not stay in
         // memory.
@@ -261,38 +232,41 @@ impl Slots {
                 .take_if(|offer| offer.applied < clean_through);
             progress.offer.take().or(tainted).is_some() && progress.unpaid.is_none()
         });
-        let id = state.last_index();
         self.sites
             .values_mut()
             .for_each(|progress| progress.publishing.append(&mut progress.attestations));
         self.next = Some(next);
         self.planned_at = now;
-        Some((
-            Merge {
-                id,
-                spec: spec.clone(),
-                contributions,
-            },
-            excluded,
-        ))
+        Some(excluded)
+    }
+
+    /// The hospitals that must be able to open an offer. Otherwise one site could keep another from
+    /// serving, by making no copy of its key for it. A newcomer waits while the others hear of it.
+    fn readers(&self, state: &State, now: Millis) -> Vec<SiteId> {
+        let admitted_at = |site| self.sites.get(&site)?.admitted_at;
+        let present = state.members().filter(|(_, member)| !member.removed);
+        (present.map(|(site, _)| site))
+            .filter(|&site| admitted_at(site).is_none_or(|at| now >= at + CALL_MS))
+            .collect()
     }
 
     fn judge(
         &self,
         state: &State,
         now: Millis,
-        spec: Digest,
         site: SiteId,
         member: &Member,
+        is_fit: impl Fn(&Offer) -> bool,
     ) -> Verdict<'_> {
         let Some(progress) = self.sites.get(&site) else {
             return Verdict::Withdraw;
         };
         let slot = member.slot;
         // This is what keeps a late retrain from bringing back what was cleared.
-        let offer = progress.offer.as_ref().filter(|offer| {
-            offer.applied >= slot.clean_through && offer.contribution.manifest.spec == spec
-        });
+        let offer = progress
+            .offer
+            .as_ref()
+            .filter(|offer| offer.applied >= slot.clean_through && is_fit(offer));
         let clean_through = offer.map_or(slot.clean_through, |offer| offer.applied);
         let oldest_pending = progress
             .pending
@@ -302,8 +276,7 @@ impl Slots {
         let silence_ms = now.saturating_sub(progress.heard_at);
         let silent = silence_ms >= GRACE_MS;
 
-        let gone =
-            member.removed || progress.rejected || silence_ms >= state.lease_ms().max(GRACE_MS);
+        let gone = member.removed || silence_ms >= state.lease_ms().max(GRACE_MS);
         let patience_ms = if slot.contribution.is_some() {
             PATIENCE_MS
         } else {
@@ -315,40 +288,24 @@ impl Slots {
         match (offer, slot.contribution) {
             (Some(offer), _) => Verdict::Include(offer),
             (None, None) => Verdict::StayEmpty,
-            (None, Some(_)) if silent || now >= self.called_at + 3 * GRACE_MS => Verdict::Withdraw,
+            (None, Some(_)) if silent || now >= self.called_at + CALL_MS => Verdict::Withdraw,
             (None, Some(_)) => Verdict::Wait,
         }
     }
 
-    pub(super) fn merged(&mut self, id: LogIndex, parts: Vec<Part>) {
-        if let Some(
-            next @ Next {
-                step: Step::Merging,
-                ..
-            },
-        ) = &mut self.next
-            && next.id == id
-        {
-            (next.version.parts, next.step) = (parts, Step::Merged);
-        }
-    }
-
-    /// The next event of a version that is merged: its manifests one by one, and then the version
+    /// The next event of the version on its way: its manifests one by one, and then the version
     /// itself.
     pub(super) fn next_publishing(&mut self) -> Option<Event> {
-        let next = self
-            .next
-            .as_mut()
-            .filter(|next| matches!(next.step, Step::Merged))?;
+        let next = self.next.as_mut().filter(|next| !next.is_being_written)?;
         if let Some(description) = next.descriptions.pop() {
             return Some(description);
         }
-        next.step = Step::Writing;
+        next.is_being_written = true;
         self.sites
             .values_mut()
             .for_each(|progress| progress.released.append(&mut progress.publishing));
         Some(Event::Publish(Publication {
-            name: next.version.name,
+            name: next.relay.version.name,
             changes: std::mem::take(&mut next.changes),
         }))
     }
@@ -368,17 +325,19 @@ impl Slots {
             .map(|attestation| Event::Attest { site, attestation })
     }
 
-    /// The publication is in the ledger.
-    pub(super) fn published(&mut self, state: &State) {
-        self.current = self.next.take().map(|next| Version {
-            log_index: state.last_index(),
-            ..next.version
-        });
+    /// The publication is in the ledger. Returns the keyrings that are new in it.
+    pub(super) fn published(&mut self, state: &State) -> Keyrings {
         for (site, member) in state.members() {
             self.progress(site)
                 .pending
                 .retain(|&(log_index, _)| log_index > member.slot.clean_through);
         }
+        let before = self.current.take();
+        let Some(Next { mut relay, .. }) = self.next.take() else {
+            return Keyrings::new();
+        };
+        relay.version.log_index = state.last_index();
+        self.current.insert(relay).keyrings_since(before.as_ref())
     }
 }
 
@@ -386,68 +345,30 @@ impl Slots {
 /// slot is then clean through.
 type Choice<'a> = (SiteId, &'a Member, Option<&'a Offer>, LogIndex);
 
-/// The version that `choices` make, the contributions to merge for it, and the sites left out.
-fn assemble(
-    id: LogIndex,
-    spec_name: Digest,
-    choices: Vec<Choice>,
-) -> (Next, Vec<Arc<Contribution>>, Vec<SiteId>) {
-    let mut version = Version::empty(spec_name);
-    let (mut changes, mut contributions, mut names, mut excluded) =
-        (vec![], vec![], vec![], vec![]);
-    let mut descriptions = Vec::new();
+/// The version that `choices` make, and the sites left out of it.
+fn assemble(spec: Digest, choices: Vec<Choice>) -> (Next, Vec<SiteId>) {
+    let (mut changes, mut descriptions, mut slots, mut excluded) = (vec![], vec![], vec![], vec![]);
     for (site, member, offer, clean_through) in choices {
         let contribution = offer.map(|offer| (offer.name, &offer.contribution.manifest));
-        let change @ SlotChange { slot, .. } =
-            SlotChange::new(site, member.slot, clean_through, contribution);
-        if !member.removed {
-            version.shards_total += slot.shards;
-            version.rows_held = version.rows_held.saturating_add(slot.rows_held);
-        }
-        if slot != member.slot {
+        let change = SlotChange::new(site, member.slot, clean_through, contribution);
+        slots.extend((!member.removed).then_some(Place {
+            site,
+            slot: change.slot,
+            offer,
+            has_patients: !member.roster.is_empty(),
+        }));
+        excluded.extend(offer.is_none().then_some(site));
+        if change.slot != member.slot {
             changes.push(change);
             let manifest = contribution.map(|(_, manifest)| manifest.clone());
             descriptions.extend(manifest.map(|manifest| Event::Describe { site, manifest }));
         }
-        let Some(Offer {
-            name, contribution, ..
-        }) = offer
-        else {
-            excluded.push(site);
-            continue;
-        };
-        let manifest = &contribution.manifest;
-        version.shards_serving += manifest
-            .shards
-            .iter()
-            .filter(|head| head.slices > 0)
-            .count() as u32;
-        version.rows_serving = version.rows_serving.saturating_add(manifest.rows_serving);
-        names.extend(name.0);
-        contributions.push(Arc::clone(contribution));
     }
-    version.name = Digest::of("tamsin version 1", &[&spec_name.0, &names]);
     let next = Next {
-        id,
-        step: Step::Merging,
+        is_being_written: false,
         changes,
-        version,
+        relay: Relay::new(spec, &slots),
         descriptions,
     };
-    (next, contributions, excluded)
-}
-
-impl Version {
-    fn empty(spec: Digest) -> Self {
-        Self {
-            log_index: 0,
-            name: Digest::default(),
-            spec,
-            shards_serving: 0,
-            shards_total: 0,
-            rows_serving: 0,
-            rows_held: 0,
-            parts: Vec::new(),
-        }
-    }
+    (next, excluded)
 }

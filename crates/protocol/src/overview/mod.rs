@@ -58,6 +58,8 @@ pub struct Standing {
     pub away: bool,
     /// How long it has been silent.
     pub silent_ms: Millis,
+    /// How many patients it has ever enrolled.
+    pub enrolled: u64,
     /// Its place in the newest version.
     pub slot: Slot,
     /// How many erasures wait for it.
@@ -143,6 +145,7 @@ impl<'a> Overview<'a> {
                 removed: member.removed,
                 away,
                 silent_ms: silence_ms(site),
+                enrolled: member.roster.len() as u64,
                 slot: member.slot,
                 owed: owed.len() as u64,
             });

@@ -158,7 +158,7 @@ fn a_bookmark_from_another_history_skips_nothing() {
 
 #[test]
 fn shards_that_all_roll_back_are_not_taken_for_whole() {
-    let manifest = |lengths: [u32; 3], rows_serving| Manifest {
+    let manifest = |lengths: [u32; 3]| Manifest {
         spec: Digest::default(),
         shards: lengths
             .map(|slices| ShardHead {
@@ -166,14 +166,15 @@ fn shards_that_all_roll_back_are_not_taken_for_whole() {
                 checkpoint: Digest::default(),
             })
             .into(),
-        rows_serving,
-        rows_held: 100,
+        slices: 4,
+        ..Manifest::default()
     };
-    let whole = Coverage::default().after(&manifest([4, 4, 4], 100));
-    let rolled_back = whole.withdrawn().after(&manifest([3, 3, 0], 50));
+    let whole = Coverage::of(&manifest([4, 4, 4]));
+    let rolled_back = Coverage::of(&manifest([3, 3, 0]));
     assert_eq!((whole.whole_shards, whole.partial_shards), (3, 0));
     assert_eq!(
         (rolled_back.whole_shards, rolled_back.partial_shards),
         (0, 2)
     );
+    assert_eq!((whole.share(), rolled_back.share()), (1.0, 0.5));
 }

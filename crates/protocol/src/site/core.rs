@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ed25519_dalek::VerifyingKey;
+
+use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble};
 use super::memory::{Memory, Note};
@@ -28,6 +31,7 @@ pub(super) struct Core {
     /// Whether [`Memory::losses`] has every loss that `holdings` knows of.
     pub(super) losses_saved: bool,
     pub(super) serving: Serving,
+    pub(super) exchange: Exchange,
     pub(super) requests: BTreeMap<CallId, Pending>,
     pub(super) last_call: CallId,
     pub(super) last_batch: u64,
@@ -67,6 +71,31 @@ impl Core {
             self.outputs.push(Output::Remember(Arc::clone(&signed)));
             self.memory.configuration = Some(signed);
         }
+    }
+
+    /// The other hospitals that belong.
+    pub(super) fn others(&self) -> BTreeMap<SiteId, VerifyingKey> {
+        let known = self
+            .memory
+            .configuration
+            .as_ref()
+            .map(|it| &it.configuration);
+        let mut keys = self.settings.founders.clone();
+        for admission in known.iter().flat_map(|known| &known.admissions) {
+            keys.extend(VerifyingKey::from_bytes(&admission.key));
+        }
+        let is_removed = |key: &VerifyingKey| {
+            (known.iter().flat_map(|known| &known.removals)).any(|it| it.key == key.to_bytes())
+        };
+        ((1..).map(SiteId).zip(keys))
+            .filter(|(site, key)| *site != self.settings.incarnation.site && !is_removed(key))
+            .collect()
+    }
+
+    /// Ends every lease, and lets go of all that was learned from patients.
+    pub(super) fn withdraw(&mut self) {
+        self.serving.withdraw(&mut self.outputs);
+        self.exchange = Exchange::default();
     }
 
     /// Adds to the roster, and returns what must be saved of that.
@@ -142,7 +171,7 @@ impl Core {
         let blocker = self
             .trouble
             .clone()
-            .filter(|trouble| !matches!(trouble, Trouble::Rejected(_) | Trouble::Removed));
+            .filter(|trouble| *trouble != Trouble::Removed);
         let expired = self
             .requests
             .iter()

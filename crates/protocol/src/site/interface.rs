@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use ed25519_dalek::VerifyingKey;
+
 use super::memory::Note;
 #[cfg(doc)]
 use super::{Memory, Site};
 #[cfg(doc)]
 use crate::hub::CALL_PATIENTS_MAX;
+use crate::sealing::{Credentials, Identity, Members};
 use crate::{
     CallId, ConfigChange, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Query,
     Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans, Version,
@@ -20,10 +23,27 @@ pub struct Settings {
     pub origin: String,
     /// The site's identity key.
     pub signer: Signer,
+    /// The same key, for sealing.
+    pub identity: Box<dyn Identity>,
+    /// The founding sites' keys, in order.
+    pub founders: Vec<VerifyingKey>,
     /// The site's own secret.
     pub secret: [u8; 32],
     /// The longest lease that the site accepts, whatever a hub says.
     pub lease_ms: Millis,
+}
+
+impl Settings {
+    /// What the site seals and opens contributions with.
+    pub fn credentials(&self) -> Credentials<'_> {
+        Credentials {
+            site: self.incarnation.site,
+            origin: &self.origin,
+            signer: &self.signer,
+            identity: &*self.identity,
+            secret: &self.secret,
+        }
+    }
 }
 
 /// What the rules need to read from the site's disk.
@@ -99,6 +119,7 @@ pub enum Output {
     /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
     Install {
         version: Version,
+        members: Members,
         watermark: LogIndex,
         until: Millis,
     },
@@ -125,9 +146,9 @@ pub enum Trouble {
     /// The hub turned away what the site remembers.
     #[error("the ledger would not take back what this site remembers: {0}")]
     Unrestored(String),
-    /// The hub's check refused the contribution.
-    #[error("the hub rejected this site's contribution: {0}")]
-    Rejected(String),
+    /// A hub sent a version that is not the ledger's, or not made of what hospitals signed.
+    #[error("a hub sent a forged version of the model: {0}")]
+    Forged(&'static str),
     /// An operator has removed the site.
     #[error(
         "this hospital was removed from the federation; keep its site running so \

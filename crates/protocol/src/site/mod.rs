@@ -6,6 +6,7 @@
 //! are therefore one and the same case.
 
 mod core;
+mod exchange;
 mod history;
 mod holdings;
 mod interface;
@@ -19,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use self::core::Core;
+use self::exchange::Exchange;
 use self::history::History;
 use self::holdings::Holdings;
 use self::interface::Verdict;
@@ -62,6 +64,7 @@ impl Site {
             holdings,
             losses_saved: true,
             serving: Serving::default(),
+            exchange: Exchange::default(),
             requests: BTreeMap::new(),
             last_call: 0,
             last_batch: 0,
@@ -118,12 +121,16 @@ impl Site {
             (Link::Open(session), message) => session.receive(&mut self.core, now, message),
         };
         if let Err(trouble) = verdict {
-            if trouble.is_some() {
-                self.core.serving.withdraw(&mut self.core.outputs);
-                self.core.trouble = trouble;
-            }
-            self.hang_up();
+            self.end_session(trouble);
         }
+    }
+
+    fn end_session(&mut self, trouble: Option<Trouble>) {
+        if trouble.is_some() {
+            self.core.withdraw();
+            self.core.trouble = trouble;
+        }
+        self.hang_up();
     }
 
     /// Answers [`Output::Recall`].
@@ -192,7 +199,10 @@ impl Site {
             Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => {
                 return self.hang_up();
             }
-            Link::Open(session) => session.advance(core, disk).then_some(session),
+            Link::Open(session) => match session.advance(core, disk) {
+                Ok(may_serve) => may_serve.then_some(session),
+                Err(trouble) => return self.end_session(trouble),
+            },
         };
         if self
             .asked_at

@@ -1,6 +1,7 @@
 //! Which versions a site may answer from, and until when.
 
 use super::interface::Output;
+use crate::sealing::Members;
 use crate::{LogIndex, Millis, Version};
 
 /// The site gives up this share of each lease, in case its clock runs slower than the hub's.
@@ -21,6 +22,7 @@ impl Serving {
         &mut self,
         outputs: &mut Vec<Output>,
         version: Version,
+        members: Members,
         watermark: LogIndex,
     ) {
         if version.log_index >= watermark && self.newest < Some(version.log_index) {
@@ -28,6 +30,7 @@ impl Serving {
             self.in_use.push(version.log_index);
             outputs.push(Output::Install {
                 version,
+                members,
                 watermark,
                 until: self.leased_until,
             });

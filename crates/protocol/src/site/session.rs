@@ -11,9 +11,10 @@ use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Trouble, Verdict};
 use super::recovery::take_some;
 use crate::hub::CALL_PATIENTS_MAX;
+use crate::sealing::Unopened;
 use crate::{
     Attestation, Call, CallId, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge, Receipt,
-    Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
+    Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Version, Welcome,
 };
 
 /// The one enrolment in flight. There is only one, because each commits to the roster after the
@@ -47,7 +48,9 @@ pub(super) struct Session {
     unsent_purges: Vec<Purge>,
     /// The batch and name of the latest contribution.
     latest: Option<(u64, Digest)>,
-    /// The name of the site's contribution in the newest version.
+    /// The newest version, until the site has been able to open it.
+    unopened: Option<Version>,
+    /// The name of the site's contribution in the last version that it opened.
     included: Option<Digest>,
     cosigned_watermark: Option<LogIndex>,
     /// A roster snapshot not yet answered: its head, and the root of the roster at that head.
@@ -86,11 +89,13 @@ impl Session {
             unsent_offer: None,
             unsent_purges: Vec::new(),
             latest: None,
+            unopened: None,
             included: None,
             cosigned_watermark: None,
             roster_snapshot: None,
         };
         core.trouble = None;
+        core.exchange.begin_session();
         core.outputs
             .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
         session.batch(core, last_erasure, catch_up.to_erase);
@@ -112,7 +117,7 @@ impl Session {
     pub(super) fn receive(&mut self, core: &mut Core, now: Millis, message: ToSite) -> Verdict {
         match message {
             ToSite::Head { head, proof } => return self.history.extend(core, head, &proof),
-            ToSite::Grant { .. } | ToSite::Version { .. } if self.removed => {}
+            ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -140,25 +145,35 @@ impl Session {
                     .for_each(|&pseudonym| core.holdings.discharge(pseudonym));
                 core.outputs.push(Output::Attested(pseudonyms));
             }
-            ToSite::Version { version, yours } => {
-                self.included = yours;
-                if yours.is_some() && matches!(core.trouble, Some(Trouble::Rejected(_))) {
-                    core.trouble = None;
+            ToSite::Keys(copies) => {
+                // They are for the version that follows, and may not open the last.
+                self.unopened = None;
+                core.exchange.learn(&core.settings, copies);
+            }
+            ToSite::Version {
+                version,
+                provenance,
+            } => {
+                if !provenance.shows(&version, self.head()) {
+                    return Err(Some(Trouble::Forged("the ledger does not have it")));
                 }
-                core.serving
-                    .install(&mut core.outputs, version, self.head().watermark);
+                self.unopened = Some(version);
             }
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
             ToSite::Configured(signed) => {
-                if self.plans != signed.configuration.plans {
-                    self.plans = signed.configuration.plans.clone();
-                    core.outputs.push(Output::Follow(self.plans.clone()));
+                let (plans, others) = (signed.configuration.plans.clone(), core.others());
+                core.configure(signed);
+                let is_new_plan = self.plans != plans;
+                if is_new_plan {
+                    self.plans = plans.clone();
+                    core.outputs.push(Output::Follow(plans));
+                }
+                // The answer to a batch is an offer, under a new key if the membership has changed.
+                if is_new_plan || others != core.others() {
                     self.batch(core, self.last_erasure(), Vec::new());
                 }
-                core.configure(signed);
             }
             ToSite::Removed => self.leave(core),
-            ToSite::Rejected(reason) => core.trouble = Some(Trouble::Rejected(reason)),
             ToSite::Reply(id, Reply::Done)
                 if let Some((_, rest)) = self.restoring.take_if(|(call, _)| *call == id) =>
             {
@@ -186,7 +201,7 @@ impl Session {
     }
 
     /// Returns whether the site may ask for a lease.
-    pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> bool {
+    pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> Verdict<bool> {
         self.send_enrolment(core);
         self.send_requests(core);
         self.look_for_losses(core, disk);
@@ -194,12 +209,33 @@ impl Session {
             self.send_offer(core);
             self.send_attestations(core);
         }
+        self.open_version(core)?;
         // A removed hospital attests in any history, but endorses only one that continues its own.
         if self.history.is_consistent() {
             self.answer_roster_snapshot(core);
             self.cosign(core);
         }
-        core.caught_up
+        Ok(core.caught_up)
+    }
+
+    /// Opens only the newest of the versions that came together.
+    fn open_version(&mut self, core: &mut Core) -> Verdict {
+        // Around a change of model, a version of the old one may still be on its way.
+        let is_wanted = |it: &&Version| !self.removed && it.spec == self.plans.serving.spec.name();
+        let Some(version) = self.unopened.as_ref().filter(is_wanted) else {
+            return Ok(());
+        };
+        let members = match (core.exchange).open(&core.settings, &core.others(), version) {
+            Ok(members) => members,
+            Err(Unopened::Early) => return Ok(()),
+            Err(Unopened::Forged(why)) => return Err(Some(Trouble::Forged(why))),
+        };
+        let site = core.settings.incarnation.site;
+        self.included = members.own.as_ref().map(|own| own.manifest.name(site));
+        let (version, watermark) = (version.clone(), self.head().watermark);
+        (core.serving).install(&mut core.outputs, version, members, watermark);
+        self.unopened = None;
+        Ok(())
     }
 
     fn look_for_losses(&self, core: &mut Core, disk: &dyn Disk) {
@@ -235,7 +271,7 @@ impl Session {
     }
 
     fn leave(&mut self, core: &mut Core) {
-        core.serving.withdraw(&mut core.outputs);
+        core.withdraw();
         (self.removed, core.trouble) = (true, Some(Trouble::Removed));
     }
 
@@ -279,7 +315,10 @@ impl Session {
     }
 
     pub(super) fn contributed(&mut self, core: &Core, batch: u64, contribution: Arc<Contribution>) {
-        self.latest = Some((batch, contribution.name(core.settings.incarnation.site)));
+        self.latest = Some((
+            batch,
+            contribution.manifest.name(core.settings.incarnation.site),
+        ));
         self.unsent_offer = Some((batch, contribution));
     }
 
@@ -294,10 +333,9 @@ impl Session {
         let covered = self.batches.partition_point(|&(given, _)| given <= batch);
         if covered > 0 {
             self.batches.drain(..covered - 1);
-            core.send(ToHub::Offer {
-                applied: self.batches[0].1,
-                contribution,
-            });
+            let (others, applied) = (core.others(), self.batches[0].1);
+            let messages = (core.exchange).offer(&core.settings, others, applied, contribution);
+            messages.for_each(|message| core.send(message));
         }
     }
 

@@ -22,14 +22,14 @@ pub use member::Member;
 
 use paged::Map;
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Hash, Head, Tree};
+use tamsin_transparency::{Branch, Hash, Head, Tree};
 use timeline::as_of;
 
 use crate::systems::Declarations;
 use crate::{
-    ConfigChange, Digest, Entry, ErasureRequest, Event, Genesis, Header, Incarnation, Invitation,
-    LateLink, LinkState, LogIndex, Millis, PatientLink, Pseudonym, Publication, Revision, SiteId,
-    SlotChange, TrainingPlans,
+    ConfigChange, Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
+    Invitation, LateLink, LinkState, LogIndex, Millis, PatientLink, Provenance, Pseudonym,
+    Publication, Revision, SiteId, SlotChange, TrainingPlans,
 };
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -64,6 +64,8 @@ pub struct State {
     /// Each log index at which [`Header::rosters`] changed, and to what.
     rosters_roots: Vector<(LogIndex, Hash)>,
     header: Option<Header>,
+    /// The entry that published the newest version, and the way to its name among the facts.
+    publication: Option<(Header, Branch)>,
 }
 
 impl State {
@@ -94,6 +96,7 @@ impl State {
             times_ms: Vector::default(),
             rosters_roots: Vector::default(),
             header: None,
+            publication: None,
         };
         for &key in &genesis.sites {
             // A ledger that is new cannot be told from one that was lost whole.
@@ -117,10 +120,12 @@ impl State {
             }
             self.apply_event(log_index, event);
         }
+        let facts = entry.facts();
+        let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
         let header = Header {
             log_index,
             time_ms: entry.time_ms,
-            facts: entry.fact_tree().root(),
+            facts: fact_tree.root(),
             rosters: rosters.unwrap_or_else(|| self.rosters_root()),
             epoch: self.epoch(),
         };
@@ -130,6 +135,9 @@ impl State {
             self.rosters_roots.push_back((log_index, header.rosters));
         }
         self.header = Some(header);
+        if let Some(place) = (facts.iter()).position(|fact| matches!(fact, Fact::Version { .. })) {
+            self.publication = Some((header, fact_tree.branch(place as u64)));
+        }
         if entry
             .events
             .iter()
@@ -358,6 +366,17 @@ impl State {
         self.times_ms
             .get(log_index.checked_sub(1)? as usize)
             .copied()
+    }
+
+    /// Shows that the ledger, as it is now, has the newest version.
+    pub(crate) fn provenance(&self) -> Option<Provenance> {
+        let (header, fact) = self.publication.clone()?;
+        let inclusion = self.tree.inclusion(header.log_index - 1, self.tree.len());
+        Some(Provenance {
+            header,
+            fact,
+            inclusion,
+        })
     }
 
     /// The contributions in any version ever published.

@@ -25,6 +25,8 @@ fn welcomed_site() -> Site {
         incarnation: script.memory(HOLDER).incarnation,
         origin: "test".into(),
         signer: Box::new(key(HOLDER)),
+        identity: Box::new(key(HOLDER)),
+        founders: Vec::new(),
         secret: [0; 32],
         lease_ms: LEASE_MS,
     };

@@ -141,19 +141,13 @@ fn a_member_that_floods_uses_up_its_own_quota_and_delays_no_other_request() {
 fn a_member_cannot_fill_the_ledger_with_contributions_and_its_erasures_complete_all_the_same() {
     let mut script = Script::new();
     for round in 0..200 {
-        script.say(
-            HOLDER,
-            offer(0, &round.to_string(), Layout::SHARDS_MAX as usize),
-        );
+        script.offer_shards(HOLDER, 0, &round.to_string(), Layout::SHARDS_MAX as usize);
         script.pass(250, &[HOLDER, BYSTANDER]);
     }
     assert!((QUOTA_BYTES / 2..QUOTA_BYTES).contains(&(script.ledger_bytes() as u64)));
 
     let erased_at = script.erase();
-    script.say(
-        HOLDER,
-        offer(erased_at, "clean", Layout::SHARDS_MAX as usize),
-    );
+    script.offer_shards(HOLDER, erased_at, "clean", Layout::SHARDS_MAX as usize);
     let (before, batch) = (
         script.ledger_bytes(),
         Attestation::batches(vec![purge(vec![PATIENT], 15_000)]).remove(0),
@@ -171,11 +165,11 @@ fn a_member_cannot_fill_the_ledger_with_contributions_and_its_erasures_complete_
 fn a_version_with_more_manifests_than_an_entry_takes_is_published_whole() {
     let sites: Vec<u16> = (1..=70).collect();
     let mut script = Script::founded(70);
-    sites.iter().for_each(|&site| {
-        script
-            .hub
-            .receive(0, site.into(), offer(0, "", Layout::SHARDS_MAX as usize))
-    });
+    for &site in &sites {
+        for message in offer(&sites, 0, "", Layout::SHARDS_MAX as usize) {
+            script.hub.receive(0, site.into(), message);
+        }
+    }
     script.pass(500, &sites);
     assert!(script.ledger_bytes() > 32 << 20);
     assert!(

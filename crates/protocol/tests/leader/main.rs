@@ -7,4 +7,5 @@ mod large_persons;
 mod limits;
 mod links;
 mod recovery;
+mod relay;
 mod script;

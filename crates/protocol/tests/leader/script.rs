@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::{Signer, SigningKey};
 use tamsin_protocol::hub::{Hub, Output, Settings, Write};
+use tamsin_protocol::sealing::{Keyring, SealedContribution, WrappedKey};
 use tamsin_protocol::*;
 
 pub const LEASE_MS: Millis = 5_000;
@@ -56,27 +57,31 @@ pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
     )
 }
 
-pub fn offer(applied: LogIndex, content: &str, shards: usize) -> ToHub {
-    let shards = vec![
-        ShardHead {
-            slices: 1,
-            checkpoint: Digest::of("test", &[content.as_bytes()])
-        };
-        shards
-    ];
-    let manifest = Manifest {
-        spec: spec().name(),
-        shards,
-        rows_serving: 1,
-        rows_held: 1,
+/// A keyring for these sites, and an offer under it. Hubs can tell no ciphertext from nonsense.
+pub fn offer(readers: &[u16], applied: LogIndex, content: &str, shards: usize) -> [ToHub; 2] {
+    let copy = |&site: &u16| (SiteId(site), WrappedKey::default());
+    let keyring = Keyring(readers.iter().map(copy).collect());
+    let head = ShardHead {
+        slices: 1,
+        checkpoint: Digest::of("test", &[content.as_bytes()]),
     };
-    ToHub::Offer {
+    let contribution = Arc::new(SealedContribution {
+        manifest: Manifest {
+            spec: spec().name(),
+            slices: 1,
+            shards: vec![head; shards],
+            ..Manifest::default()
+        },
+        keyring: keyring.root(),
+        member_keys: keyring.root().0.into(),
+        signature: [0; 64].into(),
+        members: Vec::new(),
+    });
+    let offer = ToHub::Offer {
         applied,
-        contribution: Arc::new(Contribution {
-            manifest,
-            parts: vec![],
-        }),
-    }
+        contribution,
+    };
+    [ToHub::Keys(Arc::new(keyring)), offer]
 }
 
 /// A leader with two sites. Site 1 holds the patient. Link numbers are site numbers.
@@ -143,7 +148,6 @@ impl Script {
         for output in outputs {
             match output {
                 Output::Send(link, message) => self.said.push((link as u16, message)),
-                Output::Merge(merge) => self.hub.merged(merge.id, Vec::new()),
                 Output::Close(link) => self.hub.disconnect(link),
                 Output::Answer(..) => {}
             }
@@ -256,7 +260,14 @@ impl Script {
     }
 
     pub fn offer(&mut self, site: u16, applied: LogIndex, content: &str) {
-        self.say(site, offer(applied, content, 1));
+        self.offer_shards(site, applied, content, 1);
+    }
+
+    pub fn offer_shards(&mut self, site: u16, applied: LogIndex, content: &str, shards: usize) {
+        let all: Vec<u16> = self.hub.state().members().map(|(site, _)| site.0).collect();
+        for message in offer(&all, applied, content, shards) {
+            self.say(site, message);
+        }
     }
 
     /// Returns the log index of the pending erasure.

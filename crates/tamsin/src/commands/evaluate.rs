@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tamsin_client::{Client, retry};
 use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled};
-use tamsin_learn::{Learner, Model};
+use tamsin_learn::{Learner, Members, Model};
 use tamsin_node::SiteConfig;
 use tamsin_protocol::{Digest, ModelSpec, TrainingPlan};
 use tamsin_records::{Labels, Row, Stay, read_file};
@@ -90,7 +90,7 @@ pub async fn run(args: Args) -> Result<()> {
         let plan = retry(PATIENCE, || site.model()).await?.serving.plan.into();
         let records = Records::read(target.folder(), plan)?;
         for (name, model) in [
-            ("retrained", records.retrained()?),
+            ("retrained", records.retrained(site.name())?),
             ("pooled", records.pooled()?),
         ] {
             let risks = cohort
@@ -149,6 +149,7 @@ struct Records {
     spec: ModelSpec,
     learner: Arc<dyn Learner>,
     sites: Vec<Inspection>,
+    names: Vec<String>,
 }
 
 impl Records {
@@ -176,25 +177,31 @@ impl Records {
                 &shards,
             )?)
         };
+        let names = sites.iter().map(|site| site.name().into()).collect();
         let sites = configs.par_iter().map(inspect).collect::<Result<_>>()?;
         Ok(Self {
             spec,
             learner,
             sites,
+            names,
         })
     }
 
-    fn retrained(&self) -> Result<Arc<dyn Model>> {
+    /// The model that the site of this name would serve.
+    fn retrained(&self, name: &str) -> Result<Arc<dyn Model>> {
         let bar = progress::bar("records retrained", None);
-        let contribute = |site: &Inspection| Ok(Arc::new(site.contribution(|rows| bar.inc(rows))?));
+        let contribute = |site: &Inspection| Ok(site.contribution(|rows| bar.inc(rows))?.parts);
         let contributions = self
             .sites
             .par_iter()
             .map(contribute)
             .collect::<Result<Vec<_>>>()?;
-        Ok(self
+        let own = self.names.iter().position(|site| site == name);
+        let combined = self
             .learner
-            .model(&self.learner.merger().merge(&contributions)?)?)
+            .combiner()
+            .combine(&Members::among(&contributions, own));
+        combined.model.context("the sites have no records")
     }
 
     fn pooled(&self) -> Result<Arc<dyn Model>> {

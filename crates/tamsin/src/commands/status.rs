@@ -206,15 +206,15 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
     let width = (labels.iter()).fold(10, |width, label| width.max(label.chars().count() + 2));
     println!(
         "\n{:<width$}{:<10}{:>12}{:>10}{:>15}",
-        "SITE", "STATE", "RECORDS", "IN MODEL", "ERASURES OWED"
+        "SITE", "STATE", "ENROLLED", "IN MODEL", "ERASURES OWED"
     );
     for (
         label,
         SiteOverview {
             site,
             state,
-            records,
-            records_serving,
+            enrolled,
+            share_serving,
             erasures_owed,
             ..
         },
@@ -227,10 +227,11 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             Presence::Away => "away",
             Presence::Removed => "removed",
         };
-        let share = (100 * records_serving)
-            .checked_div(*records)
-            .map_or("-".into(), |percent| format!("{percent}%"));
-        println!("{label:<width$}{state:<10}{records:>12}{share:>10}{erasures_owed:>15}");
+        let share = match enrolled {
+            0 => "-".into(),
+            _ => format!("{}%", (100.0 * share_serving).floor()),
+        };
+        println!("{label:<width$}{state:<10}{enrolled:>12}{share:>10}{erasures_owed:>15}");
     }
 }
 
@@ -278,8 +279,8 @@ mod tests {
                 name: Some("St Mary's".into()),
                 state,
                 silent_ms,
-                records: 0,
-                records_serving: 0,
+                enrolled: 0,
+                share_serving: 0.0,
                 shards,
                 erasures_owed: 2,
             }];

@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use ed25519_dalek::SigningKey;
 use tamsin_client::Error;
 use tamsin_client::shapes::State;
 use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{Node, SiteConfig};
+use tamsin_protocol::sealing::Sealer;
 use tamsin_protocol::{
-    Attestation, Attested, Call, Contribution, Digest, Hello, Incarnation, Manifest, Part,
-    Pseudonym, ShardHead, Signer, SiteId, ToHub, ToSite, Work,
+    Attestation, Attested, Call, Contribution, Digest, Hello, Incarnation, Part, Parts, Pseudonym,
+    ShardHead, Signer, SiteId, ToHub, ToSite, Work,
 };
 use tamsin_records::{Format, Labels, PatientId};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
@@ -68,6 +69,20 @@ impl Rogue {
         timeout(PATIENCE, listening)
             .await
             .expect("the hub neither said it nor hung up")
+    }
+
+    /// From now on it only speaks, and shows signs of life.
+    fn keep_alive(mut self) -> mpsc::Sender<ToHub> {
+        let outbox = self.outbox.clone();
+        tokio::spawn(async move { while self.inbox.receive::<ToSite>().await.is_ok() {} });
+        let pings = outbox.clone();
+        tokio::spawn(async move {
+            let mut clock = tokio::time::interval(std::time::Duration::from_millis(100));
+            while pings.send(ToHub::Ping).await.is_ok() {
+                clock.tick().await;
+            }
+        });
+        outbox
     }
 
     async fn welcomed(mut self) -> Result<Self> {
@@ -233,120 +248,72 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
         0,
         &learner.train(learner.start([0; 32])?, &[&stay], [0; 32])?,
     )?;
-    let (shards, rows) = (
-        vec![ShardHead {
-            slices: 2,
-            checkpoint: Digest::default(),
-        }],
-        stay.len() as u64,
-    );
-    let manifest = Manifest {
-        spec: hub.spec.name(),
-        shards,
-        rows_serving: rows,
-        rows_held: rows,
+    let honest = tally.parts([0; 32]).shared[0].bytes().to_vec();
+    let full_of = |value: f32| {
+        let mut bytes = honest.clone();
+        bytes[16..].as_chunks_mut().0.fill(value.to_le_bytes());
+        bytes
     };
-    let honest = Contribution {
-        manifest,
-        parts: tally.parts([0; 32]),
-    };
-
-    let spoilt = |spoil: &dyn Fn(&mut Vec<u8>)| {
-        let mut bytes = honest.parts[0].bytes().to_vec();
-        spoil(&mut bytes);
-        Contribution {
-            parts: vec![Part::new(bytes)],
-            ..honest.clone()
-        }
-    };
-    let full_of =
-        |value: f32| spoilt(&move |bytes| bytes[16..].as_chunks_mut().0.fill(value.to_le_bytes()));
-    let claiming = |manifest| Contribution {
-        manifest,
-        ..honest.clone()
-    };
-    let lies = [
-        (
-            "cut short",
-            spoilt(&|bytes| bytes.truncate(bytes.len() / 2)),
-        ),
-        ("not a number", full_of(f32::NAN)),
-        ("infinite", full_of(f32::INFINITY)),
-        ("absurd", full_of(1e30)),
-        (
-            "all the world's records",
-            claiming(Manifest {
-                rows_held: u64::MAX,
-                ..honest.manifest.clone()
-            }),
-        ),
-        (
-            "another model spec",
-            claiming(Manifest {
-                spec: Digest::default(),
-                ..honest.manifest.clone()
-            }),
-        ),
-    ];
-
-    let key = config(&cluster, 2)?.signing_key;
-    let offer = async |contribution| {
-        let rogue = Rogue::dial(&cluster, &key, 2).await?.welcomed().await?;
-        rogue
-            .outbox
-            .send(ToHub::Offer {
-                applied: 0,
-                contribution: Arc::new(contribution),
-            })
-            .await?;
-        anyhow::Ok(rogue)
-    };
-    let names: Vec<_> = lies.iter().map(|(_, lie)| lie.name(SiteId(2))).collect();
-    for (fault, lie) in lies {
-        let verdict = |message| match message {
-            ToSite::Rejected(_) => Some(true),
-            ToSite::Version {
-                yours: Some(yours), ..
-            } if names.contains(&yours) => Some(false),
-            _ => None,
-        };
-        assert!(
-            offer(lie).await?.hear(verdict).await.context(fault)?,
-            "a contribution that is {fault} got into a version"
-        );
-    }
-    assert_eq!(
-        cluster
-            .log("hub-1")
-            .lines()
-            .filter(|line| line.contains("rejected a contribution") && line.contains("site-2"))
-            .count(),
-        names.len()
-    );
-    eventually("site 1 to serve without site 2", PATIENCE, || async {
-        let prediction = cluster.site(1).predict(&stay).await?;
-        assert!((0.0..=1.0).contains(&prediction.risk));
-        ensure!(
-            cluster
-                .site(1)
-                .version(prediction.model_version)
-                .await?
-                .sites
-                .len()
-                == 1
-        );
-        Ok(())
+    let alone = eventually("site 1 to serve", PATIENCE, || async {
+        let status = cluster.site(1).status().await?;
+        ensure!(status.settled);
+        Ok(cluster.site(1).predict(&stay).await?.risk)
     })
     .await?;
 
-    // Nothing but their faults kept the others out.
-    let included = Some(honest.name(SiteId(2)));
-    offer(honest.clone())
-        .await?
-        .hear(|message| {
-            matches!(message, ToSite::Version { yours, .. } if yours == included).then_some(())
+    let (config, site) = (config(&cluster, 2)?, cluster.site(1));
+    let settings = tamsin_site::rules_settings(&config, 1);
+    let mut sealer = Sealer::new(
+        settings.credentials(),
+        [(SiteId(1), config.trust.sites[0])].into(),
+    );
+    let rogue = Rogue::dial(&cluster, &config.signing_key, 2).await?;
+    let outbox = rogue.welcomed().await?.keep_alive();
+    outbox.send(ToHub::Keys(sealer.keyring())).await?;
+    for (fault, bytes) in [
+        (Some("cut short"), honest[..honest.len() / 2].to_vec()),
+        (Some("not a number"), full_of(f32::NAN)),
+        (Some("infinite"), full_of(f32::INFINITY)),
+        (Some("absurd"), full_of(1e30)),
+        // Nothing but their faults kept the others out.
+        (None, honest.clone()),
+    ] {
+        let (shared, home) = (vec![Part::new(bytes)], Vec::new());
+        let head = ShardHead {
+            slices: 2,
+            checkpoint: Digest::default(),
+        };
+        let (spec, parts) = (hub.spec.name(), Parts { shared, home });
+        let plain = Contribution::new(&config.secret, spec, 2, vec![head], parts);
+        let contribution = Arc::new(sealer.seal(settings.credentials(), &plain));
+        outbox
+            .send(ToHub::Offer {
+                applied: 0,
+                contribution,
+            })
+            .await?;
+
+        let name = plain.manifest.name(SiteId(2));
+        let risk = eventually("a version with the offer", PATIENCE, || async {
+            let prediction = site.predict(&stay).await?;
+            let slots = site.version(prediction.model_version).await?.sites;
+            ensure!(slots.iter().any(|slot| slot.contribution == name));
+            Ok(prediction.risk)
         })
-        .await
+        .await?;
+        let is_reported = site.status().await?.left_out.contains_key("site-2");
+        assert_eq!(
+            (risk == alone, is_reported),
+            (fault.is_some(), fault.is_some()),
+            "{fault:?}"
+        );
+    }
+    assert!(
+        cluster
+            .log("site-1")
+            .contains("serving without a hospital's members")
+    );
+    Ok(())
 }
 
 #[tokio::test]

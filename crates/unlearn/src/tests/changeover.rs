@@ -2,6 +2,7 @@
 
 use tamsin_store::Disk;
 
+use super::rig::share;
 use super::rig::{Rig, Setup, both_ways};
 use super::toy::{Toy, marked};
 
@@ -46,10 +47,7 @@ fn the_old_layout_serves_and_erases_until_the_new_one_is_whole() {
             .collect();
         assert_eq!(layouts, [old.plan.layout, new.plan.layout]);
         let manifest = rig.contribution().manifest.clone();
-        assert_eq!(
-            (manifest.shards.len(), manifest.rows_serving),
-            (2, manifest.rows_held)
-        );
+        assert_eq!((manifest.shards.len(), share(&manifest)), (2, 1.0));
 
         old.toy.stop_at(&[]);
         let outcome = rig.settle();
@@ -65,7 +63,7 @@ fn the_old_layout_serves_and_erases_until_the_new_one_is_whole() {
         assert!(
             log.contributions
                 .iter()
-                .all(|(_, it)| 2 * it.manifest.rows_serving > it.manifest.rows_held)
+                .all(|(_, it)| share(&it.manifest) > 0.5)
         );
     };
     for restart in [false, true] {
@@ -92,8 +90,7 @@ fn a_candidate_is_erased_from_too_and_contributes_only_when_told() {
         rig.until("the candidate is held up", || toy.has_stopped_at(slow));
         rig.erase(&[0]);
         rig.until("the serving lineage is retrained", || {
-            let manifest = &rig.contribution().manifest;
-            manifest.rows_serving == manifest.rows_held
+            share(&rig.contribution().manifest) == 1.0
         });
         let early = rig.is_purged(0) || rig.engine.status().candidate_ready;
         toy.stop_at(&[]);

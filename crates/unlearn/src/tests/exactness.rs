@@ -94,7 +94,7 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
                 .iter()
                 .map(|&shard| audit.retrain(shard, |_| ()).unwrap())
                 .collect();
-            assert_eq!(audit.parts(&all).unwrap(), after.contribution.parts);
+            assert_eq!(audit.contribution_of(&all).unwrap(), *after.contribution);
             let heads: Vec<_> = all
                 .iter()
                 .map(|retrained| *retrained.heads.last().unwrap())
@@ -164,14 +164,14 @@ fn names_seeds_and_placements_are_pinned() {
     let outcome = Setup::replayed(2, 3).twin_of(0..40);
     let names = [
         outcome.chains[1][2].name,
-        outcome.contribution.name(SiteId(3)),
+        outcome.contribution.manifest.name(SiteId(3)),
     ]
     .map(|name| name.to_string());
     assert_eq!(
         names,
         [
             "315c5386b64c1915f849bc9bc2e15b13399aac1c3065688027b90a797179a78a",
-            "4c1c094b80d3a29639337d3f465112c9305f0ae5f90f6c4dc973672b7ec94ab6"
+            "726449230183fa8143e83b6be985f3a8320ba8e15ea4419c3d06a5afde6dbb34"
         ]
     );
 }

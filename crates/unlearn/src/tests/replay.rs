@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use super::rig::share;
 use super::rig::{Rig, Setup, both_ways};
 use super::stepped::Stepped;
 use super::toy::{Person, marked, patient, rows};
@@ -246,7 +247,7 @@ fn a_failing_learner_keeps_the_erasure_open_and_says_why() {
         let rig = Rig::holding(&setup, 0..40);
         setup.toy.broken.store(true, Ordering::SeqCst);
         rig.erase(&[0]);
-        assert!(rig.contribution().manifest.rows_serving > 0);
+        assert!(share(&rig.contribution().manifest) > 0.0);
         rig.until("there is trouble", || {
             rig.engine
                 .status()
@@ -277,10 +278,12 @@ fn a_subtraction_overtakes_a_big_load() {
     assert!(
         contribution
             .parts
+            .shared
             .iter()
             .any(|part| marked(part.bytes()).any(|person| person == 4))
     );
-    assert!(contribution.manifest.rows_serving < contribution.manifest.rows_held);
+    let mut seen = (contribution.parts.shared.iter()).flat_map(|part| marked(part.bytes()));
+    assert!(!seen.any(|person| person == last));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tamsin_memory_disk::MemoryDisk;
-use tamsin_protocol::{Contribution, Pseudonym, Purge, SiteId};
+use tamsin_protocol::{Contribution, Coverage, Manifest, Pseudonym, Purge, SiteId};
 
 use super::toy::{Person, Toy, marked, patient, pseudonym};
 use crate::{ChainEntry, Engine, Error, Keep, Placement, Report, Settings, TrainingPlan};
@@ -136,6 +136,7 @@ impl Log {
             } => {
                 let seen = contribution
                     .parts
+                    .shared
                     .iter()
                     .flat_map(|part| marked(part.bytes()));
                 let tainted = seen.filter(|person| {
@@ -286,9 +287,16 @@ impl Rig {
         assert_eq!(batch, log.last_batch);
         assert!(log.caught_up);
         drop(log);
+        let rows: u64 = self
+            .engine
+            .status()
+            .shards
+            .iter()
+            .map(|shard| shard.rows)
+            .sum();
         assert_eq!(
-            contribution.manifest.rows_serving,
-            self.engine.status().records
+            (rows, share(&contribution.manifest)),
+            (self.engine.status().records, 1.0)
         );
         let chains = (0..contribution.manifest.shards.len() as u32)
             .map(|shard| self.engine.chain(shard))
@@ -330,4 +338,9 @@ impl Drop for Rig {
             assert_eq!(self.log.lock().broken_promises, [""; 0]);
         }
     }
+}
+
+/// How much of the site a contribution covers.
+pub fn share(manifest: &Manifest) -> f64 {
+    Coverage::of(manifest).share()
 }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 
 use parking_lot::{Condvar, Mutex};
-use tamsin_learn::{Error, Learner, Merger, Model, Reversible, Run, Seed, Stop, Tally};
-use tamsin_protocol::{Contribution, Digest, Layout, ModelSpec, Part, Pseudonym};
+use tamsin_learn::{Combiner, Error, Learner, Reversible, Run, Seed, Stop, Tally};
+use tamsin_protocol::{Digest, Layout, ModelSpec, Part, Parts, Pseudonym};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
 use crate::{Patient, TrainingPlan};
@@ -219,15 +219,7 @@ impl Learner for Toy {
         Box::new(Heap::default())
     }
 
-    fn check(&self, _: &Contribution) -> Result<(), Error> {
-        unreachable!("only hubs check")
-    }
-
-    fn merger(&self) -> Box<dyn Merger> {
-        unreachable!("only hubs merge")
-    }
-
-    fn model(&self, _: &[Part]) -> Result<Arc<dyn Model>, Error> {
+    fn combiner(&self) -> Box<dyn Combiner> {
         unreachable!("engines do not serve")
     }
 }
@@ -286,12 +278,10 @@ impl Tally for Heap {
         Ok(())
     }
 
-    fn parts(&self, noise: Seed) -> Vec<Part> {
-        self.0
-            .values()
-            .cloned()
-            .chain([noise.to_vec()])
-            .map(Part::new)
-            .collect()
+    fn parts(&self, noise: Seed) -> Parts {
+        Parts {
+            shared: self.0.values().cloned().map(Part::new).collect(),
+            home: vec![Part::new(noise.to_vec())],
+        }
     }
 }

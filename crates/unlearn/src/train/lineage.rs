@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tamsin_learn::{Stop, Tally};
-use tamsin_protocol::{Contribution, Digest, Keep, Manifest, Pseudonym, Retirement, ShardHead};
+use tamsin_protocol::{Contribution, Digest, Keep, Pseudonym, Retirement, ShardHead};
 
 use super::replay::Replay;
 use super::replay_queue::PendingId;
@@ -58,8 +58,6 @@ pub(crate) struct Lineage {
     aggregate: Option<Aggregate>,
     /// The heads of the last contribution.
     contributed: Vec<ShardHead>,
-    /// How many records it said that the site holds.
-    rows_held: u64,
     /// The patients of [`Self::forget`] of whom something may be left.
     forgetting: BTreeMap<PendingId, Vec<Pseudonym>>,
 }
@@ -78,7 +76,7 @@ impl Lineage {
             }
             _ => Box::new(Replay::new(resources.clone(), plan.clone(), recovered)),
         };
-        let (running, backoffs, unfinished, aggregate, contributed, rows_held, forgetting) =
+        let (running, backoffs, unfinished, aggregate, contributed, forgetting) =
             Default::default();
         let mut lineage = Self {
             id,
@@ -90,7 +88,6 @@ impl Lineage {
             unfinished,
             aggregate,
             contributed,
-            rows_held,
             forgetting,
         };
         lineage.unfinished = lineage
@@ -265,23 +262,10 @@ impl Lineage {
         // This ends, since each failure gives up a checkpoint or starts the aggregate afresh.
         while !self.shards().all(|shard| self.update_aggregate(shard, now)) {}
         self.contributed = self.heads().collect();
-        self.rows_held = self.resources.store.index.read().rows;
-        let noise = noise_seed(&self.resources.secret, &self.contributed);
-        let manifest = Manifest {
-            spec: self.plan.spec.name(),
-            shards: self.contributed.clone(),
-            rows_serving: self.rows_serving(),
-            rows_held: self.rows_held,
-        };
-        Contribution {
-            manifest,
-            parts: self
-                .aggregate
-                .as_ref()
-                .expect("it was just updated")
-                .tally
-                .parts(noise),
-        }
+        let secret = &self.resources.secret;
+        let aggregate = self.aggregate.as_ref().expect("it was just updated");
+        let parts = aggregate.tally.parts(noise_seed(secret, &self.contributed));
+        (self.plan).contribution(secret, self.contributed.clone(), parts)
     }
 
     /// Of the checkpoints that the shards can serve now.
@@ -293,11 +277,7 @@ impl Lineage {
 
     /// Whether a contribution would differ from the last.
     pub fn has_news(&self) -> bool {
-        // Records that are found damaged before they are trained change the count and no head.
-        let is_miscounted = || {
-            self.trainer.is_current() && self.rows_held != self.resources.store.index.read().rows
-        };
-        !self.heads().eq(self.contributed.iter().copied()) || is_miscounted()
+        !self.heads().eq(self.contributed.iter().copied())
     }
 
     /// Whether each shard has been trained to the end, if only once.

@@ -12,9 +12,9 @@ use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::hub::{self, Hub, Write};
 use tamsin_protocol::site::{self, ClientRequest, Disk, Site};
 use tamsin_protocol::{
-    ConfigChange, Contribution, Digest, Entry, Genesis, Holding, Incarnation, Layout, Manifest,
-    Millis, ModelSpec, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State, Ticket,
-    ToHub, ToSite, TrainingPlan, Wanted,
+    ConfigChange, Contribution, Digest, Entry, Genesis, Holding, Incarnation, Layout, Millis,
+    ModelSpec, Parts, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State, Ticket, ToHub,
+    ToSite, TrainingPlan, Wanted,
 };
 
 use crate::Target;
@@ -132,15 +132,15 @@ impl Hubs {
             self.leader.written(self.now);
             assert_eq!(self.leader.state().head(), self.follower.head());
         }
-        let mut replies = Vec::new();
-        for output in self.leader.take_outputs() {
-            match output {
-                hub::Output::Send(_, reply) => replies.push(reply),
-                hub::Output::Merge(merge) => self.leader.merged(merge.id, Vec::new()),
-                _ => {}
-            }
-        }
-        replies
+        let sent = |output| match output {
+            hub::Output::Send(_, reply) => Some(reply),
+            _ => None,
+        };
+        self.leader
+            .take_outputs()
+            .into_iter()
+            .filter_map(sent)
+            .collect()
     }
 
     /// Nothing until the erasure is complete and the site has answered a roster snapshot.
@@ -182,6 +182,8 @@ impl Hospital {
                 incarnation,
                 origin,
                 signer,
+                identity: Box::new(key(1)),
+                founders: vec![key(1).verifying_key()],
                 secret: [0; 32],
                 lease_ms: LEASE_MS,
             },
@@ -234,20 +236,10 @@ impl Hospital {
                         slices: 1,
                         checkpoint: Digest([batch as u8; 32]),
                     }];
-                    let manifest = Manifest {
-                        spec: plan(0).spec.name(),
-                        shards,
-                        rows_serving: 1,
-                        rows_held: 1,
-                    };
+                    let (spec, parts) = (plan(0).spec.name(), Parts::default());
+                    let contribution = Contribution::new(&[0; 32], spec, 1, shards, parts);
                     self.rules.caught_up();
-                    self.rules.contributed(
-                        batch,
-                        Arc::new(Contribution {
-                            manifest,
-                            parts: Vec::new(),
-                        }),
-                    );
+                    self.rules.contributed(batch, Arc::new(contribution));
                     self.rules.purged(vec![Purge {
                         pseudonyms,
                         retirements: Vec::new(),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tamsin_learn::features::Features;
-use tamsin_learn::{Learner, Model, default_spec, learner};
-use tamsin_protocol::{Contribution, Digest, Manifest, ModelSpec, Part, ShardHead};
+use tamsin_learn::{Learner, Members, Model, default_spec, learner};
+use tamsin_protocol::{ModelSpec, Part, Parts};
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::Target;
@@ -64,7 +64,7 @@ pub fn settings(name: &str) -> Target {
     })
 }
 
-fn honest(name: &str) -> (Arc<dyn Learner>, Arc<Contribution>) {
+fn honest(name: &str) -> (Arc<dyn Learner>, Parts) {
     let spec = default_spec(name, 1).unwrap();
     let (learner, stay) = (learner(&spec).unwrap(), stay());
     let checkpoint = learner
@@ -72,26 +72,7 @@ fn honest(name: &str) -> (Arc<dyn Learner>, Arc<Contribution>) {
         .unwrap();
     let mut tally = learner.tally();
     tally.insert(0, &checkpoint).unwrap();
-    let (shards, rows) = (
-        vec![ShardHead {
-            slices: 1,
-            checkpoint: Digest::default(),
-        }],
-        stay.len() as u64,
-    );
-    let manifest = Manifest {
-        spec: spec.name(),
-        shards,
-        rows_serving: rows,
-        rows_held: rows,
-    };
-    (
-        learner,
-        Arc::new(Contribution {
-            manifest,
-            parts: tally.parts([3; 32]),
-        }),
-    )
+    (learner, tally.parts([3; 32]))
 }
 
 /// Parts are too large to mutate whole, so the input is a list of edits: four bytes say where, and
@@ -124,36 +105,17 @@ fn edits() -> [Vec<u8>; 4] {
     ]
 }
 
-/// A contribution that passes the hub's check merges with an honest one into a model that gives
-/// probabilities.
+/// Whatever another hospital sends, a site serves probabilities.
 pub fn contribution(name: &str) -> Target {
     let (learner, honest) = honest(name);
     Target::new(edits(), move |input| {
-        let rogue = Contribution {
-            manifest: honest.manifest.clone(),
-            parts: patch(&honest.parts, input),
-        };
-        let accepted = learner.check(&rogue).is_ok();
-        if accepted {
-            let merged = learner
-                .merger()
-                .merge(&[honest.clone(), Arc::new(rogue)])
-                .unwrap();
-            check_risks(&*learner.model(&merged).unwrap());
-        }
-        accepted
-    })
-}
-
-/// A model that a site accepts from a hub gives probabilities.
-pub fn model(name: &str) -> Target {
-    let (learner, honest) = honest(name);
-    let merged = learner.merger().merge(&[honest]).unwrap();
-    Target::new(edits(), move |input| {
-        learner
-            .model(&patch(&merged, input))
-            .map(|model| check_risks(&*model))
-            .is_ok()
+        let rogue = patch(&honest.shared, input);
+        let combined = learner.combiner().combine(&Members {
+            own: Some(&honest),
+            others: vec![&rogue],
+        });
+        check_risks(&*combined.model.unwrap());
+        combined.refused.is_empty()
     })
 }
 

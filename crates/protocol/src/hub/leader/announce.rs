@@ -7,6 +7,7 @@ use super::{LeaderState, Written};
 use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, LinkReply};
 use crate::hub::output::{LinkId, Output};
+use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
@@ -136,10 +137,16 @@ impl LeaderState {
                 self.tell_receipts(state, outputs, *site, links.map(Subject::Link).collect());
             }
             Event::Publish(_) => {
-                self.slots.published(state);
-                state
-                    .members()
-                    .for_each(|(site, _)| self.tell_version(state, outputs, site));
+                let rekeyed = self.slots.published(state);
+                for (site, _) in state.members() {
+                    self.tell_version(state, outputs, site, &rekeyed);
+                }
+            }
+            Event::Admit(_) => {
+                let newcomer = state.members().map(|(site, _)| site).last();
+                newcomer
+                    .into_iter()
+                    .for_each(|site| self.slots.admit(now, site));
             }
             Event::Attest { site, attestation } => {
                 if let Some(session) = self.sessions.get_mut(site) {
@@ -164,7 +171,7 @@ impl LeaderState {
                         .iter()
                         .for_each(|message| self.tell(state, outputs, heir, message.clone()));
                 }
-                self.tell_version(state, outputs, *site);
+                self.tell(state, outputs, *site, ToSite::Removed);
             }
             Event::Reconfigure {
                 change: ConfigChange::Switch,
@@ -274,23 +281,36 @@ impl LeaderState {
             .for_each(|message| self.tell(state, outputs, site, message));
     }
 
-    pub(super) fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
-        let Some(member) = state.member(site).filter(|_| !state.is_halted()) else {
+    /// Sends the newest version, after the site's copies from those `keyrings` that it lacks.
+    pub(super) fn tell_version(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        site: SiteId,
+        keyrings: &Keyrings,
+    ) {
+        if state.is_halted() {
+            return;
+        }
+        if !state.belongs(site) {
+            return self.tell(state, outputs, site, ToSite::Removed);
+        }
+        let Some((relay, provenance)) = self.slots.current().zip(state.provenance()) else {
             return;
         };
-        if member.removed {
-            self.tell(state, outputs, site, ToSite::Removed);
-        } else if let Some(version) = self.slots.current().cloned() {
-            self.tell(
-                state,
-                outputs,
-                site,
-                ToSite::Version {
-                    version,
-                    yours: member.slot.contribution,
-                },
-            );
+        let (version, provenance) = (relay.version.clone(), Box::new(provenance));
+        let others = keyrings.iter().filter(|&(&sender, _)| sender != site);
+        let copies: Vec<_> = others
+            .map(|(&sender, keyring)| (sender, keyring.copy_for(site)))
+            .collect();
+        if !copies.is_empty() {
+            self.tell(state, outputs, site, ToSite::Keys(copies));
         }
+        let message = ToSite::Version {
+            version,
+            provenance,
+        };
+        self.tell(state, outputs, site, message);
     }
 
     /// Sends a message, after the head that it rests on. A site not yet welcomed learns all from

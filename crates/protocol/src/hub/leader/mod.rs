@@ -170,13 +170,12 @@ impl LeaderState {
         // nobody.
         if self.is_trusted(state)
             && !self.is_deserted(now, GRACE_MS / 2)
-            && let Some((merge, excluded)) = self.slots.plan(state, &mut self.quotas, now)
+            && let Some(excluded) = self.slots.plan(state, &mut self.quotas, now)
         {
             // A new session makes the site catch up and offer again.
             excluded
                 .into_iter()
                 .for_each(|site| self.dismiss(outputs, site));
-            outputs.push(Output::Merge(merge));
         }
     }
 

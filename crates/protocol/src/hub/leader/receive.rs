@@ -1,11 +1,15 @@
 //! What the leader does with a message. It only takes note: acting on it waits for a write.
 
+use std::sync::Arc;
+
 use ed25519_dalek::VerifyingKey;
 
 use super::LeaderState;
 use crate::hub::output::{LinkId, Output};
 use crate::hub::quota::Priority;
+use crate::hub::relay::Offer;
 use crate::hub::session::Session;
+use crate::sealing::KeyringTree;
 use crate::{Millis, Reply, SiteId, State, ToHub, ToSite, encoded_bytes};
 
 impl LeaderState {
@@ -71,17 +75,20 @@ impl LeaderState {
                 session.asked_at = Some(asked_at);
                 true
             }
-            ToHub::Offer { .. } if !state.belongs(site) => true,
+            ToHub::Keys(_) | ToHub::Offer { .. } if !state.belongs(site) => true,
+            ToHub::Keys(keyring) => {
+                let possible = keyring.is_possible(state.members().count());
+                session.keyring = possible.then(|| Arc::new(KeyringTree::new(keyring)));
+                possible
+            }
             ToHub::Offer {
                 applied,
                 contribution,
-            } => {
-                let possible = applied <= state.erasures().last_erasure(site);
-                if possible {
-                    self.slots.offer(site, applied, contribution);
-                }
-                possible
-            }
+            } => (session.keyring.clone())
+                .filter(|_| applied <= state.erasures().last_erasure(site))
+                .and_then(|keyring| Offer::new(site, applied, contribution, keyring))
+                .map(|offer| self.slots.offer(site, offer))
+                .is_some(),
             ToHub::Cosign(cosigned) => {
                 let possible =
                     state.contains(&cosigned.head) && cosigned.head.watermark <= state.watermark();

@@ -53,6 +53,7 @@ impl LeaderState {
             );
         }
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
-        self.tell_version(state, outputs, site);
+        let keyrings = self.slots.current().map(|relay| relay.keyrings.clone());
+        self.tell_version(state, outputs, site, &keyrings.unwrap_or_default());
     }
 }

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use tamsin_client::{Client, retry};
 use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
-use tamsin_protocol::{Contribution, Digest, Layout, Pseudonym};
+use tamsin_protocol::{Digest, Layout, Pseudonym};
 use tamsin_unlearn::{Inspection, Placement, Retrained, TrainingPlan};
 
 use crate::exit::Exit;
@@ -78,12 +78,7 @@ pub struct Auditor<'a> {
 
 impl Auditor<'_> {
     pub async fn audit(&self) -> Result<Report> {
-        let Statement {
-            extract,
-            annex,
-            layout,
-            ..
-        } = self.challenge(false).await?;
+        let Statement { annex, layout, .. } = self.challenge(false).await?;
         let learner = tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?;
         let plan = TrainingPlan {
             spec: annex.spec,
@@ -91,10 +86,7 @@ impl Auditor<'_> {
             layout,
         };
         let (scope, mut pending) = self.choice.shards(layout)?;
-        let rows_held = extract
-            .extract
-            .slot
-            .map_or(0, |(_, manifest)| manifest.rows_held);
+        let rows_held = retry(PATIENCE, || self.site.status()).await?.records;
         let shard_rows = rows_held.div_ceil(layout.shards.into());
         let at_once = (READING_ROWS / shard_rows.max(1)).max(1) as usize;
         let progress = crate::progress::bar("records retrained", Some(0));
@@ -209,16 +201,10 @@ impl Auditor<'_> {
         let replays = retrained.iter().filter_map(replay).collect();
 
         let sees_all = at_rest && shards.len() == plan.layout.shards as usize;
-        let contribution = match &extract.slot {
-            Some((_, manifest)) if sees_all => Some(
-                Contribution {
-                    manifest: manifest.clone(),
-                    parts: inspection.parts(&retrained)?,
-                }
-                .name(extract.site),
-            ),
-            _ => None,
-        };
+        let contribution = (sees_all && extract.slot.is_some())
+            .then(|| inspection.contribution_of(&retrained))
+            .transpose()?
+            .map(|contribution| contribution.manifest.name(extract.site));
         let genuine: BTreeSet<Digest> = retrained
             .iter()
             .flat_map(|it| &it.heads)

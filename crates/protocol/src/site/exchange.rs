@@ -1,0 +1,79 @@
+//! The site's end of the relay: what it has offered, and the versions that come back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use ed25519_dalek::VerifyingKey;
+
+use super::interface::Settings;
+use crate::sealing::{KeyCopy, Members, Opener, Sealer, Unopened};
+use crate::{Contribution, LogIndex, SiteId, ToHub, Version};
+
+/// A hub includes one of a site's last few offers. Should it name an older one, the site waits for
+/// the next version.
+const OFFERS_KEPT: usize = 32;
+
+/// It outlives a session, so that a new leader costs no new keys and no second decrypting.
+#[derive(Default)]
+pub(super) struct Exchange {
+    sealer: Option<Sealer>,
+    /// Whether the hub of this session has the sealer's keyring.
+    keyring_sent: bool,
+    /// The offers that a version may yet include, oldest first.
+    offered: VecDeque<Arc<Contribution>>,
+    opener: Opener,
+}
+
+impl Exchange {
+    pub(super) fn begin_session(&mut self) {
+        self.keyring_sent = false;
+    }
+
+    /// The messages that offer `contribution`, to be read by `others` and nobody else.
+    pub(super) fn offer(
+        &mut self,
+        settings: &Settings,
+        others: BTreeMap<SiteId, VerifyingKey>,
+        applied: LogIndex,
+        contribution: Arc<Contribution>,
+    ) -> impl Iterator<Item = ToHub> + use<> {
+        if self.sealer.take_if(|it| !it.is_for(&others)).is_some() {
+            self.keyring_sent = false;
+        }
+        let sealer =
+            (self.sealer).get_or_insert_with(|| Sealer::new(settings.credentials(), others));
+        let is_new = !std::mem::replace(&mut self.keyring_sent, true);
+        let keys = is_new.then(|| ToHub::Keys(sealer.keyring()));
+        let offer = ToHub::Offer {
+            applied,
+            contribution: Arc::new(sealer.seal(settings.credentials(), &contribution)),
+        };
+        self.offered
+            .retain(|old| old.manifest != contribution.manifest);
+        self.offered.push_back(contribution);
+        if self.offered.len() > OFFERS_KEPT {
+            self.offered.pop_front();
+        }
+        keys.into_iter().chain([offer])
+    }
+
+    pub(super) fn learn(&mut self, settings: &Settings, copies: Vec<(SiteId, Option<KeyCopy>)>) {
+        self.opener.learn(settings.credentials(), copies);
+    }
+
+    pub(super) fn open(
+        &mut self,
+        settings: &Settings,
+        others: &BTreeMap<SiteId, VerifyingKey>,
+        version: &Version,
+    ) -> Result<Members, Unopened> {
+        let members =
+            (self.opener).open(settings.credentials(), version, others, self.offered.iter())?;
+        // Earlier offers may owe something to erased patients, and no version goes back to them.
+        let is_included =
+            |it: &Arc<_>| members.own.as_ref().is_some_and(|own| Arc::ptr_eq(own, it));
+        let superseded = self.offered.iter().position(is_included);
+        self.offered.drain(..superseded.unwrap_or(0));
+        Ok(members)
+    }
+}

@@ -1,0 +1,68 @@
+//! What the leader passes on of sealed contributions.
+
+use tamsin_protocol::{SiteId, ToSite};
+
+use crate::script::*;
+
+fn is_included(script: &Script, site: u16) -> bool {
+    let member = script.hub.state().member(SiteId(site)).unwrap();
+    member.slot.contribution.is_some()
+}
+
+#[test]
+fn an_offer_that_a_hospital_could_not_open_is_not_relayed() {
+    let mut script = Script::new();
+    script.pass(3_000, &[HOLDER, BYSTANDER]);
+    assert!(is_included(&script, HOLDER));
+    for message in offer(&[], 0, "for nobody", 1) {
+        script.say(HOLDER, message);
+    }
+    script.pass(500, &[HOLDER, BYSTANDER]);
+    assert!(!is_included(&script, HOLDER) && is_included(&script, BYSTANDER));
+}
+
+#[test]
+fn a_new_key_is_relayed_though_the_contribution_is_the_same() {
+    let mut script = Script::new();
+    let name_of = |message: &ToSite| match message {
+        ToSite::Version { version, .. } => Some(version.name),
+        _ => None,
+    };
+    let before = script.said.iter().rev().find_map(|(_, it)| name_of(it));
+    script.said.clear();
+    for message in offer(&[BYSTANDER], 0, "with the patient", 1) {
+        script.say(HOLDER, message);
+    }
+    script.pass(500, &[HOLDER, BYSTANDER]);
+    let mut heard = script.said.iter().filter(|(site, _)| *site == BYSTANDER);
+    assert!(heard.any(|(_, it)| matches!(it, ToSite::Keys(copies) if copies.len() == 1)));
+    assert_eq!(heard.find_map(|(_, it)| name_of(it)), before);
+}
+
+#[test]
+fn only_the_ledgers_version_has_a_provenance() {
+    let script = Script::new();
+    let (mut head, mut versions) = (None, 0);
+    for (_, message) in script.said.iter().filter(|(site, _)| *site == HOLDER) {
+        match message {
+            ToSite::Welcome(welcome) => head = Some(welcome.head.head),
+            ToSite::Head { head: signed, .. } => head = Some(signed.head),
+            ToSite::Version {
+                version,
+                provenance,
+            } => {
+                let mut head = head.unwrap();
+                assert!(provenance.shows(version, head));
+                let (mut renamed, mut moved) = (version.clone(), version.clone());
+                renamed.name.0[0] ^= 1;
+                moved.log_index += 1;
+                assert!(!provenance.shows(&renamed, head) && !provenance.shows(&moved, head));
+                head.root.0[0] ^= 1;
+                assert!(!provenance.shows(version, head));
+                versions += 1;
+            }
+            _ => {}
+        }
+    }
+    assert!(versions > 0);
+}
