@@ -123,5 +123,5 @@ fn manifest(
         return Ok(None);
     };
     let read = |log_index| Ok::<_, crate::Error>(Entry::from_bytes(&ledger.archived(log_index)?)?);
-    Ok(Entry::manifest_at(log_index, site, read)?.map(Answer::Contribution))
+    Ok(Entry::manifest_at(log_index, site, read)?.map(|it| Answer::Contribution(it.into())))
 }

@@ -26,6 +26,9 @@ pub enum ToHub {
     Ping,
     /// Asks for a lease, at this time on the site's clock.
     Ask { asked_at: Millis },
+    /// Before a welcome, asks that a lease which is still running go on, at this time on the site's
+    /// clock.
+    Renew { asked_at: Millis },
     /// The copies of the key under which the site seals its next offers.
     Keys(Arc<Keyring>),
     /// A contribution that owes nothing to the site's pending erasures up to `applied`.
@@ -69,7 +72,9 @@ impl ToHub {
             }
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
-            Self::Ping | Self::Ask { .. } | Self::Keys(_) | Self::Call(..) => true,
+            Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
+                true
+            }
         }
     }
 }
@@ -170,6 +175,14 @@ pub enum ToSite {
         asked_at: Millis,
         watermark: LogIndex,
         hubs_voting: u32,
+    },
+    /// Like a grant, but only for a lease that is still running when this arrives. A hub that has
+    /// started cold sends it while it finds out whether the ledger was rolled back. That is safe
+    /// even if it was: the lost history ended before the lease did, so it cannot have fenced the
+    /// site's version.
+    Renewal {
+        asked_at: Millis,
+        watermark: LogIndex,
     },
     /// Erasures at this log index name the site as a holder.
     Erase {

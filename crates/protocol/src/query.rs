@@ -110,7 +110,7 @@ pub enum Answer {
     /// In order of site.
     Version(Vec<(SiteId, Digest)>),
     /// What the contribution was made from.
-    Contribution(Manifest),
+    Contribution(Box<Manifest>),
     /// What the sites train.
     Changeover(Box<Changeover>),
     /// Erasures, counted.

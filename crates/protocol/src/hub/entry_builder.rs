@@ -38,6 +38,7 @@ pub(super) enum DeferredReply {
     Greet,
     Welcome(Hello),
     Grant(Incarnation, Millis),
+    Renewal(Incarnation, Millis),
     Reply(CallId, Reply),
     Statuses(CallId, Vec<Pseudonym>),
     Linked(CallId, LinkReply),

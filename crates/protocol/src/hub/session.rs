@@ -22,6 +22,8 @@ pub(super) struct Session {
     pub(super) hello: Option<Hello>,
     /// The newest request for a lease that no write has followed yet.
     pub(super) asked_at: Option<Millis>,
+    /// The same for a renewal.
+    pub(super) renewing_at: Option<Millis>,
     pub(super) calls: Calls,
     /// What opens its next offers.
     pub(super) keyring: Option<Arc<KeyringTree>>,
@@ -38,6 +40,7 @@ impl Session {
             incarnation: hello.incarnation,
             hello: Some(hello),
             asked_at: None,
+            renewing_at: None,
             calls: Calls::default(),
             keyring: None,
             attesting: BTreeSet::new(),

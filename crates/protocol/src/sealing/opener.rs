@@ -132,8 +132,10 @@ impl Opener {
     }
 }
 
-/// Each contribution's cover and name, and its parts: the cover and then the members.
-fn split(version: &Version) -> Result<Vec<(Cover, Digest, &[Part])>, Unopened> {
+/// A contribution's cover and name, and its parts: the cover and then the members.
+type Piece<'a> = (Cover, Digest, &'a [Part]);
+
+fn split(version: &Version) -> Result<Vec<Piece<'_>>, Unopened> {
     let (mut contributions, mut rest) = (Vec::new(), &version.parts[..]);
     while let Some(first) = rest.first() {
         let cover: Cover = postcard::from_bytes(first.bytes())

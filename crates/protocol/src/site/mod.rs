@@ -115,6 +115,16 @@ impl Site {
                 .core
                 .begin(*welcome, std::mem::take(receipts), disk)
                 .map(|link| (self.link, self.asked_at) = (link, None)),
+            (
+                Link::Greeted(_),
+                ToSite::Renewal {
+                    asked_at,
+                    watermark,
+                },
+            ) => {
+                let core = &mut self.core;
+                return (core.serving).renew(&mut core.outputs, now, asked_at, watermark);
+            }
             (Link::Greeted(_), ToSite::Diverged) => Err(Some(Trouble::Diverged)),
             (Link::Greeted(_), _) => Err(None),
             (Link::Recovering(recovery), message) => recovery.receive(&mut self.core, message),
@@ -193,6 +203,7 @@ impl Site {
         let core = &mut self.core;
         core.expire_requests(now);
         core.save_losses(disk);
+        let may_renew = matches!(self.link, Link::Greeted(_)) && core.serving.is_leased(now);
         let asking = match &mut self.link {
             Link::Down => return,
             Link::Greeted(_) | Link::Recovering(_) => None,
@@ -214,6 +225,7 @@ impl Site {
                     session.asked_at = Some(now);
                     ToHub::Ask { asked_at: now }
                 }
+                None if may_renew => ToHub::Renew { asked_at: now },
                 None => ToHub::Ping,
             });
         }

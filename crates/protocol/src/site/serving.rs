@@ -14,6 +14,8 @@ pub(super) struct Serving {
     /// That one, and older ones that a prediction in progress still holds.
     in_use: Vec<LogIndex>,
     leased_until: Millis,
+    /// The length of the last lease, and the version from which on it runs until `leased_until`.
+    terms: (Millis, LogIndex),
 }
 
 impl Serving {
@@ -46,6 +48,7 @@ impl Serving {
         lease_ms: Millis,
         watermark: LogIndex,
     ) {
+        self.terms = (lease_ms, watermark);
         self.leased_until = self
             .leased_until
             .max(asked_at + lease_ms - lease_ms / DRIFT_DIVISOR);
@@ -53,6 +56,29 @@ impl Serving {
             watermark,
             until: self.leased_until,
         });
+    }
+
+    pub(super) fn is_leased(&self, now: Millis) -> bool {
+        now < self.leased_until
+    }
+
+    /// Never brings back a lease that has run out, not even that of one old version.
+    pub(super) fn renew(
+        &mut self,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+        asked_at: Millis,
+        watermark: LogIndex,
+    ) {
+        let (lease_ms, leased_from) = self.terms;
+        if self.is_leased(now) {
+            self.grant(
+                outputs,
+                asked_at.min(now),
+                lease_ms,
+                watermark.max(leased_from),
+            );
+        }
     }
 
     pub(super) fn withdraw(&mut self, outputs: &mut Vec<Output>) {

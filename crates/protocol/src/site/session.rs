@@ -180,7 +180,11 @@ impl Session {
                 self.restore(core, rest);
             }
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
-            ToSite::Greeting | ToSite::Welcome(_) | ToSite::Diverged | ToSite::Decision(_) => {
+            ToSite::Greeting
+            | ToSite::Renewal { .. }
+            | ToSite::Welcome(_)
+            | ToSite::Diverged
+            | ToSite::Decision(_) => {
                 return Err(None);
             }
         }

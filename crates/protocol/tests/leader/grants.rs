@@ -62,3 +62,52 @@ fn a_site_takes_no_lease_that_it_has_not_asked_for() {
     assert!(!takes_lease(true, 101));
     assert!(!takes_lease(false, 100));
 }
+
+#[test]
+fn a_renewal_prolongs_a_running_lease_and_revives_none() {
+    let renewed = |arrives_at, watermark| {
+        let mut site = welcomed_site();
+        site.caught_up();
+        site.advance(100, &Empty);
+        let grant = ToSite::Grant {
+            asked_at: 100,
+            watermark: 7,
+            hubs_voting: 1,
+        };
+        site.receive(150, grant, &Empty);
+        site.greeted();
+        site.take_outputs();
+        let asked_at = 1_000;
+        site.receive(
+            arrives_at,
+            ToSite::Renewal {
+                asked_at,
+                watermark,
+            },
+            &Empty,
+        );
+        site.take_outputs().iter().find_map(|output| match output {
+            Output::Extend { watermark, until } => Some((*watermark, *until > 100 + LEASE_MS)),
+            _ => None,
+        })
+    };
+    assert_eq!(renewed(1_050, 9), Some((9, true)));
+    assert_eq!(
+        renewed(1_050, 3),
+        Some((7, true)),
+        "a ledger that went back"
+    );
+    assert_eq!(renewed(100 + LEASE_MS, 9), None);
+}
+
+#[test]
+fn a_cold_hub_renews_leases_while_it_waits_for_a_site_that_is_down() {
+    let before = Script::new();
+    let mut script = Script::started(2, &before.entries, false);
+    script.show(before.memory(HOLDER));
+    script.say(HOLDER, ToHub::Renew { asked_at: 5 });
+    script.pass(300, &[]);
+    let said = || script.said.iter().map(|(_, message)| message);
+    assert!(said().any(|it| matches!(it, ToSite::Renewal { asked_at: 5, .. })));
+    assert!(!said().any(|it| matches!(it, ToSite::Welcome(_))));
+}

@@ -241,6 +241,17 @@ impl LeaderState {
                     hubs_voting,
                 }
             }
+            DeferredReply::Renewal(incarnation, asked_at) => {
+                self.leases.grant(incarnation, now);
+                let watermark = state.watermark();
+                return outputs.push(Output::Send(
+                    link,
+                    ToSite::Renewal {
+                        asked_at,
+                        watermark,
+                    },
+                ));
+            }
             DeferredReply::Reply(id, reply) => ToSite::Reply(id, reply),
             DeferredReply::Statuses(id, pseudonyms) => {
                 let subjects = state.subjects_for(pseudonyms.iter().copied());

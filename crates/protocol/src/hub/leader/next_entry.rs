@@ -69,6 +69,8 @@ impl LeaderState {
         }
         if trusted {
             self.add_leases(&mut entry);
+        } else if !state.is_halted() {
+            self.add_renewals(state);
         }
         self.built_at = now;
         Some(entry.events)
@@ -114,6 +116,21 @@ impl LeaderState {
                 self.deferred.push((session.link, reply));
                 true
             });
+        }
+    }
+
+    /// While one site is down, a survey lasts a whole lease. The others must not lose theirs.
+    fn add_renewals(&mut self, state: &State) {
+        for (&site, session) in &mut self.sessions {
+            let head = session.hello.as_ref().and_then(|hello| hello.head);
+            if let Some(asked_at) = session.renewing_at.take()
+                && head.is_some_and(|signed| state.contains(&signed.head))
+                && state.belongs(site)
+                && state.incarnations().contains(&session.incarnation)
+            {
+                let renewal = DeferredReply::Renewal(session.incarnation, asked_at);
+                self.deferred.push((session.link, renewal));
+            }
         }
     }
 

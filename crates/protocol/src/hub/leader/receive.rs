@@ -69,6 +69,10 @@ impl LeaderState {
             .expect("`sites` lists only live sessions");
         match message {
             ToHub::Hello(_) | ToHub::Ping => true,
+            ToHub::Renew { asked_at } => {
+                session.renewing_at = Some(asked_at);
+                true
+            }
             ToHub::Apply(_) => false,
             _ if !session.is_welcomed() => false,
             ToHub::Ask { asked_at } => {
