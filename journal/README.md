@@ -14,6 +14,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
 - [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
+- [A runtime for trees and sequence models](a-runtime-for-trees-and-sequences.md): RTen at home, and our interpreter for what other hospitals send.
 - [Pin a learner's effect](pin-the-effect.md): other pretrained weights had the same fingerprint.
 - [Changing the model](changing-the-model.md): a candidate must not be able to hurt other hospitals.
 - [A full retrain in an evaluation](evaluation.md): read the sites' files, as an audit does.

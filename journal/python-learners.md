@@ -2,6 +2,8 @@
 
 *The fingerprint has since gained a sample model, which adds to the overhead measured here: see [pin a learner's effect](pin-the-effect.md).*
 
+*Overturned in part: members that stay at home now run in [an existing runtime](a-runtime-for-trees-and-sequences.md).*
+
 All figures are from a 32-core Xeon VM that was busy with other work (load average 30 to 170), with the example
 network (239 inputs, 16 units). The design landed in d74abc5.
 
@@ -64,4 +66,4 @@ one hub, 3,000 predictions a second, no arriving records. One run. Loading and t
 | a storm of 1,000 | 8.4 s | 16.0 s | 1.2 s | 0.88 F | 1.3 / 15.6 ms | 0 | 82.3 / 80.0 / 82.4 |
 
 No promise was broken. An earlier run at a load average of 180 was abandoned: other work starved the workers, and single erasures took up
-to 55 s. Accuracy on real records, by number of shards, is in [the guide](../docs/guides/python-learner.md#how-many-shards-it-can-bear).
+to 55 s. Accuracy on real records, by number of shards, is in [the guide](../docs/guides/python-learner.md#how-many-shared-shards-it-can-bear).

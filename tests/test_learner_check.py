@@ -7,11 +7,12 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from federation import ROOT, TAMSIN
+from federation import ROOT, TAMSIN, tamsin
 from tamsin.fingerprint import fingerprint
 
 EXAMPLE = (ROOT / "python/examples/sepsis_net.py").read_text()
 SEEDING = "torch.manual_seed(seed)  # For the dropout."
+UNUSUAL_LAYER = ("nn.ReLU()", "nn.LogSoftmax(1)")
 
 # For each flaw: the edits that plant it, and words from the trial that must fail and from its finding.
 FLAWS = {
@@ -29,7 +30,8 @@ FLAWS = {
         ],
         ("shard that the worker trained before", "risks differ by up to"),
     ),
-    "unsupported layer": ([("nn.ReLU()", "nn.LogSoftmax(1)")], ("can serve", "LogSoftmax is not supported")),
+    "a layer that cannot be shared": ([UNUSUAL_LAYER], ("can serve", "LogSoftmax is not supported")),
+    "none, with that layer at home": ([UNUSUAL_LAYER, ("shared = True", "shared = False")], None),
 }
 
 
@@ -58,6 +60,11 @@ def test_check(checks, flaw):
         assert done.returncode == 1 and expected[0] in last["trial"] and expected[1] in last["fault"], last
     else:
         assert done.returncode == 0 and last["fault"] is None
+
+
+@pytest.mark.parametrize("name", ["transformer", "boosted"])
+def test_a_transformer_and_xgboost_pass(name):
+    tamsin("learner", "check", f"{sys.executable} -m tamsin.worker {ROOT}/tests/learners/{name}.py")
 
 
 def test_the_fingerprint_covers_modules_beside_the_learner_and_their_libraries(tmp_path):

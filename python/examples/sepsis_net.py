@@ -13,6 +13,10 @@ BATCH_ROWS = 32
 
 
 class SepsisNet(TorchLearner):
+    # It is small enough for every prediction to run the networks of all hospitals.
+    shared = True
+    shards, slices = 4, 16
+
     def __init__(self, inputs: Sequence[str], seed: int) -> None:
         super().__init__(inputs, seed)
         output = nn.Linear(16, 1)

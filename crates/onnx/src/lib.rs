@@ -1,9 +1,10 @@
 //! Runs small feed-forward ONNX networks, one record at a time, with the same bits on any
 //! processor.
 //!
-//! A network comes from another hospital, so it is outside input: reading one never panics, and its
-//! cost to run is bounded. Every value that depends on the record is a row of numbers. An operator
-//! that is not known, or a use of one that would make anything but a row, is refused by name.
+//! It serves the members that hospitals share. A network comes from another hospital, so it is
+//! outside input: reading one never panics, and its cost to run is bounded. Every value that
+//! depends on the record is a row of numbers. An operator that is not known, or a use of one that
+//! would make anything but a row, is refused by name.
 
 mod compile;
 mod proto;

@@ -1,5 +1,7 @@
 //! Finds out whether a learner is exact, by training the same slices in ways that must agree.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use tamsin_learn::Error;
 use tamsin_learn::features::Features;
@@ -9,7 +11,7 @@ use crate::identity::Identity;
 use crate::launch::Launch;
 use crate::process::{Audience, Origin, Step, Trained, Worker};
 use crate::sample::Sample;
-use crate::serving::read_network;
+use crate::serving::Form;
 use crate::slice::Slice;
 
 const SLICES: usize = 3;
@@ -29,7 +31,7 @@ pub struct Finding {
 /// cause.
 pub fn check(
     launch: &Launch,
-    features: &Features,
+    features: &Arc<Features>,
     stays: &[&[Row]],
 ) -> Result<(Identity, Vec<Finding>), Error> {
     let shard = |stays: &[&[Row]]| -> Vec<Slice> {
@@ -43,7 +45,10 @@ pub fn check(
     let slices = shard(ours);
     let reference = straight_through(&mut first, &slices, 1)?;
     let trials = Trials {
-        features,
+        form: Form {
+            features: Arc::clone(features),
+            shared: identity.shared,
+        },
         probe: features.all(others[0]),
         slices,
         other_slices: shard(others),
@@ -125,8 +130,8 @@ fn step(origin: Origin, index: usize) -> Step {
     }
 }
 
-struct Trials<'a> {
-    features: &'a Features,
+struct Trials {
+    form: Form,
     /// Inputs on which to compare two models.
     probe: Vec<f32>,
     slices: Vec<Slice>,
@@ -135,11 +140,11 @@ struct Trials<'a> {
     reference: Vec<Trained>,
 }
 
-impl Trials<'_> {
+impl Trials {
     fn serve(&self) -> Option<String> {
         self.reference
             .iter()
-            .find_map(|trained| read_network(&trained.onnx, self.features).err())
+            .find_map(|trained| self.form.read(&trained.onnx).err())
     }
 
     fn train_again(&self, fresh: &mut Worker) -> Result<Option<String>, Error> {
@@ -205,14 +210,11 @@ impl Trials<'_> {
     }
 
     fn largest_change(&self, one: &Trained, other: &Trained) -> Option<f32> {
-        let [one, other] =
-            [one, other].map(|trained| read_network(&trained.onnx, self.features).ok());
-        let (one, other, mut scratch) = (one?, other?, Vec::new());
-        let change =
-            |record| (one.run(record, &mut scratch) - other.run(record, &mut scratch)).abs();
-        self.probe
-            .chunks_exact(self.features.width())
-            .map(change)
-            .reduce(f32::max)
+        let [one, other] = [one, other].map(|trained| {
+            let scorer = self.form.read(&trained.onnx).ok()?;
+            Some(scorer.score(&self.probe, self.form.features.width(), 0))
+        });
+        let changes = one?.into_iter().zip(other?).map(|(a, b)| (a - b).abs());
+        changes.reduce(f32::max)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tamsin_learn::Error;
 use tamsin_learn::features::DEFAULT_FEATURES;
-use tamsin_protocol::{Digest, ModelSpec};
+use tamsin_protocol::{Digest, Layout, ModelSpec};
 
 /// The sample's item in a fingerprint.
 pub(crate) const SAMPLE_ITEM: &str = "sample model";
@@ -19,6 +19,10 @@ pub const LEARNER: &str = "python";
 pub struct Identity {
     /// The learner's name, for people.
     pub name: String,
+    /// Whether its members go to every hospital, or stay at their own.
+    pub shared: bool,
+    /// The layout that suits it.
+    pub layout: Layout,
     /// A hash for each of the learner's source files, a version for each library, and a digest of
     /// its sample model.
     pub fingerprint: BTreeMap<String, String>,
@@ -61,7 +65,7 @@ impl Identity {
     }
 
     fn settings(&self) -> String {
-        toml::to_string(self).expect("a string and a table of strings are valid TOML")
+        toml::to_string(self).expect("plain values and tables of them are valid TOML")
     }
 
     /// Refuses a worker that runs other code than this, and names each difference.

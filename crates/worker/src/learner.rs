@@ -8,27 +8,29 @@ use tamsin_learn::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
 use tamsin_protocol::{Digest, ModelSpec};
 
 use crate::checkpoint::Checkpoint;
+use crate::home::AtHome;
 use crate::identity::Identity;
 use crate::pool::Pool;
 use crate::run::WorkerRun;
-use crate::serving::Networks;
+use crate::serving::{Form, Networks};
 
 const CODE_VERSION: &str = "tamsin worker 2";
 
 pub struct WorkerLearner {
     identity: Digest,
     pool: Arc<Pool>,
-    features: Arc<Features>,
+    form: Form,
 }
 
 impl WorkerLearner {
     pub fn new(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Self, Error> {
         let features = Arc::new(Features::parse(&spec.features)?);
         let wanted = Identity::in_spec(spec)?;
+        let shared = wanted.shared;
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
             pool: Arc::new(Pool::new(wanted, &features, site_folder)),
-            features,
+            form: Form { features, shared },
         })
     }
 }
@@ -48,18 +50,28 @@ impl Learner for WorkerLearner {
     }
 
     fn run(&self, slices: u32) -> Box<dyn Run> {
-        let (pool, features) = (Arc::clone(&self.pool), Arc::clone(&self.features));
-        Box::new(WorkerRun::new(pool, features, slices))
+        let pool = Arc::clone(&self.pool);
+        Box::new(WorkerRun::new(pool, self.form.clone(), slices))
     }
 
     fn tally(&self) -> Box<dyn Tally> {
-        ensemble::tally(|bytes| {
+        let tally = ensemble::tally(|bytes| {
             Checkpoint::decode(bytes).map(|head| ensemble::member(head.rows, head.onnx))
-        })
+        });
+        if self.form.shared {
+            tally
+        } else {
+            Box::new(AtHome(tally))
+        }
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {
-        let networks = Networks::new(Arc::clone(&self.features));
-        ensemble::combiner(move |parts| Ok(Arc::new(networks.ensemble(parts)?)))
+        let networks = Networks::new(self.form.clone());
+        let combiner = ensemble::combiner(move |parts| Ok(Arc::new(networks.ensemble(parts)?)));
+        if self.form.shared {
+            combiner
+        } else {
+            Box::new(AtHome(combiner))
+        }
     }
 }

@@ -8,6 +8,7 @@
 
 mod check;
 mod checkpoint;
+mod home;
 mod identity;
 mod launch;
 mod learner;
@@ -16,6 +17,7 @@ mod process;
 mod run;
 mod sample;
 mod serving;
+mod session;
 mod slice;
 
 use std::path::Path;
@@ -23,7 +25,7 @@ use std::sync::Arc;
 
 use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Learner};
-use tamsin_protocol::ModelSpec;
+use tamsin_protocol::{Layout, ModelSpec};
 
 pub use self::check::{Finding, check};
 pub use self::identity::{Identity, LEARNER};
@@ -37,6 +39,15 @@ impl Identity {
     pub fn of(launch: &Launch, features: &Features) -> Result<Self, Error> {
         let (mut worker, claimed) = Worker::start(launch, Audience::Author)?;
         Ok(claimed.with_sample(Sample::new(features).digest(&mut worker)?))
+    }
+}
+
+/// The layout that suits the learner that a model spec describes, built in or not.
+pub fn usual_layout(spec: &ModelSpec) -> Result<Layout, Error> {
+    if spec.learner == LEARNER {
+        Ok(Identity::in_spec(spec)?.layout)
+    } else {
+        Ok(tamsin_learn::default_layout(&spec.learner))
     }
 }
 

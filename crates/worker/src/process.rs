@@ -152,13 +152,18 @@ impl Worker {
                 .receive()
                 .map_err(|error| worker.explain(&error, "starting"))
         })?;
-        match serde_json::from_value(greeting.identity) {
-            Ok(identity) if greeting.protocol == PROTOCOL => Ok((worker, identity)),
-            _ => Err(Error::Training(format!(
+        if greeting.protocol != PROTOCOL {
+            return Err(Error::Training(format!(
                 "the worker speaks protocol {}, and this release speaks {PROTOCOL}",
                 greeting.protocol
-            ))),
+            )));
         }
+        let identity = serde_json::from_value(greeting.identity).map_err(|error| {
+            Error::Training(format!(
+                "the learner's `shared`, `shards` or `slices` is wrong: {error}"
+            ))
+        })?;
+        Ok((worker, identity))
     }
 
     /// Hands over the shard's next slice that has rows. After any error, here or below, the worker

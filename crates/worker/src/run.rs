@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
-use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Run, Seed, Stop};
 use tamsin_records::Row;
 
 use crate::checkpoint::Checkpoint;
 use crate::pool::Pool;
 use crate::process::{Step, Trained, Worker};
-use crate::serving::read_network;
+use crate::serving::Form;
 use crate::slice::Slice;
 
 pub struct WorkerRun {
     pool: Arc<Pool>,
-    features: Arc<Features>,
+    form: Form,
     slices: u32,
     slices_read: u32,
     newest_rows: u64,
@@ -25,10 +24,10 @@ pub struct WorkerRun {
 }
 
 impl WorkerRun {
-    pub fn new(pool: Arc<Pool>, features: Arc<Features>, slices: u32) -> Self {
+    pub fn new(pool: Arc<Pool>, form: Form, slices: u32) -> Self {
         Self {
             pool,
-            features,
+            form,
             slices,
             slices_read: 0,
             newest_rows: 0,
@@ -42,7 +41,7 @@ impl WorkerRun {
             worker.read(&slice)?;
         }
         let trained = worker.train(step)?;
-        read_network(&trained.onnx, &self.features).map_err(|why| {
+        self.form.read(&trained.onnx).map_err(|why| {
             Error::Training(format!("the learner's model cannot be served: {why}"))
         })?;
         // Not just at the start: each step gets a new learner, which may read its weights afresh.
@@ -53,7 +52,7 @@ impl WorkerRun {
 
 impl Run for WorkerRun {
     fn read(&mut self, stays: Vec<Vec<Row>>) {
-        let slice = Slice::new(&self.features, &stays);
+        let slice = Slice::new(&self.form.features, &stays);
         self.slices_read += 1;
         self.newest_rows = slice.rows;
         if slice.rows > 0 {

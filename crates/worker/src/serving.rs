@@ -10,15 +10,58 @@ use tamsin_onnx::Network;
 use tamsin_protocol::{Digest, Part};
 use tamsin_records::Row;
 
-/// Reads a model, and tries it on a normal patient and two abnormal ones.
-pub fn read_network(onnx: &[u8], features: &Features) -> Result<Network, String> {
-    let network = Network::read(onnx, features.width()).map_err(|refusal| refusal.to_string())?;
-    let sound =
-        |input| probability(network.run(&vec![input; features.width()], &mut Vec::new())).is_some();
-    if [0.0, 1.0, -1.0].into_iter().all(sound) {
-        Ok(network)
-    } else {
-        Err("its output is not a probability".into())
+use crate::session::Session;
+
+/// One shard's model, ready to run.
+pub enum Scorer {
+    /// It may come from any hospital, so it runs in our own interpreter, which bounds its cost.
+    Shared(Network),
+    /// It comes from this site's own workers.
+    Home(Box<Session>),
+}
+
+/// What all the members of one learner have in common.
+#[derive(Clone)]
+pub struct Form {
+    pub features: Arc<Features>,
+    pub shared: bool,
+}
+
+impl Form {
+    /// Reads a model, and tries it on a normal patient and two abnormal ones.
+    pub fn read(&self, onnx: &[u8]) -> Result<Scorer, String> {
+        let width = self.features.width();
+        let scorer = if self.shared {
+            let refused = |why| format!("{why}. Only a feed-forward network can be `shared`");
+            Scorer::Shared(Network::read(onnx, width).map_err(refused)?)
+        } else {
+            Scorer::Home(Box::new(Session::read(onnx, width)?))
+        };
+        let inputs = [0.0, 1.0, -1.0].map(|input| vec![input; width]).concat();
+        let outputs = scorer.score(&inputs, width, 0);
+        if outputs.into_iter().all(|it| probability(it).is_some()) {
+            Ok(scorer)
+        } else {
+            Err("a weight is not finite, or its output is not a probability".into())
+        }
+    }
+}
+
+impl Scorer {
+    /// The outputs for a stay's rows from `first` on, given the inputs of all its rows.
+    pub fn score(&self, inputs: &[f32], width: usize, first: usize) -> Vec<f32> {
+        match self {
+            Self::Shared(network) => {
+                let mut scratch = Vec::new();
+                let rows = inputs.chunks_exact(width).skip(first);
+                rows.map(|row| network.run(row, &mut scratch)).collect()
+            }
+            Self::Home(session) => session.score(inputs, first),
+        }
+    }
+
+    fn reads_the_past(&self) -> bool {
+        matches!(self, Self::Home(session) if session.reads_the_past())
     }
 }
 
@@ -28,21 +71,21 @@ fn probability(output: f32) -> Option<f64> {
 
 struct Member {
     rows: u64,
-    network: Network,
+    scorer: Scorer,
 }
 
 /// Reads each part once for as long as some ensemble has it, so a new version costs only what
 /// changed.
 pub struct Networks {
-    features: Arc<Features>,
+    form: Form,
     /// Weak, so that a withdrawn model leaves memory with the last version that had it.
     known: Mutex<HashMap<Digest, Weak<Member>>>,
 }
 
 impl Networks {
-    pub fn new(features: Arc<Features>) -> Self {
+    pub fn new(form: Form) -> Self {
         Self {
-            features,
+            form,
             known: Mutex::default(),
         }
     }
@@ -56,15 +99,15 @@ impl Networks {
                 return Ok(member);
             }
             let (rows, onnx) = read_member(part)?;
-            let network = read_network(onnx, &self.features)
+            let scorer = (self.form.read(onnx))
                 .map_err(|why| Error::Malformed(format!("network: {why}")))?;
-            let member = Arc::new(Member { rows, network });
+            let member = Arc::new(Member { rows, scorer });
             *entry = Arc::downgrade(&member);
             Ok(member)
         };
         let members = parts.iter().map(member).collect::<Result<_, Error>>()?;
         Ok(Ensemble {
-            features: Arc::clone(&self.features),
+            features: Arc::clone(&self.form.features),
             members,
         })
     }
@@ -76,16 +119,15 @@ pub struct Ensemble {
 }
 
 impl Ensemble {
-    /// Scores records whose inputs lie one after another. A member that gives no probability for
-    /// one abstains.
-    fn score(&self, inputs: &[f32]) -> Vec<f64> {
-        let records = inputs.chunks_exact(self.features.width());
-        let mut votes = vec![Vote::default(); records.len()];
-        let mut scratch = Vec::new();
-        for member in &self.members {
-            for (vote, record) in votes.iter_mut().zip(records.clone()) {
-                if let Some(probability) = probability(member.network.run(record, &mut scratch)) {
-                    vote.add(member.rows, probability);
+    /// The risks at a stay's rows from `first` on. A member that gives no probability for one
+    /// abstains.
+    fn score(&self, inputs: &[f32], first: usize) -> Vec<f64> {
+        let width = self.features.width();
+        let mut votes = vec![Vote::default(); inputs.len() / width - first];
+        for Member { rows, scorer } in self.members.iter().map(Arc::as_ref) {
+            for (vote, output) in votes.iter_mut().zip(scorer.score(inputs, width, first)) {
+                if let Some(probability) = probability(output) {
+                    vote.add(*rows, probability);
                 }
             }
         }
@@ -95,10 +137,14 @@ impl Ensemble {
 
 impl Model for Ensemble {
     fn risk(&self, stay: &[Row]) -> f64 {
-        self.score(&self.features.last(stay))[0]
+        if self.members.iter().any(|it| it.scorer.reads_the_past()) {
+            self.score(&self.features.all(stay), stay.len() - 1)[0]
+        } else {
+            self.score(&self.features.last(stay), 0)[0]
+        }
     }
 
     fn risks(&self, stay: &[Row]) -> Vec<f64> {
-        self.score(&self.features.all(stay))
+        self.score(&self.features.all(stay), 0)
     }
 }

@@ -11,7 +11,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 # The parts of this package that decide what a checkpoint holds.
-_OWN_FILES = ["learner.py", "pytorch.py", "shard.py", "worker.py"]
+_OWN_FILES = ["learner.py", "pytorch.py", "shard.py", "trees.py", "worker.py"]
+# What its modules import on a learner's behalf.
+_OWN_IMPORTS = {"tamsin.pytorch": {"torch", "onnx"}, "tamsin.trees": {"onnx"}}
 
 
 def fingerprint(file: Path) -> dict[str, str]:
@@ -32,7 +34,7 @@ def fingerprint(file: Path) -> dict[str, str]:
             if own := _find(top, [file.parent] if is_provided else [file.parent, *elsewhere]):
                 pending += own
             else:
-                libraries |= {"torch", "onnx"} if module == "tamsin.pytorch" else {top}
+                libraries |= _OWN_IMPORTS.get(module, {top})
 
     found = {name: _hash(text) for name, text in sources.items()}
     found["python"] = f"{sys.version_info.major}.{sys.version_info.minor}"
@@ -56,6 +58,8 @@ def _imports(source: bytes) -> Iterator[str]:
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom) and node.module and node.level == 0:
             yield node.module
+            if node.module == "tamsin":
+                yield from (f"tamsin.{alias.name}" for alias in node.names)
 
 
 def _versions(module: str) -> dict[str, str]:

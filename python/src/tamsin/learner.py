@@ -5,7 +5,7 @@ from __future__ import annotations
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, ClassVar
 
 if TYPE_CHECKING:
     import numpy as np
@@ -62,6 +62,16 @@ class Learner(ABC):
     `tamsin learner check` tests that.
     """
 
+    shared: ClassVar[bool] = False
+    """Whether every hospital serves this hospital's models. If not, they never leave it.
+
+    Only feed-forward networks can be shared, and every prediction then runs those of all hospitals.
+    """
+    shards: ClassVar[int] = 4
+    """How many shards suit it at each hospital, unless `--shards` says otherwise."""
+    slices: ClassVar[int] = 4
+    """How many slices suit it in each shard, unless `--slices` says otherwise."""
+
     @abstractmethod
     def __init__(self, inputs: Sequence[str], seed: int) -> None:
         """Starts a model of the named inputs, such as "HR.last", taking all randomness from `seed`."""
@@ -83,4 +93,4 @@ class Learner(ABC):
 
     @abstractmethod
     def export(self) -> bytes:
-        """An ONNX model from one row of inputs to one probability."""
+        """An ONNX model from 1 by inputs to a probability, or from 1 by hours by inputs to one for each hour."""

@@ -5,19 +5,21 @@ import io
 import json
 import warnings
 from abc import abstractmethod
-from collections.abc import Mapping, Sequence
-from typing import Any, Protocol
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, ClassVar, Protocol
 
 import numpy as np
 import onnx
 import torch
 from numpy.typing import NDArray
 
-from tamsin.learner import Learner
+from tamsin.learner import Learner, Slice
 
 # With more threads, sums are split among them, and the bits depend on how many there are.
 torch.set_num_threads(1)
 torch.use_deterministic_algorithms(True)
+# Attention's fused path for inference cannot be exported.
+torch.backends.mha.set_fastpath_enabled(False)
 
 # Tracing takes as long as training a small slice, so each architecture is traced once. These hold no weights.
 _graphs: dict[tuple[type, int], bytes] = {}
@@ -38,7 +40,11 @@ class TorchLearner(Learner):
     """
 
     network: torch.nn.Module
-    """Maps rows by inputs to rows by 1 of logits."""
+    """Maps rows by inputs to a logit for each row; or, with a `window`, stays by hours by inputs to one for
+    each hour, which must not depend on later hours."""
+
+    window: ClassVar[int | None] = None
+    """The most hours that a sequence model reads for one prediction."""
 
     def __init__(self, inputs: Sequence[str], seed: int) -> None:
         self.inputs = inputs
@@ -58,7 +64,8 @@ class TorchLearner(Learner):
     def export(self) -> bytes:
         key = (type(self), len(self.inputs))
         if key not in _graphs:
-            _graphs[key] = _trace(self.network, len(self.inputs))
+            hours = [self.window] if self.window else []
+            _graphs[key] = _trace(self.network, (1, *hours, len(self.inputs)))
         model = onnx.load_from_string(_graphs[key])
         weights = self.network.state_dict(prefix="0.")
         for name in [given.name for given in model.graph.input[1:]]:
@@ -67,17 +74,32 @@ class TorchLearner(Learner):
         return bytes(model.SerializeToString())
 
 
-def _trace(network: torch.nn.Module, width: int) -> bytes:
+def batches_of_stays(
+    data: Slice, epochs: int, size: int, seed: int
+) -> Iterator[tuple[torch.Tensor, torch.Tensor, torch.Tensor]]:
+    """`data.draw_stays`, `size` at a time: their inputs, their labels, and which hours are not padding."""
+    columns = torch.from_numpy(data.inputs), torch.from_numpy(data.labels), torch.ones(len(data.labels)) > 0
+    stays = data.draw_stays(epochs, seed)
+    for first in range(0, len(stays), size):
+        inputs, labels, is_real = (
+            torch.nn.utils.rnn.pad_sequence([column[stay] for stay in stays[first:][:size]], batch_first=True)
+            for column in columns
+        )
+        yield inputs, labels, is_real
+
+
+def _trace(network: torch.nn.Module, shape: tuple[int, ...]) -> bytes:
     """The network and a sigmoid as a graph whose weights are further inputs."""
     blank = torch.nn.Sequential(copy.deepcopy(network), torch.nn.Sigmoid()).cpu().eval()
     # The exporter merges weights that are equal, so each gets a value of its own.
     for number, tensor in enumerate(blank.state_dict().values(), start=1):
         tensor.fill_(number)
     file: Any = io.BytesIO()
-    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+    # Its warnings are of its own age, and of shapes that vary, which these never do.
+    with warnings.catch_warnings(action="ignore"):
         torch.onnx.export(
             blank,
-            (torch.zeros(1, width),),
+            (torch.zeros(shape),),
             file,
             input_names=["inputs"],
             output_names=["risk"],

@@ -46,8 +46,10 @@ def main() -> None:
     threading.Thread(target=exit_on_hangup, daemon=True).start()
 
     file = Path(sys.argv[1]).resolve()
-    identity = {"name": file.stem, "fingerprint": fingerprint(file)}
-    trainer = Trainer(load(file))
+    identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
+    kind = load(file)
+    identity |= {"shared": kind.shared, "layout": {"shards": kind.shards, "slices": kind.slices}}
+    trainer = Trainer(kind)
     send(replies, {"protocol": PROTOCOL, "identity": identity})
     while answer(trainer, file, replies):
         pass

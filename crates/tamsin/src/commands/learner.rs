@@ -129,7 +129,7 @@ fn trials(worker: &Launch, features: &str) -> Result<(Identity, Vec<tamsin_worke
     eprintln!("Checking that the learner is exact...");
     Ok(tamsin_worker::check(
         worker,
-        &Features::parse(features)?,
+        &Features::parse(features)?.into(),
         &stays,
     )?)
 }

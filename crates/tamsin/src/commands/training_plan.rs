@@ -71,11 +71,15 @@ impl PlanArgs {
             settings.extend(self.settings.iter().cloned());
             spec.settings = settings.to_string();
         }
-        let kept = present.filter(|present| present.spec.learner == spec.learner);
-        let usual = kept.map_or_else(
-            || tamsin_learn::default_layout(&spec.learner),
-            |present| present.layout,
-        );
+        // The hospitals keep their layout through a change, unless another one suits the new
+        // learner.
+        let suited = tamsin_worker::usual_layout(&spec)?;
+        let usual = match present {
+            Some(present) if tamsin_worker::usual_layout(&present.spec)? == suited => {
+                present.layout
+            }
+            _ => suited,
+        };
         let layout = Layout {
             shards: self.shards.unwrap_or(usual.shards),
             slices: self.slices.unwrap_or(usual.slices),

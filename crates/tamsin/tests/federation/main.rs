@@ -9,6 +9,7 @@ mod changeover;
 mod command_line;
 mod erasure;
 mod exactness;
+mod examples;
 mod failures;
 mod fhir;
 mod history;

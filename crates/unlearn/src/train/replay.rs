@@ -1,7 +1,7 @@
 //! Training with a checkpoint after every slice, which works for any learner.
 //!
-//! Slices are cumulative: each step may draw on all the slices so far. A run keeps in memory what it
-//! has read, so it reads each slice once, wherever it resumes.
+//! Slices are cumulative: each step may draw on all the slices so far. A run keeps in memory what
+//! it has read, so it reads each slice once, wherever it resumes.
 //!
 //! A checkpoint for which the disk has no room stays in memory until the next one is made, and is
 //! then dropped. So a full disk costs later replays a longer way, and holds up none.

@@ -11,6 +11,8 @@ import tamsin
 
 
 class Flaky(tamsin.Learner):
+    shared = True
+
     def __init__(self, inputs, seed):
         # The weights, and their momentum.
         self.state = np.random.default_rng(seed).normal(0, 0.01, (2, len(inputs))).astype(np.float32)

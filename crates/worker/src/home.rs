@@ -1,0 +1,66 @@
+//! Keeps a learner's members at their hospital, and other hospitals' members out.
+
+use tamsin_learn::{Combined, Combiner, Error, Members, Seed, Tally};
+use tamsin_protocol::Parts;
+
+/// Wraps a tally or a combiner.
+pub struct AtHome<T: ?Sized>(pub Box<T>);
+
+impl Tally for AtHome<dyn Tally> {
+    fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
+        self.0.insert(shard, checkpoint)
+    }
+
+    fn remove(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
+        self.0.remove(shard, checkpoint)
+    }
+
+    fn parts(&self, noise: Seed) -> Parts {
+        let mut parts = self.0.parts(noise);
+        parts.home.append(&mut parts.shared);
+        parts
+    }
+}
+
+impl Combiner for AtHome<dyn Combiner> {
+    /// What another hospital sends is refused unread: the runtime for these members is not safe
+    /// from a hostile model.
+    fn combine(&mut self, members: &Members) -> Combined {
+        let own = Members {
+            own: members.own,
+            others: Vec::new(),
+        };
+        let unasked = || Error::Malformed("contribution: this learner shares no members".into());
+        let senders = (0..members.others.len()).filter(|&place| !members.others[place].is_empty());
+        Combined {
+            model: self.0.combine(&own).model,
+            refused: senders.map(|place| (place, unasked())).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_learn::ensemble;
+    use tamsin_protocol::Part;
+
+    use super::*;
+
+    #[test]
+    fn no_member_leaves_and_none_from_elsewhere_is_read() {
+        let mut tally = AtHome(ensemble::tally(|bytes| Ok(ensemble::member(1, bytes))));
+        tally.insert(0, b"ours").unwrap();
+        let parts = tally.parts([0; 32]);
+        assert_eq!((parts.shared.len(), parts.home.len()), (0, 1));
+
+        let mut combiner = AtHome(ensemble::combiner(|_| {
+            panic!("a stranger's member was read")
+        }));
+        let hostile = [Part::new(b"theirs".to_vec())];
+        let combined = combiner.combine(&Members {
+            own: None,
+            others: vec![&[], &hostile],
+        });
+        assert!(matches!(combined.refused[..], [(1, _)]));
+    }
+}
