@@ -23,6 +23,10 @@ const ACTIONS = {
   certificate_issued: ["Opened or took a certificate", true],
   exported: ["Exported"],
   written_off: ["Gave up missing records"],
+  proposed: ["Proposed a change to the federation"],
+  proposal_approved: ["Approved another hospital's proposal"],
+  proposal_withdrawn: ["Withdrew a proposal"],
+  decisions_accepted: ["Accepted decisions that this site contested"],
   events_dropped: ["Events were lost while the disk was full"],
 };
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use reqwest::{Certificate, Method, RequestBuilder};
+use reqwest::{Certificate, Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_founding::{Directory, Listing, NodeRole};
-use tamsin_protocol::{Digest, Pseudonym, SiteId};
+use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Format, PatientId, Row, Stay, to_csv, to_question};
 
 use crate::Error;
@@ -277,27 +277,10 @@ impl Client {
         self.get("/v1/model").await
     }
 
-    /// Starts to train a candidate beside the model that serves.
-    pub async fn propose(&self, plan: &TrainingPlan) -> Result<Model, Error> {
-        self.post("/v1/model/candidate", plan).await
-    }
-
     /// Drops the candidate and its checkpoints.
     pub async fn abandon(&self) -> Result<Model, Error> {
         self.json(self.request(Method::DELETE, "/v1/model/candidate"))
             .await
-    }
-
-    /// Serves the candidate.
-    pub async fn switch(&self, switch: Switch) -> Result<Model, Error> {
-        self.post("/v1/model/switch", &switch).await
-    }
-
-    /// Removes a hospital from the federation, for good.
-    pub async fn remove(&self, site: SiteId) -> Result<(), Error> {
-        self.send(self.request(Method::DELETE, &format!("/v1/sites/{site}")))
-            .await
-            .map(drop)
     }
 }
 
@@ -351,6 +334,13 @@ impl Client {
 
     /// The body of a successful reply.
     pub async fn send(&self, request: RequestBuilder) -> Result<Bytes, Error> {
+        Ok(self.exchange(request).await?.1)
+    }
+
+    pub(crate) async fn exchange(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<(StatusCode, Bytes), Error> {
         let reply = request
             .send()
             .await
@@ -361,7 +351,7 @@ impl Client {
             .await
             .map_err(|error| self.unreachable(&error))?;
         if status.is_success() {
-            return Ok(body);
+            return Ok((status, body));
         }
         // A gateway in front of the site has errors of its own.
         let problem = serde_json::from_slice(&body).unwrap_or_else(|_| Problem {
@@ -397,7 +387,11 @@ impl Client {
         &self,
         request: RequestBuilder,
     ) -> Result<T, Error> {
-        serde_json::from_slice(&self.send(request).await?).map_err(|error| Error::Garbled {
+        self.parse(&self.send(request).await?)
+    }
+
+    pub(crate) fn parse<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, Error> {
+        serde_json::from_slice(body).map_err(|error| Error::Garbled {
             site: self.name.to_string(),
             reason: error.to_string(),
         })

@@ -4,6 +4,7 @@ mod client;
 mod error;
 mod eventually;
 mod office;
+mod proposals;
 pub mod shapes;
 mod systems;
 

@@ -6,16 +6,18 @@
 //! word nor give their own.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::path::Path;
 use std::time::Duration;
 
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Digest, HospitalName, Layout, ModelSpec, SiteId};
+use tamsin_protocol::governance::Governance;
+use tamsin_protocol::{Digest, HospitalName, Layout, ModelSpec, SiteId, TrainingPlan};
 
 use crate::{Error, files};
 
-/// The founding keys of a federation. A site admitted later is vouched for by an earlier one.
+/// The founding keys of a federation. A site admitted later has the approval of earlier ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Stored", into = "Stored")]
 pub struct Trust {
@@ -42,7 +44,9 @@ pub struct Terms {
     /// How long leases last.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
-    /// Of the `[founding]` table of `hub.toml`.
+    /// How many hospitals must agree to a change; null for a majority of the members at the time.
+    pub approvals: Option<NonZeroU16>,
+    /// Of the first training plan: the `[founding]` table of `hub.toml`, and the two files below.
     pub founding: Digest,
     /// Of `features.toml`.
     pub features: Digest,
@@ -67,6 +71,7 @@ impl Terms {
         pseudonym_key: Digest,
         ids: IdScope,
         lease: Duration,
+        approvals: Option<NonZeroU16>,
         spec: &ModelSpec,
         layout: Layout,
     ) -> Self {
@@ -74,7 +79,12 @@ impl Terms {
             pseudonym_key,
             ids,
             lease,
-            founding: digest(&(&spec.learner, spec.seed, layout)),
+            approvals,
+            founding: TrainingPlan {
+                spec: spec.clone(),
+                layout,
+            }
+            .name(),
             features: digest(&spec.features),
             learner_settings: digest(&spec.settings),
         }
@@ -110,6 +120,12 @@ impl Trust {
     /// The text of its `trust.json`.
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("strings always serialize") + "\n"
+    }
+
+    /// The federation before anything was decided.
+    pub fn governance(&self) -> Governance {
+        let (origin, terms) = (&self.origin, &self.terms);
+        Governance::new(origin, &self.sites, terms.approvals, terms.founding)
     }
 
     /// Whether this is the check value of the key that pseudonyms are made with.

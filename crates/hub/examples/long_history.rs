@@ -41,6 +41,7 @@ async fn main() -> Result<()> {
             layout: first.layout,
         },
         lease_ms: first.lease.as_millis() as u64,
+        approvals: None,
     };
     let mut writer = Writer {
         ledger: &*ledgers[0],

@@ -84,9 +84,13 @@ impl Question {
                 progress
                     .iter()
                     .for_each(|progress| reports.hear(clock::now(), self.site, progress));
-                Ok(Some(Answer::Changeover(Box::new(
+                Ok(Some(Answer::Changeover(
                     reports.changeover(clock::now(), state),
-                ))))
+                )))
+            }
+            Query::Proposals => {
+                let open = state.open_proposals(clock::wall_ms());
+                Ok(Some(Answer::Proposals(open.cloned().collect())))
             }
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Network => Ok(Some(Answer::Network(overview().network()))),

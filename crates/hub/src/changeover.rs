@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::{Changeover, Millis, Progress, SiteId, State};
+use tamsin_protocol::{Millis, Progress, SiteId, State};
 
 /// A report is forgotten after this long, since its site may have gone or lost its disk.
 const STALE_MS: Millis = 5_000;
@@ -32,8 +32,8 @@ impl Reports {
         );
     }
 
-    pub(crate) fn changeover(&self, now: Millis, state: &State) -> Changeover {
-        let plans = state.plans().clone();
+    pub(crate) fn changeover(&self, now: Millis, state: &State) -> Vec<(SiteId, Option<Progress>)> {
+        let plans = state.plans();
         let candidate = plans.candidate.as_ref().map(|plan| plan.spec.name());
         let progress = |site| {
             let (heard_at, progress) = self.0.get(&site)?;
@@ -43,9 +43,6 @@ impl Reports {
         let members = state
             .members()
             .filter(|(_, member)| candidate.is_some() && !member.removed);
-        Changeover {
-            plans,
-            sites: members.map(|(site, _)| (site, progress(site))).collect(),
-        }
+        members.map(|(site, _)| (site, progress(site))).collect()
     }
 }

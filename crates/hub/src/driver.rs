@@ -57,6 +57,7 @@ impl Driver {
                 layout: config.layout,
             },
             lease_ms: config.lease.as_millis() as u64,
+            approvals: config.trust.terms.approvals,
         };
         let state = State::new(&genesis);
         let settings = Settings {

@@ -238,6 +238,7 @@ mod tests {
             sites,
             plan,
             lease_ms: 1,
+            approvals: None,
         });
         for patient in first..=last {
             let requests = vec![ErasureRequest::new(Pseudonym([patient; 16]), 1)];

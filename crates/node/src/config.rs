@@ -278,6 +278,7 @@ impl HubConfig {
             trust.terms.pseudonym_key,
             trust.terms.ids,
             settings.lease,
+            trust.terms.approvals,
             &spec,
             layout,
         );

@@ -3,6 +3,7 @@
 mod templates;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub struct InitOptions {
     pub ids: IdScope,
     /// How long a lease lasts.
     pub lease: Duration,
+    /// How many hospitals must agree to a change, unless it is a majority.
+    pub approvals: Option<NonZeroU16>,
     /// The first site's port. Each node, sites before hubs, takes the next four.
     pub base_port: u16,
     /// The nodes that are not on 127.0.0.1, by name.
@@ -63,6 +66,7 @@ impl InitOptions {
             spec,
             ids: IdScope::Shared,
             lease,
+            approvals: None,
             base_port: 7100,
             hosts,
             names: Vec::new(),
@@ -253,6 +257,7 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
         pseudonym_key.check_value(),
         options.ids,
         options.lease,
+        options.approvals,
         &options.spec,
         options.layout,
     );

@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Admitted, Denial, HospitalName, Invitation, Ticket, ToHub, ToSite};
+use tamsin_protocol::governance::{Attachment, Change};
+use tamsin_protocol::{Admitted, Denial, Digest, HospitalName, Ticket, ToHub, ToSite};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -33,6 +34,8 @@ pub struct InvitationFile {
     format: u32,
     /// The site that issued it.
     pub issued_by: String,
+    /// The proposal that must be approved before it works.
+    pub proposal: Option<Digest>,
     /// When the hubs stop honouring it.
     #[serde(with = "humantime_serde")]
     pub expires_at: SystemTime,
@@ -45,26 +48,28 @@ pub struct InvitationFile {
 }
 
 impl InvitationFile {
-    /// A new invitation from `site`. The file works once the other half is in the ledger.
-    pub fn issue(site: &SiteConfig, valid_for: Duration) -> (Self, Invitation) {
-        let (ticket, trust) = (keys::random(), site.trust.clone());
-        let expires_ms = clock::wall_ms() + valid_for.as_millis() as u64;
-        let invitation = Ticket(SigningKey::from_bytes(&ticket)).invitation(
-            &trust.origin,
-            &site.signing_key,
-            site.pseudonym_key.0,
-            expires_ms,
-        );
+    /// A new invitation from `site`, and what must be proposed and approved for it to work.
+    pub fn issue(
+        site: &SiteConfig,
+        name: Option<HospitalName>,
+        valid_for: Duration,
+    ) -> (Self, Change, Attachment) {
+        let ticket = keys::random();
+        let (change, attachment) =
+            Ticket(SigningKey::from_bytes(&ticket)).invitation(name.clone(), site.pseudonym_key.0);
         let file = Self {
             format: files::FORMAT,
             issued_by: site.id.to_string(),
-            expires_at: SystemTime::UNIX_EPOCH + Duration::from_millis(expires_ms),
-            name: None,
+            proposal: None,
+            expires_at: SystemTime::UNIX_EPOCH
+                + Duration::from_millis(clock::wall_ms())
+                + valid_for,
+            name,
             ticket,
             hubs: site.hubs.clone(),
-            trust,
+            trust: site.trust.clone(),
         };
-        (file, invitation)
+        (file, change, attachment)
     }
 
     /// Reads one.
@@ -106,6 +111,16 @@ pub async fn join(
         Err(Denial::Unknown) => return Err(Error::Denied(Denial::Unknown)),
         Err(denial) => return forget_pending().and(Err(Error::Denied(denial))),
     };
+
+    let decided = invitation.trust.governance().replay(&admitted.records);
+    let key = identity.verifying_key();
+    require(
+        decided.is_ok_and(|decided| decided.membership().key(admitted.site) == Some(&key)),
+        format_args!(
+            "a hub says that this hospital is {}, and cannot show that the hospitals approved it",
+            admitted.site
+        ),
+    )?;
 
     let pseudonym_key = PseudonymKey(ticket.mask(admitted.masked_pseudonym_key));
     require(

@@ -5,7 +5,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tamsin_founding::Trust;
-use tamsin_protocol::{Admission, SiteId};
+use tamsin_protocol::SiteId;
+use tamsin_protocol::governance::Record;
 
 use crate::encoding::encode;
 use crate::invalid::require;
@@ -16,8 +17,8 @@ pub trait Content: Serialize + DeserializeOwned {
     /// Names the kind and the version of its layout.
     const FORMAT: &str;
 
-    /// How the sites that it names joined, for those that are not founders.
-    fn admissions(&self) -> &[Admission];
+    /// The hospitals' approvals of the sites that are not founders.
+    fn membership(&self) -> &[Record];
 
     /// Checks all that lies inside the envelope, and says what it shows.
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid>;
@@ -81,7 +82,7 @@ impl<T: Content> Signed<T> {
             ..
         } = self;
         require(*origin == trust.origin, Invalid::Origin(origin.clone()))?;
-        let trust = &with_newcomers(trust, content.admissions())?;
+        let trust = &with_newcomers(trust, content.membership())?;
         let signed = key(trust, *issuer)?
             .verify_strict(&Self::statement(origin, *issuer, content), signature);
         require(
@@ -98,19 +99,12 @@ impl<T: Content> Signed<T> {
     }
 }
 
-/// Extends `founders` by each site that an earlier one vouched for.
-fn with_newcomers(founders: &Trust, admissions: &[Admission]) -> Result<Trust, Invalid> {
+/// Extends `founders` by each site whose invitation enough earlier ones approved.
+fn with_newcomers(founders: &Trust, records: &[Record]) -> Result<Trust, Invalid> {
+    let decided = founders.governance().replay(records)?;
     let mut trust = founders.clone();
-    for admission in admissions {
-        let newcomer = admission.vouched_key(key(&trust, admission.inviter)?, &trust.origin);
-        trust
-            .sites
-            .push(newcomer.ok_or(Invalid::Signature(admission.inviter, "an invitation"))?);
-        let site = SiteId(trust.sites.len() as u16);
-        trust
-            .names
-            .extend(admission.name.clone().map(|name| (site, name)));
-    }
+    trust.sites = decided.membership().all().map(|(_, &key)| key).collect();
+    trust.names.extend(decided.names());
     Ok(trust)
 }
 

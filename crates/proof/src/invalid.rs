@@ -1,5 +1,6 @@
 //! Every reason to refuse a document.
 
+use tamsin_protocol::governance::Unsound;
 use tamsin_protocol::{LogIndex, SiteId};
 
 /// Why a document proves nothing.
@@ -16,6 +17,8 @@ pub enum Invalid {
     Origin(String),
     #[error("it names {0}, whose key the trust file does not vouch for")]
     Stranger(SiteId),
+    #[error("it does not show who the members are: {0}")]
+    Membership(#[from] Unsound),
     #[error("{0}'s signature on {1} is wrong")]
     Signature(SiteId, &'static str),
     #[error("no hub of this federation signed its head of the ledger")]

@@ -85,6 +85,7 @@ impl Story {
             sites: trust().sites,
             plan,
             lease_ms: 5_000,
+            approvals: None,
         };
         let mut story = Self {
             state: State::new(&genesis),
@@ -235,7 +236,6 @@ impl Story {
         let head = self.state.head();
         let sites = self.state.members().map(|(site, member)| SiteRoster {
             key: member.key,
-            admission: member.admission.clone(),
             roster: member.roster.clone(),
             commitment: member.commitment,
             roster_signature: (present.contains(&site)).then(|| {
@@ -247,6 +247,7 @@ impl Story {
             tree: self.state.tree().clone(),
             header: self.state.header().unwrap(),
             sites: sites.collect(),
+            membership: self.state.governance().membership_records(),
         }
     }
 

@@ -1,35 +1,31 @@
 //! How a hospital joins a running federation.
 //!
-//! A site vouches for a one-time *ticket* key and hands its private half to the newcomer, who signs
-//! its own new identity and its name with it. The hub only keeps order: it lets each ticket be used
-//! once, and can invent nobody.
+//! Hospitals approve a one-time *ticket* key. The one that proposed it hands the private half to
+//! the newcomer, who signs its own new identity and its name with it. The hub only keeps order: it
+//! lets each ticket be used once, and can invent nobody.
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
+use crate::governance::{Attachment, Change, Record};
 use crate::{Digest, HospitalName, SiteId};
 
-/// The private half of a ticket. Whoever holds it may join, once.
+/// The private half of a ticket. Once it is approved, whoever holds it may join, once.
 pub struct Ticket(pub SigningKey);
 
 impl Ticket {
-    /// What `inviter` puts in the ledger to let this ticket's holder join until `expires_ms`.
+    /// What to propose, so that this ticket's holder can join.
     pub fn invitation(
         &self,
-        origin: &str,
-        inviter: &SigningKey,
+        name: Option<HospitalName>,
         pseudonym_key: [u8; 32],
-        expires_ms: u64,
-    ) -> Invitation {
+    ) -> (Change, Attachment) {
         let ticket = self.0.verifying_key().to_bytes();
-        let signature = inviter.sign(&statement(INVITING, origin, &ticket));
-        Invitation {
-            ticket,
-            signature,
-            expires_ms,
-            masked_pseudonym_key: self.mask(pseudonym_key),
-        }
+        (
+            Change::Invite(Invitation { ticket, name }),
+            Attachment::MaskedPseudonymKey(self.mask(pseudonym_key)),
+        )
     }
 
     /// Asks that `key` be admitted, under `name`.
@@ -39,13 +35,10 @@ impl Ticket {
         key: &VerifyingKey,
         name: Option<HospitalName>,
     ) -> Application {
-        let signature = self
-            .0
-            .sign(&statement(APPLYING, origin, &(key.as_bytes(), &name)));
         Application {
+            signature: self.0.sign(&statement(origin, key.as_bytes(), &name)),
             name,
             ticket: self.0.verifying_key().to_bytes(),
-            signature,
         }
     }
 
@@ -58,25 +51,14 @@ impl Ticket {
     }
 }
 
-/// A site's word that the holder of a ticket may join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Leave for the holder of a ticket to join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation {
     /// The ticket's public half.
+    #[serde(with = "hex")]
     pub ticket: [u8; 32],
-    signature: Signature,
-    /// By the hub's wall clock, since 1970.
-    pub expires_ms: u64,
-    /// For the newcomer; see [`Ticket::mask`].
-    pub masked_pseudonym_key: [u8; 32],
-}
-
-impl Invitation {
-    /// Whether the site with this key issued it.
-    pub fn is_by(&self, inviter: &VerifyingKey, origin: &str) -> bool {
-        inviter
-            .verify_strict(&statement(INVITING, origin, &self.ticket), &self.signature)
-            .is_ok()
-    }
+    /// Whom the proposer says that it is for.
+    pub name: Option<HospitalName>,
 }
 
 /// A newcomer's only message, about the key with which it made the link.
@@ -88,63 +70,46 @@ pub struct Application {
 }
 
 impl Application {
-    /// The chain of signatures that it completes. Nothing is checked yet.
-    pub(crate) fn admission(
-        &self,
-        inviter: SiteId,
-        invitation: &Invitation,
-        key: VerifyingKey,
-    ) -> Admission {
+    /// The record that it would become. Nothing is checked yet.
+    pub fn admission(&self, key: VerifyingKey) -> Admission {
         Admission {
-            inviter,
             name: self.name.clone(),
             ticket: self.ticket,
-            invited: invitation.signature,
             key: key.to_bytes(),
-            applied: self.signature,
+            signature: self.signature,
         }
     }
 }
 
-/// The chain of signatures from a site to a newcomer. With it, `trust.json` vouches for the
-/// newcomer too.
+/// A ticket's signature on the newcomer that used it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
-    /// Who invited it.
-    pub inviter: SiteId,
     /// What it calls itself.
     pub name: Option<HospitalName>,
     #[serde(with = "hex")]
     pub(crate) ticket: [u8; 32],
-    #[serde(with = "tamsin_transparency::signature")]
-    invited: Signature,
     #[serde(with = "hex")]
     pub(crate) key: [u8; 32],
     #[serde(with = "tamsin_transparency::signature")]
-    applied: Signature,
+    signature: Signature,
 }
 
 impl Admission {
-    /// The newcomer's key, provided that the chain starts at the key `inviter`.
-    pub fn vouched_key(&self, inviter: &VerifyingKey, origin: &str) -> Option<VerifyingKey> {
-        inviter
-            .verify_strict(&statement(INVITING, origin, &self.ticket), &self.invited)
-            .ok()?;
+    /// The newcomer's key, provided that the ticket signed it.
+    pub(crate) fn signed_key(&self, origin: &str) -> Option<VerifyingKey> {
         let ticket = VerifyingKey::from_bytes(&self.ticket).ok()?;
-        ticket
-            .verify_strict(
-                &statement(APPLYING, origin, &(&self.key, &self.name)),
-                &self.applied,
-            )
-            .ok()?;
+        let statement = statement(origin, &self.key, &self.name);
+        ticket.verify_strict(&statement, &self.signature).ok()?;
         VerifyingKey::from_bytes(&self.key).ok()
     }
 }
 
 /// What a newcomer learns once it is in the ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admitted {
-    /// Its number.
+    /// The records from which it works out its number.
+    pub records: Vec<Record>,
+    /// The number that it should arrive at.
     pub site: SiteId,
     /// From its invitation.
     pub masked_pseudonym_key: [u8; 32],
@@ -156,6 +121,8 @@ pub struct Admitted {
 pub enum Denial {
     #[error("the federation has issued no such invitation")]
     Unknown,
+    #[error("the invitation still waits for the approval of other hospitals")]
+    Unapproved,
     #[error("the invitation has been used")]
     Used,
     #[error("the invitation has expired")]
@@ -168,11 +135,8 @@ pub enum Denial {
     Recovering,
 }
 
-const INVITING: &str = "tamsin invitation 1";
-const APPLYING: &str = "tamsin application 1";
-
-fn statement(purpose: &str, origin: &str, subject: &impl Serialize) -> Vec<u8> {
-    encode(&(purpose, origin, subject))
+fn statement(origin: &str, key: &[u8; 32], name: &Option<HospitalName>) -> Vec<u8> {
+    encode(&("tamsin application 1", origin, key, name))
 }
 
 #[cfg(test)]

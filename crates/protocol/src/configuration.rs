@@ -1,41 +1,34 @@
 //! Who belongs to the federation and what it trains, in a form that outlives the ledger.
 //!
 //! Hubs sign it whenever it changes, and every site keeps the latest. A ledger that has lost
-//! entries takes back what any site can show. Since no site can forge one, it does not matter who
-//! shows it, or who shows it first.
+//! entries takes back what any site can show, and it does not matter who shows it, or who shows it
+//! first. The hub's signature is for other hubs. A site believes only the [`Record`]s.
+
+use std::collections::BTreeMap;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Head};
 
 use crate::encoding::encode;
+use crate::governance::Record;
 use crate::systems::Declarations;
-use crate::{Admission, Signer, TrainingPlans};
+use crate::{Signer, TrainingPlans};
 
 /// All that operators have changed since the founding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration {
     /// The ledger just after the last change.
     pub head: Head,
-    /// The hospitals that have joined, in order.
-    pub admissions: Vec<Admission>,
-    /// Those that have been removed.
-    pub removals: Vec<Removal>,
-    /// What is trained.
+    /// What the hospitals have decided, and who has joined.
+    pub records: Vec<Record>,
+    /// The training plans that those records name.
     pub plans: TrainingPlans,
-    /// When that last changed.
-    pub revision: Revision,
+    /// The roots of removed hospitals' rosters, which can grow no more, by identity. There is none
+    /// for a roster of which the ledger lacked a part.
+    pub closed_rosters: BTreeMap<[u8; 32], Hash>,
     /// The identifier systems.
     pub systems: Declarations,
-}
-
-/// A hospital that was removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Removal {
-    /// Its identity.
-    pub key: [u8; 32],
-    /// The root of its roster, which can grow no more; nothing if the ledger lacked part of it.
-    pub roster: Option<Hash>,
 }
 
 /// Orders the changes to a model or to a link, across histories too: one made after a recovery

@@ -1,14 +1,17 @@
 //! What the ledger holds.
 
+use std::num::NonZeroU16;
+
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Hash, Tree, leaf_hash};
 
 use crate::encoding::encode;
+use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
 use crate::systems::Declaration;
 use crate::{
-    Admission, Attestation, Commitment, Configuration, Coverage, Digest, Invitation, LogIndex,
-    Manifest, Millis, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Admission, Attestation, Commitment, Configuration, Coverage, Digest, LogIndex, Manifest,
+    Millis, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
@@ -205,6 +208,8 @@ pub enum Event {
     Resume,
     /// A newcomer becomes the next site.
     Admit(Admission),
+    /// A proposal has enough approvals, and takes effect.
+    Enact(Box<Ballot>),
 }
 
 /// The terms on which a federation starts.
@@ -218,6 +223,15 @@ pub struct Genesis {
     pub plan: TrainingPlan,
     /// The length of a lease. It lives here so that no two hubs can disagree on it.
     pub lease_ms: Millis,
+    /// How many hospitals must agree to a change, unless it is a majority.
+    pub approvals: Option<NonZeroU16>,
+}
+
+impl Genesis {
+    /// The federation before anything is decided.
+    pub fn governance(&self) -> Governance {
+        Governance::new(&self.origin, &self.sites, self.approvals, self.plan.name())
+    }
 }
 
 /// One run of one site's process. A second copy of a site cannot speak for the first one's lease.
@@ -314,22 +328,49 @@ pub struct Departure {
     pub cosigned: SignedHead,
 }
 
-/// What an operator can change for the whole federation.
+/// What an operator can do towards changing the whole federation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ConfigChange {
-    /// Withdraws a hospital for good. It may still attest, and its erasures stay open until it
-    /// does.
-    Remove(SiteId),
-    /// Starts to train a candidate.
-    Propose(TrainingPlan),
-    /// Drops the candidate.
-    Abandon,
-    /// Serves the candidate, and drops what served before.
-    Switch,
-    /// Lets one more hospital join.
-    Invite(Invitation),
+    /// Opens a proposal, with its maker's approval.
+    Propose(Box<OpenProposal>),
+    /// Agrees to the proposal with this id.
+    Approve(Digest, Approval),
+    /// Takes back a proposal of the site's own.
+    Withdraw(Digest),
     /// Fixes what the name of an identifier system means.
     Declare(Declaration),
+}
+
+impl ConfigChange {
+    /// Opens `proposal`, with the approval of its maker, whose key is `key`.
+    pub fn propose(
+        proposal: Proposal,
+        attachment: Attachment,
+        origin: &str,
+        key: &impl ed25519_dalek::Signer<Signature>,
+    ) -> Self {
+        let approvals = vec![Approval::sign(proposal.id(origin), proposal.by, key)];
+        let ballot = Ballot {
+            proposal,
+            approvals,
+        };
+        Self::Propose(Box::new(OpenProposal { ballot, attachment }))
+    }
+
+    /// Whether all that it proposes or approves, it does in the name of `site`.
+    pub(crate) fn is_by(&self, site: SiteId, key: &VerifyingKey, origin: &str) -> bool {
+        let is_own = |approval: &Approval, id| approval.site == site && approval.is_by(key, id);
+        match self {
+            Self::Propose(open) => {
+                let proposal = &open.ballot.proposal;
+                let is_own =
+                    |approval| proposal.by == site && is_own(approval, proposal.id(origin));
+                matches!(&open.ballot.approvals[..], [approval] if is_own(approval))
+            }
+            Self::Approve(id, approval) => is_own(approval, *id),
+            Self::Withdraw(_) | Self::Declare(_) => true,
+        }
+    }
 }
 
 /// A leaf of an entry's own Merkle tree.

@@ -9,6 +9,7 @@ mod admission;
 mod configuration;
 mod encoding;
 mod entry;
+pub mod governance;
 pub mod holding;
 pub mod hub;
 mod identity;
@@ -28,7 +29,7 @@ pub mod systems;
 mod version;
 
 pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
-pub use configuration::{Configuration, Removal, Revision, SignedConfiguration};
+pub use configuration::{Configuration, Revision, SignedConfiguration};
 pub use encoding::encoded_bytes;
 pub use entry::{
     ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
@@ -48,7 +49,7 @@ pub use names::{
     Digest, HospitalName, LogIndex, MalformedHospitalName, MalformedName, MalformedSite, Millis,
     Pseudonym, SiteId,
 };
-pub use query::{Answer, Changeover, Progress, Query, Wanted};
+pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{Receipt, ReceiptKey, ReceiptTag, Subject};
 pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};

@@ -67,9 +67,7 @@ impl ToHub {
                 _,
                 Call::Enrol { commitment, .. } | Call::RestoreRoster { commitment, .. },
             ) => commitment.is_by(site, key, origin),
-            Self::Call(_, Call::Reconfigure(ConfigChange::Invite(invitation))) => {
-                invitation.is_by(key, origin)
-            }
+            Self::Call(_, Call::Reconfigure(change)) => change.is_by(site, key, origin),
             // Only the ledger knows whose signature an application needs.
             Self::Apply(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
@@ -205,12 +203,11 @@ pub enum ToSite {
     },
     /// Asks the site to sign the head last sent, together with its roster.
     SignRoster,
-    /// An operator has changed the membership, or what is trained.
+    /// The membership has changed, or what is trained. A site that finds itself removed gets
+    /// pending erasures from then on, and nothing else.
     Configured(Arc<SignedConfiguration>),
     /// The outcome of a call.
     Reply(CallId, Reply),
-    /// An operator has removed the site. It gets pending erasures, and nothing else.
-    Removed,
     /// The outcome of an application, after which the link closes.
     Decision(Result<Admitted, Denial>),
 }
@@ -240,8 +237,6 @@ pub struct Welcome {
     pub halted: bool,
     /// Whether the ledger has the site's word that it has its whole roster.
     pub vouched: bool,
-    /// Whether the site has been removed.
-    pub removed: bool,
     /// The length of a lease.
     pub lease_ms: Millis,
     /// Who belongs, and what to train.

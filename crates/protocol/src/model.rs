@@ -73,6 +73,15 @@ pub struct TrainingPlan {
     pub layout: Layout,
 }
 
+impl TrainingPlan {
+    /// Names the plan by its content. Hospitals approve this name.
+    pub fn name(&self) -> Digest {
+        let Layout { shards, slices } = self.layout;
+        let (shards, slices) = (shards.to_le_bytes(), slices.to_le_bytes());
+        Digest::of("tamsin plan 1", &[&self.spec.name().0, &shards, &slices])
+    }
+}
+
 /// What every site trains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrainingPlans {
@@ -80,6 +89,13 @@ pub struct TrainingPlans {
     pub serving: TrainingPlan,
     /// One that trains beside it, under the same erasures, until an operator switches to it.
     pub candidate: Option<TrainingPlan>,
+}
+
+impl TrainingPlans {
+    /// The one that serves, and then the candidate.
+    pub fn iter(&self) -> impl Iterator<Item = &TrainingPlan> + Clone {
+        [&self.serving].into_iter().chain(&self.candidate)
+    }
 }
 
 /// Which of a shard's checkpoints are kept. Either way the last one has the same name and bytes.

@@ -5,10 +5,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
 use crate::{
     Digest, ErasureStatus, LateLink, LogIndex, Manifest, Millis, Preview, Pseudonym, SiteId, Stage,
-    TrainingPlans,
 };
 
 /// How far a site has come with a candidate.
@@ -20,15 +20,6 @@ pub struct Progress {
     pub ready: bool,
     /// Why training fails, if it does.
     pub trouble: Option<String>,
-}
-
-/// What the sites train.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Changeover {
-    /// What serves, and the candidate.
-    pub plans: TrainingPlans,
-    /// While there is a candidate, each site and what it has lately said of it.
-    pub sites: Vec<(SiteId, Option<Progress>)>,
 }
 
 /// A question. Like every call, it is answered only after a ledger write that followed it.
@@ -49,8 +40,10 @@ pub enum Query {
     Version(Digest),
     /// The manifest of one of the asking site's contributions.
     Contribution(Digest),
-    /// What the sites train. A site that trains a candidate says here how far it has come.
+    /// How far the sites are with the candidate. A site that trains it says here how far it is.
     Changeover(Option<Progress>),
+    /// The proposals that wait for approvals.
+    Proposals,
     /// Erasures, counted.
     Backlog,
     /// The whole federation.
@@ -111,8 +104,10 @@ pub enum Answer {
     Version(Vec<(SiteId, Digest)>),
     /// What the contribution was made from.
     Contribution(Box<Manifest>),
-    /// What the sites train.
-    Changeover(Box<Changeover>),
+    /// While there is a candidate, each site and what it has lately said of it.
+    Changeover(Vec<(SiteId, Option<Progress>)>),
+    /// As the hub has them. The site checks them.
+    Proposals(Vec<OpenProposal>),
     /// Erasures, counted.
     Backlog(Backlog),
     /// The whole federation.

@@ -16,6 +16,7 @@ mod links;
 mod log_writer;
 mod persons;
 mod proofs;
+mod proposals;
 mod records;
 mod recovery_log;
 mod serving;
@@ -31,6 +32,7 @@ pub use combining::LeftOut;
 use driver::Driver;
 pub use error::{Error, StartError};
 use input::Input;
+pub use proposals::{PROPOSAL_LIFETIME, Standing};
 pub use records::LoadCounts;
 use recovery_log::RecoveryLog;
 use serving::Serving;
@@ -42,7 +44,8 @@ use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{self as rules, ClientRequest, Outcome};
 use tamsin_protocol::{
-    Answer, ConfigChange, ErasureStatus, Incarnation, Pseudonym, Query, Reply, SiteId, Stage,
+    Answer, ConfigChange, Digest, ErasureStatus, Incarnation, Pseudonym, Query, Reply, SiteId,
+    Stage,
 };
 use tamsin_unlearn::Engine;
 use tokio::sync::{mpsc, oneshot};
@@ -55,7 +58,7 @@ pub fn rules_settings(config: &SiteConfig, run: u64) -> rules::Settings {
         origin: config.trust.origin.clone(),
         signer: Box::new(config.signing_key.clone()),
         identity: Box::new(config.signing_key.clone()),
-        founders: config.trust.sites.clone(),
+        founding: config.trust.governance(),
         secret: config.secret,
         lease_ms: config.lease.as_millis() as u64,
     }
@@ -191,14 +194,19 @@ impl Site {
         }
     }
 
-    /// Changes the configuration of the whole federation: its members or its model.
-    pub async fn reconfigure(&self, change: ConfigChange) -> Result<(), Error> {
+    /// Writes a proposal, an approval or a declaration to the ledger.
+    async fn reconfigure(&self, change: ConfigChange) -> Result<(), Error> {
         self.done(ClientRequest::Reconfigure(change)).await
     }
 
     /// Consents to going on with a ledger that was rolled back, without the `excused` sites.
     pub async fn recover(&self, excused: Vec<SiteId>) -> Result<(), Error> {
         self.with_rules(|rules| rules.recover(excused)).await
+    }
+
+    /// Accepts the [contested](rules::Trouble::Contested) decisions with this fingerprint.
+    pub async fn accept(&self, fingerprint: Digest) -> Result<(), Error> {
+        (self.with_rules(move |rules| rules.accept(fingerprint))).await
     }
 
     /// Refuses until the site has purged whoever was erased while it was away. Before that, its

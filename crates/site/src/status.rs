@@ -65,12 +65,8 @@ impl Site {
     /// What people call those hospitals that have a name.
     pub async fn names(&self) -> Result<BTreeMap<SiteId, HospitalName>, Error> {
         let mut names = self.config.trust.names.clone();
-        let newcomers = (self.config.trust.sites.len() as u16 + 1..).map(SiteId);
         self.with_rules(move |rules| {
-            let named = newcomers.zip(rules.admissions());
-            names.extend(
-                named.filter_map(|(site, admission)| Some((site, admission.name.clone()?))),
-            );
+            names.extend(rules.governance().names());
             names
         })
         .await

@@ -15,6 +15,7 @@ mod disk_faults;
 mod engine;
 mod env;
 mod faults;
+mod governing;
 mod hub;
 mod inspector;
 mod learner;
@@ -60,6 +61,10 @@ pub struct Counts {
     pub excuses: u64,
     /// Hospitals that joined.
     pub admissions: u64,
+    /// Changes that took the approval of several hospitals.
+    pub joint_decisions: u64,
+    /// Conflicts between two histories' decisions that an operator settled.
+    pub contests: u64,
     /// Attempts by a removed hospital to do more than attest.
     pub intrusions: u64,
     /// Identifiers that were erased because another of their person was.
@@ -77,6 +82,8 @@ impl std::ops::AddAssign for Counts {
         self.recoveries += other.recoveries;
         self.excuses += other.excuses;
         self.admissions += other.admissions;
+        self.joint_decisions += other.joint_decisions;
+        self.contests += other.contests;
         self.intrusions += other.intrusions;
         self.linked += other.linked;
         self.erasures += other.erasures;

@@ -2,10 +2,11 @@
 //! hospital's key.
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::site::{ClientRequest, Trouble};
+use tamsin_protocol::governance::{Attachment, Change};
+use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{
     Attestation, Attested, Call, ConfigChange, ErasureRequest, Hello, Incarnation, Millis,
-    Pseudonym, ReceiptKey, SiteId, Ticket, ToHub, Work,
+    Pseudonym, ReceiptKey, SiteId, State, Ticket, ToHub, Work,
 };
 
 use crate::env::{Event, Node};
@@ -24,6 +25,10 @@ impl World<'_> {
                 self.backups[site].push(self.disks[site].clone());
             }
             self.consent(site, busy);
+            if let Some(fingerprint) = self.contested(site) {
+                self.env.counts.contests += 1;
+                self.tell(site, site::Input::Accept(fingerprint));
+            }
             if busy
                 && self.env.scenario.hostile
                 && self.env.oracle.knows_removed(site)
@@ -32,6 +37,7 @@ impl World<'_> {
                 self.intrude(site);
             }
         }
+        self.approve();
         if self.admitted < self.sites.len() && (busy || self.has_unaware_member()) {
             self.invite();
         }
@@ -92,12 +98,8 @@ impl World<'_> {
                 &[(100 + 10 * newcomer + inviter) as u8; 32],
             ))
         };
-        let invitation =
-            ticket(inviter).invitation(ORIGIN, &signing_key(inviter), [0; 32], u64::MAX);
-        self.tell(
-            inviter,
-            site::Input::Submit(ClientRequest::Reconfigure(ConfigChange::Invite(invitation))),
-        );
+        let (change, attachment) = ticket(inviter).invitation(None, [0; 32]);
+        self.propose(inviter, change, attachment);
         let application =
             ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer), None);
         let link = self.env.serial();
@@ -134,7 +136,7 @@ impl World<'_> {
             recovering: true,
         };
         let pseudonyms: Vec<_> = Patients(dice.bits()).pseudonyms().collect();
-        let mut calls = forbidden_calls(&pseudonyms);
+        let mut calls = forbidden_calls(site, &pseudonyms, ledger);
         // Its word on its own roster is taken, as its attestations are, so it tells no lie about
         // that.
         if self.env.oracle.witness.is_none() && ledger.knows_roster(site_id(site)) {
@@ -193,7 +195,10 @@ impl World<'_> {
 }
 
 /// Erasing, bringing requests back with forged receipts, and removing another hospital.
-fn forbidden_calls(pseudonyms: &[Pseudonym]) -> Vec<Call> {
+fn forbidden_calls(site: usize, pseudonyms: &[Pseudonym], ledger: &State) -> Vec<Call> {
+    let change = Change::Remove(site_id(0));
+    let removal = (ledger.governance()).propose(site_id(site), change, ledger.epoch(), u64::MAX);
+    let removal = ConfigChange::propose(removal, Attachment::None, ORIGIN, &signing_key(site));
     vec![
         Call::Erase(pseudonyms.to_vec()),
         Call::RestoreRequests(
@@ -202,6 +207,6 @@ fn forbidden_calls(pseudonyms: &[Pseudonym]) -> Vec<Call> {
                 .map(|&pseudonym| ReceiptKey([0; 32]).issue(ErasureRequest::new(pseudonym, 0)))
                 .collect(),
         ),
-        Call::Reconfigure(ConfigChange::Remove(site_id(0))),
+        Call::Reconfigure(removal),
     ]
 }

@@ -3,14 +3,13 @@
 //! An erasure counts as fenced or complete from the instant that the ledger says so, since a client
 //! could be told from then on.
 
+use tamsin_protocol::governance::{Change, Record, Unsound};
 use tamsin_protocol::{
-    ConfigChange, Configuration, Entry, ErasureStatus, Event, Genesis, Pseudonym, SiteId, Stage,
-    State,
+    Configuration, Entry, ErasureStatus, Event, Genesis, Pseudonym, SiteId, Stage, State,
 };
 
 use crate::disk::Disk;
 use crate::persons::{LinkViolation, Persons};
-use crate::scenario::site_key;
 use crate::{Counts, Patients, Scenario};
 
 /// A broken promise.
@@ -43,6 +42,8 @@ pub enum Violation {
     HolderOmitted(SiteId, Patients),
     #[error("a recovery lost a change of membership or of model that a site knew of")]
     ConfigurationLost,
+    #[error("{0} refused what an honest hub showed it: {1}")]
+    RefusedDecisions(SiteId, Unsound),
     #[error("the ledger took more than what was owed from {0}, which was removed")]
     RemovedSiteActed(SiteId),
     #[error("{0} reported {1:?} purged, and a file still has a trace of them")]
@@ -273,10 +274,12 @@ impl Oracle {
             Event::Enrol {
                 site, pseudonyms, ..
             } => self.enrolled[index(site)] |= pseudonyms.iter().copied().collect(),
-            Event::Reconfigure {
-                change: ConfigChange::Remove(site),
-                ..
-            } => self.removed[index(site)] = true,
+            Event::Enact(ballot) => {
+                counts.joint_decisions += u64::from(ballot.approvals.len() > 1);
+                if let Change::Remove(site) = &ballot.proposal.change {
+                    self.removed[index(site)] = true;
+                }
+            }
             Event::Excuse { .. } => counts.excuses += 1,
             Event::Resume if !self.has_configuration() => {
                 self.violation = Some(Violation::ConfigurationLost)
@@ -287,26 +290,21 @@ impl Oracle {
     }
 
     fn has_configuration(&self) -> bool {
-        let kept = self.ledger.configuration();
-        let is_removed = |key| kept.removals.iter().any(|removal| removal.key == key);
-        self.owed_configuration.as_ref().is_none_or(|owed| {
-            kept.admissions.len() >= owed.admissions.len()
-                && owed.removals.iter().all(|removal| is_removed(removal.key))
-                && kept.revision >= owed.revision
-        })
+        (self.owed_records()).all(|record| self.ledger.governance().has(record))
+    }
+
+    fn owed_records(&self) -> impl Iterator<Item = &Record> {
+        self.owed_configuration.iter().flat_map(|it| &it.records)
     }
 
     /// Whether the ledger says that a site was removed, or is about to be told so.
     pub fn knows_removed(&self, site: usize) -> bool {
-        let key = site_key(site).to_bytes();
-        self.ledger
-            .member(site_id(site))
-            .is_some_and(|member| member.removed)
-            || self
-                .owed_configuration
-                .iter()
-                .flat_map(|owed| &owed.removals)
-                .any(|removal| removal.key == key)
+        let removes_it = |record: &Record| match record {
+            Record::Decision(ballot) => ballot.proposal.change == Change::Remove(site_id(site)),
+            Record::Admission(_) => false,
+        };
+        let membership = self.ledger.governance().membership();
+        membership.is_removed(site_id(site)) || self.owed_records().any(removes_it)
     }
 
     /// A certificate names the sites that attested.

@@ -3,6 +3,7 @@
 //! A promise is released only when every copy of what it rests on is gone at once: see
 //! [`World::release_lost_promises`].
 
+use tamsin_protocol::governance::Record;
 use tamsin_protocol::site::Disk as _;
 use tamsin_protocol::{Millis, RosterStatus, SiteId};
 
@@ -137,10 +138,11 @@ impl World<'_> {
         let is_known = |id: SiteId| {
             let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
             let admits = |site: usize| {
-                let admissions = self.disks[site]
-                    .recovery_log
-                    .configuration()
-                    .map_or(0, |known| known.admissions.len());
+                let known = self.disks[site].recovery_log.configuration();
+                let records = known.iter().flat_map(|known| &known.records);
+                let admissions = records
+                    .filter(|it| matches!(it, Record::Admission(_)))
+                    .count();
                 usize::from(id.0) <= self.env.scenario.founders + admissions
             };
             ledger.member(id).is_some()

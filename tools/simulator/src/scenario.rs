@@ -1,6 +1,7 @@
 //! The shape of one simulation. Each seed turns a different mix of faults on and the rest off,
 //! because a little of everything in every run would hide the bugs that need a lot of one thing.
 
+use std::num::NonZeroU16;
 use std::sync::LazyLock;
 
 use ed25519_dalek::{Signature, SignatureError, SigningKey, VerifyingKey};
@@ -34,6 +35,9 @@ pub struct Scenario {
     pub request_gap_ms: Millis,
     /// Whether operators change model specs and remove hospitals.
     pub reconfigures: bool,
+    /// How many hospitals must agree to that, or to a newcomer: a majority in every fifth seed, and
+    /// otherwise one, with which far more changes race with each other and with rollbacks.
+    pub approvals: Option<NonZeroU16>,
     /// Whether clients link identifiers: in every second run of ten thousand seeds.
     pub links: bool,
     /// Whether removed hospitals try to do more than attest.
@@ -75,6 +79,7 @@ impl Scenario {
             duration_ms: dice.pick(&[10_000, 15_000, 25_000]),
             request_gap_ms: dice.pick(&[400, 1_000, 2_000]),
             reconfigures: dice.one_in(4),
+            approvals: (seed % 5 != 3).then_some(NonZeroU16::MIN),
             links: seed / 10_000 % 2 == 1,
             hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
@@ -160,6 +165,7 @@ impl Scenario {
             sites,
             plan: plan(0),
             lease_ms: self.lease_ms,
+            approvals: self.approvals,
         }
     }
 }

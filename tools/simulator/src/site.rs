@@ -7,7 +7,7 @@ use tamsin_protocol::site::{
     ClientRequest, Disk as _, Note, Outcome, Output, Settings, Site, Trouble,
 };
 use tamsin_protocol::{
-    Answer, CallId, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Reply,
+    Answer, CallId, Digest, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Reply,
     RosterStatus, SignedHead, SiteId, ToHub, ToSite,
 };
 use tamsin_unlearn::Report;
@@ -28,6 +28,8 @@ pub(crate) enum Input {
     Submit(ClientRequest),
     /// An operator consents to a recovery, without these sites.
     Recover(Vec<SiteId>),
+    /// An operator accepts the contested decisions with this fingerprint.
+    Accept(Digest),
     /// The recovery log has been read, for the session on this link.
     Recalled(LinkId),
     /// The oldest save is durable.
@@ -96,9 +98,9 @@ impl SiteProcess {
                 run: process.run,
             },
             origin: env.oracle.ledger.origin().into(),
+            founding: env.scenario.genesis().governance(),
             signer: blank_signer(),
             identity: Box::new(Transparent(site_key(index))),
-            founders: env.scenario.genesis().sites,
             secret: [index as u8; 32],
             lease_ms: env.scenario.lease_ms,
         };
@@ -164,6 +166,7 @@ impl SiteProcess {
             Input::Closed(link) => self.drop_link(env, link),
             Input::Submit(request) => self.submit(env, request),
             Input::Recover(excused) => self.site.recover(excused),
+            Input::Accept(fingerprint) => self.site.accept(fingerprint),
             Input::Recalled(link) if self.greeted_by == Some(link) => {
                 self.save(env, disk, self.saves.len());
                 self.site.recalled(disk.recovery_log.requests.clone());

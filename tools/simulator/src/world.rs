@@ -1,7 +1,7 @@
 //! One simulation: clients and faults for a while, then calm until everything has completed.
 
 use tamsin_protocol::site::ClientRequest;
-use tamsin_protocol::{ConfigChange, Millis, Query};
+use tamsin_protocol::{Millis, Query};
 
 use crate::disk::Disk;
 use crate::env::{Env, Event, Node};
@@ -9,7 +9,6 @@ use crate::hub::HubProcess;
 use crate::ledger::Ledger;
 use crate::oracle::site_id;
 use crate::persons::draw_change;
-use crate::scenario::plan;
 use crate::site::{self, SiteProcess};
 use crate::{Counts, Patients, Scenario, Violation};
 
@@ -153,12 +152,8 @@ impl<'t> World<'t> {
             8..=11 => ClientRequest::Erase(one.pseudonyms().collect()),
             12 => ClientRequest::Erase(few.pseudonyms().collect()),
             13 | 14 if scenario.reconfigures => {
-                ClientRequest::Reconfigure(match dice.within(0..=9) {
-                    0 => ConfigChange::Remove(site_id(dice.index(scenario.sites))),
-                    1 => ConfigChange::Abandon,
-                    2..=5 => ConfigChange::Propose(plan(dice.within(0..=2))),
-                    _ => ConfigChange::Switch,
-                })
+                self.propose_something(site);
+                return (self.env).soon(self.env.scenario.request_gap_ms, Event::Client);
             }
             _ => ClientRequest::Query(Query::Erasures {
                 pseudonyms: everyone.pseudonyms().collect(),

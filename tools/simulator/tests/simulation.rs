@@ -46,6 +46,7 @@ fn ten_thousand_seeds_keep_every_promise() {
         counts.excuses > 500 && counts.admissions > 500 && counts.intrusions > 1_000,
         "{counts:?}"
     );
+    assert!(counts.joint_decisions > 1_000, "{counts:?}");
 }
 
 /// Each of these once ended with a site that lacked records and did not say so.

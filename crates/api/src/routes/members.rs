@@ -5,38 +5,50 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use tamsin_client::shapes::InvitationRequest;
+use axum::response::{IntoResponse, Response};
+use tamsin_client::shapes::{InvitationRequest, Proposal};
 use tamsin_node::InvitationFile;
-use tamsin_protocol::{ConfigChange, SiteId};
+use tamsin_protocol::SiteId;
+use tamsin_protocol::governance::{Attachment, Change};
+use tamsin_site::{PROPOSAL_LIFETIME, Standing};
 
+use super::proposals::{noted, pending};
 use crate::app::App;
 use crate::extract::{Named, Object, Who};
 use crate::problem::{Refusal, Result};
 
 /// Invite one hospital to join
 ///
-/// The reply is the file that `tamsin join` takes. Keep it secret until it is used.
+/// The reply is the file that `tamsin join` takes. Keep it secret until it is used. It works once
+/// enough hospitals have approved the `proposal` that it names.
 #[utoipa::path(
     post, path = "/v1/invitations", tag = "members", request_body = InvitationRequest,
-    responses((status = 201, description = "The invitation is in the ledger.", body = Object))
+    responses(
+        (status = 201, description = "The invitation is approved.", body = Object),
+        (status = 202, description = "The invitation waits for approvals.", body = Object),
+    )
 )]
 pub async fn invite(
     State(app): State<App>,
     Who(caller): Who,
-    Object(InvitationRequest { valid_for_seconds }, _room): Object<InvitationRequest>,
+    Object(request, _room): Object<InvitationRequest>,
 ) -> Result<(StatusCode, Json<InvitationFile>)> {
-    if !(1..=InvitationRequest::SECONDS_MAX).contains(&valid_for_seconds) {
+    if !(1..=InvitationRequest::SECONDS_MAX).contains(&request.valid_for_seconds) {
         return Err(Refusal::Invalid(
             "an invitation is valid for one second to 30 days".into(),
         ));
     }
-    tracing::info!(who = caller.name, valid_for_seconds, "invitation requested");
-    let (file, invitation) =
-        InvitationFile::issue(app.site.config(), Duration::from_secs(valid_for_seconds));
-    app.site
-        .reconfigure(ConfigChange::Invite(invitation))
-        .await?;
-    Ok((StatusCode::CREATED, Json(file)))
+    let valid_for = Duration::from_secs(request.valid_for_seconds);
+    let (mut file, change, attachment) =
+        InvitationFile::issue(app.site.config(), request.name, valid_for);
+    let standing = app.site.propose(change, attachment, valid_for).await?;
+    let proposal = noted(&app, &caller.name, standing).await?;
+    file.proposal = Some(proposal.id);
+    let status = match proposal.decided {
+        true => StatusCode::CREATED,
+        false => StatusCode::ACCEPTED,
+    };
+    Ok((status, Json(file)))
 }
 
 /// Remove a hospital from the federation, for good
@@ -46,6 +58,7 @@ pub async fn invite(
 #[utoipa::path(
     delete, path = "/v1/sites/{site}", tag = "members", params(("site" = String, Path, example = "site-3")),
     responses(
+        (status = 202, description = "The removal waits for approvals.", body = Proposal),
         (status = 204, description = "The removal is in the ledger."),
         (status = 404, description = "That is not the name of a site."),
         (status = 422, description = "The federation has no such site, or it is this one."),
@@ -55,14 +68,17 @@ pub async fn remove(
     State(app): State<App>,
     Who(caller): Who,
     Named(site): Named<SiteId>,
-) -> Result<StatusCode> {
-    // So a slip of the finger cannot leave a federation with no site that could invite another.
-    if site == app.site.config().id {
-        return Err(Refusal::Invalid(
-            "a hospital is removed by another; ask at a different site".into(),
-        ));
+) -> Result<Response> {
+    let change = Change::Remove(site);
+    let is_done = |it: &Standing| it.missing.is_none() && it.ballot.proposal.change == change;
+    if !app.site.proposals().await?.iter().any(is_done) {
+        let standing = app
+            .site
+            .propose(change, Attachment::None, PROPOSAL_LIFETIME);
+        let proposal = noted(&app, &caller.name, standing.await?).await?;
+        if !proposal.decided {
+            return Ok(pending(proposal));
+        }
     }
-    tracing::info!(who = caller.name, %site, "removal requested");
-    app.site.reconfigure(ConfigChange::Remove(site)).await?;
-    Ok(StatusCode::NO_CONTENT)
+    Ok(StatusCode::NO_CONTENT.into_response())
 }

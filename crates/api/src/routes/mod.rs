@@ -11,6 +11,7 @@ mod model;
 mod predict;
 mod preview;
 mod proof;
+mod proposals;
 mod records;
 mod recovery;
 pub mod status;
@@ -58,6 +59,8 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         ),
         lane!(&[Admin], 16 => recovery::consent, records::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
+        lane!(&[Admin], 16 => proposals::approve, proposals::withdraw),
+        lane!(&[Erase, Audit], 16 => proposals::list, proposals::proposal),
         lane!(&[Erase, Audit], 4 => export::export, trail::export),
         lane!(&[Erase, Audit], 256 => trail::latest, trail::people),
         lane!(&[Audit], 4 => proof::audit),

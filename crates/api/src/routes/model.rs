@@ -2,9 +2,13 @@
 
 use axum::Json;
 use axum::extract::State;
-use tamsin_client::shapes::{Model, NamedPlan, Straggler, Switch, TrainingPlan};
-use tamsin_protocol::{Answer, ConfigChange, Progress, Query, SiteId};
+use axum::response::{IntoResponse, Response};
+use tamsin_client::shapes::{Model, NamedPlan, Proposal, Straggler, Switch, TrainingPlan};
+use tamsin_protocol::governance::{Attachment, Change};
+use tamsin_protocol::{Answer, Progress, Query, SiteId};
+use tamsin_site::PROPOSAL_LIFETIME;
 
+use super::proposals::{noted, pending};
 use crate::app::App;
 use crate::extract::{Object, Who};
 use crate::pools;
@@ -16,7 +20,7 @@ const SPEC_BYTES_MAX: usize = 256 << 10;
 /// See what the federation trains, and whether a candidate is ready
 #[utoipa::path(
     get, path = "/v1/model", tag = "model",
-    responses((status = 200, description = "As the leading hub sees it.", body = Model))
+    responses((status = 200, description = "What the hospitals have approved.", body = Model))
 )]
 pub async fn model(State(app): State<App>) -> Result<Json<Model>> {
     current(&app).await.map(Json)
@@ -27,6 +31,7 @@ pub async fn model(State(app): State<App>) -> Result<Json<Model>> {
     post, path = "/v1/model/candidate", tag = "model", request_body = TrainingPlan,
     responses(
         (status = 200, description = "Every site now trains it, and erases from both.", body = Model),
+        (status = 202, description = "The change waits for approvals.", body = Proposal),
         (status = 422, description = "The model spec is wrong or serves already, or there is another candidate."),
     )
 )]
@@ -34,30 +39,38 @@ pub async fn propose(
     State(app): State<App>,
     Who(caller): Who,
     Object(plan, _room): Object<TrainingPlan>,
-) -> Result<Json<Model>> {
+) -> Result<Response> {
     if plan.features.len() + plan.settings.len() > SPEC_BYTES_MAX {
         return Err(Refusal::Invalid(format!(
             "a model spec may have at most {} KiB",
             SPEC_BYTES_MAX >> 10
         )));
     }
-    match current(&app).await?.candidate {
-        Some(candidate) if candidate.plan == plan => {}
-        Some(_) => {
-            return Err(Refusal::Invalid(
-                "there is another candidate; switch to it or abandon it first".into(),
-            ));
-        }
+    let now = current(&app).await?;
+    match &now.candidate {
+        Some(candidate) if candidate.plan == plan => Ok(Json(now).into_response()),
+        Some(_) => Err(Refusal::Invalid(
+            "there is another candidate; switch to it or abandon it first".into(),
+        )),
         None => {
             let plan = tamsin_protocol::TrainingPlan::from(plan);
             let spec = plan.spec.clone();
             let built = pools::urgent(move || tamsin_worker::learner(&spec, None).map(drop)).await;
             built.map_err(|error| Refusal::Invalid(error.to_string()))?;
-            tracing::info!(by = caller.name, spec = %plan.spec.name(), "proposing a candidate");
-            app.site.reconfigure(ConfigChange::Propose(plan)).await?;
+            let change = Change::Train(plan.name());
+            request(&app, &caller.name, change, Attachment::Plan(plan)).await
         }
     }
-    model(State(app)).await
+}
+
+/// Proposes a change of model, and replies with the model if that was enough.
+async fn request(app: &App, who: &str, change: Change, attachment: Attachment) -> Result<Response> {
+    let standing = app.site.propose(change, attachment, PROPOSAL_LIFETIME);
+    let proposal = noted(app, who, standing.await?).await?;
+    Ok(match proposal.decided {
+        true => Json(current(app).await?).into_response(),
+        false => pending(proposal),
+    })
 }
 
 /// Drop the candidate and its checkpoints
@@ -66,9 +79,10 @@ pub async fn propose(
     responses((status = 200, description = "There is no candidate now.", body = Model))
 )]
 pub async fn abandon(State(app): State<App>, Who(caller): Who) -> Result<Json<Model>> {
-    if let Some(candidate) = current(&app).await?.candidate {
-        tracing::info!(by = caller.name, spec = %candidate.spec, "abandoning the candidate");
-        app.site.reconfigure(ConfigChange::Abandon).await?;
+    if current(&app).await?.candidate.is_some()
+        && let Some(standing) = app.site.abandon().await?
+    {
+        noted(&app, &caller.name, standing).await?;
     }
     model(State(app)).await
 }
@@ -78,6 +92,7 @@ pub async fn abandon(State(app): State<App>, Who(caller): Who) -> Result<Json<Mo
     post, path = "/v1/model/switch", tag = "model", request_body = Switch,
     responses(
         (status = 200, description = "The next version is of that model spec.", body = Model),
+        (status = 202, description = "The change waits for approvals.", body = Proposal),
         (status = 422, description = "That is not the candidate, or some sites are not ready."),
     )
 )]
@@ -85,19 +100,16 @@ pub async fn switch(
     State(app): State<App>,
     Who(caller): Who,
     Object(switch, _room): Object<Switch>,
-) -> Result<Json<Model>> {
+) -> Result<Response> {
     let now = current(&app).await?;
     if now.serving.spec == switch.spec {
-        return Ok(Json(now));
+        return Ok(Json(now).into_response());
     }
-    if now
-        .candidate
-        .is_none_or(|candidate| candidate.spec != switch.spec)
-    {
+    let Some(candidate) = now.candidate.filter(|it| it.spec == switch.spec) else {
         return Err(Refusal::Invalid(
             "that model spec is not the candidate".into(),
         ));
-    }
+    };
     if !now.waiting_for.is_empty() && !switch.force {
         let sites: Vec<_> = now
             .waiting_for
@@ -109,24 +121,25 @@ pub async fn switch(
             sites.join(", ")
         )));
     }
-    tracing::info!(by = caller.name, spec = %switch.spec, "switching to the candidate");
-    app.site.reconfigure(ConfigChange::Switch).await?;
-    model(State(app)).await
+    let change = Change::Switch(tamsin_protocol::TrainingPlan::from(candidate.plan).name());
+    request(&app, &caller.name, change, Attachment::None).await
 }
 
 async fn current(app: &App) -> Result<Model> {
-    let changeover = match app.site.ask(Query::Changeover(None)).await? {
-        Answer::Changeover(changeover) => changeover,
+    let sites = match app.site.ask(Query::Changeover(None)).await? {
+        Answer::Changeover(sites) => sites,
         other => return Err(other.into()),
     };
+    // After the answer, so that they are no older than it. A hub is not asked for them.
+    let plans = app.site.plans().await?;
     let named = |plan: tamsin_protocol::TrainingPlan| NamedPlan {
         spec: plan.spec.name(),
         plan: plan.into(),
     };
     Ok(Model {
-        serving: named(changeover.plans.serving),
-        candidate: changeover.plans.candidate.map(named),
-        waiting_for: changeover.sites.into_iter().filter_map(straggler).collect(),
+        serving: named(plans.serving),
+        candidate: plans.candidate.map(named),
+        waiting_for: sites.into_iter().filter_map(straggler).collect(),
     })
 }
 

@@ -3,6 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use tamsin_client::shapes::Recovery;
+use tamsin_office::{Action, Event};
 
 use crate::app::App;
 use crate::extract::{Object, Who};
@@ -19,12 +20,17 @@ use crate::problem::{Refusal, Result};
 pub async fn consent(
     State(app): State<App>,
     Who(caller): Who,
-    Object(Recovery { without }, _room): Object<Recovery>,
+    Object(Recovery { without, accept }, _room): Object<Recovery>,
 ) -> Result<StatusCode> {
     let excused: Option<Vec<_>> = without.iter().map(|site| site.parse().ok()).collect();
     let excused = excused
         .ok_or_else(|| Refusal::Invalid("`without` must list names such as site-3".into()))?;
     tracing::warn!(who = caller.name, ?excused, "recovery consented to");
+    if let Some(fingerprint) = accept {
+        let event = Event::new(Action::DecisionsAccepted, &caller.name);
+        app.office.note(event.detail(&fingerprint.to_string()));
+        app.site.accept(fingerprint).await?;
+    }
     app.site.recover(excused).await?;
     Ok(StatusCode::ACCEPTED)
 }

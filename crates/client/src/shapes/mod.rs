@@ -6,6 +6,7 @@ mod links;
 mod model;
 mod office;
 mod overview;
+mod proposals;
 mod systems;
 mod timestamp;
 
@@ -13,7 +14,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 pub use tamsin_protocol::overview::DEADLINE_MS;
-use tamsin_protocol::{Digest, Finding, Pseudonym, Stage};
+use tamsin_protocol::{Digest, Finding, HospitalName, Pseudonym, Stage};
 use utoipa::ToSchema;
 
 pub use self::export::*;
@@ -21,6 +22,7 @@ pub use self::links::*;
 pub use self::model::*;
 pub use self::office::*;
 pub use self::overview::*;
+pub use self::proposals::*;
 pub use self::systems::*;
 pub use self::timestamp::Timestamp;
 
@@ -237,9 +239,13 @@ impl fmt::Display for Outcome {
 }
 
 /// The terms of an invitation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct InvitationRequest {
-    /// How long it can be used.
+    /// Whom it is for. Approvers are shown it.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, min_length = 1, max_length = 80)]
+    pub name: Option<HospitalName>,
+    /// How long there is to approve it and use it.
     #[schema(minimum = 1, maximum = 2_592_000)]
     pub valid_for_seconds: u64,
 }
@@ -396,6 +402,10 @@ pub struct Recovery {
     #[serde(default)]
     #[schema(example = json!(["site-3"]))]
     pub without: Vec<String>,
+    /// The fingerprint of decisions that this site contests, and is to accept all the same.
+    #[serde(default)]
+    #[schema(value_type = Option<String>, pattern = "^[0-9a-f]{64}$")]
+    pub accept: Option<Digest>,
 }
 
 /// A site as people are shown it: `St Mary's (site-1)`, or `site-1` if it has no name.

@@ -121,6 +121,14 @@ pub enum Action {
     Exported,
     /// Missing records were given up.
     WrittenOff,
+    /// A change to the federation was proposed.
+    Proposed,
+    /// Another hospital's proposal was approved.
+    ProposalApproved,
+    /// A proposal was taken back.
+    ProposalWithdrawn,
+    /// Decisions that this site contested were accepted.
+    DecisionsAccepted,
     /// Events were lost while no disk took them.
     EventsDropped,
 }

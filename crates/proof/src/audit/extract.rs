@@ -4,9 +4,9 @@
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
+use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
-    Admission, Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead,
-    SiteId, State,
+    Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, SiteId, State,
 };
 use tamsin_transparency::Head;
 
@@ -51,7 +51,7 @@ pub struct Annex {
     /// Whether a candidate trains beside it.
     pub has_candidate: bool,
     /// How the sites that are not founders joined.
-    pub admissions: Vec<Admission>,
+    pub membership: Vec<Record>,
     /// The patients that the site may hold, or has yet to attest for, in order.
     pub held: Vec<Pseudonym>,
     /// The patients that it has attested are gone, in order.
@@ -124,10 +124,7 @@ impl UnsignedExtract {
         let annex = Annex {
             spec: state.plans().serving.spec.clone(),
             has_candidate: state.plans().candidate.is_some(),
-            admissions: state
-                .members()
-                .filter_map(|(_, member)| member.admission.clone())
-                .collect(),
+            membership: state.governance().membership_records(),
             held,
             erased,
         };

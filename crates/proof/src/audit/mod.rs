@@ -10,7 +10,8 @@ pub(crate) use extract::UnsignedExtract;
 pub use extract::{Annex, Extract, SignedExtract};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
-use tamsin_protocol::{Admission, Digest, Layout, Pseudonym, ShardHead, SiteId};
+use tamsin_protocol::governance::Record;
+use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead, SiteId};
 
 use crate::explanation::{counted, timestamp};
 use crate::invalid::require;
@@ -44,7 +45,7 @@ pub struct Report {
     /// How the shards were chosen.
     pub scope: Scope,
     /// How the sites that are not founders joined.
-    pub admissions: Vec<Admission>,
+    pub membership: Vec<Record>,
     /// A large or busy site takes more than one.
     pub readings: Vec<Reading>,
 }
@@ -244,8 +245,8 @@ impl Report {
 impl Content for Report {
     const FORMAT: &str = "tamsin audit 1";
 
-    fn admissions(&self) -> &[Admission] {
-        &self.admissions
+    fn membership(&self) -> &[Record] {
+        &self.membership
     }
 
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {

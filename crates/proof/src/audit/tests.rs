@@ -30,7 +30,7 @@ fn report() -> Report {
     };
     Report {
         scope: Scope::All,
-        admissions: Vec::new(),
+        membership: Vec::new(),
         readings: vec![Reading {
             extract,
             files,

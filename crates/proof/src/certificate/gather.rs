@@ -111,11 +111,7 @@ impl ErasureEntries {
             request: self.own.request(archive, roster_snapshot)?,
             person: self.person(archive, roster_snapshot)?,
             completion: included(roster_snapshot, archive.open(self.completed)?.header),
-            admissions: roster_snapshot
-                .sites
-                .iter()
-                .filter_map(|site| site.admission.clone())
-                .collect(),
+            membership: roster_snapshot.membership.clone(),
             rosters: rosters.collect(),
             clearing: (self.clearing)
                 .map(|entries| Clearing::gather(entries, archive, roster_snapshot))

@@ -19,9 +19,10 @@ pub(crate) use gather::ErasureEntries;
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
+use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
-    Admission, Commitment, Departure, Digest, Finding, Header, LogIndex, Pseudonym, Retirement,
-    SignedHead, SiteId,
+    Commitment, Departure, Digest, Finding, Header, LogIndex, Pseudonym, Retirement, SignedHead,
+    SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
 
@@ -80,7 +81,7 @@ pub struct Evidence {
     /// Absent only if the request says that `id` was linked to no other identifier.
     pub person: Option<Person>,
     /// One for every site that joined after the founding, in order.
-    pub admissions: Vec<Admission>,
+    pub membership: Vec<Record>,
     /// One for every site ever admitted, in order.
     pub rosters: Vec<RosterExcerpt>,
     /// One for each identifier on each roster, in order of site and then of identifier.
@@ -295,8 +296,8 @@ impl From<Evidence> for Certificate {
 impl Content for Certificate {
     const FORMAT: &str = "tamsin certificate 3";
 
-    fn admissions(&self) -> &[Admission] {
-        &self.evidence.admissions
+    fn membership(&self) -> &[Record] {
+        &self.evidence.membership
     }
 
     fn check(&self, issuer: SiteId, trust: &Trust) -> Result<Explanation, Invalid> {

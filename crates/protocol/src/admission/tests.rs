@@ -1,6 +1,7 @@
 //! Whom an invitation admits, and what a hub cannot do with one.
 
 use super::*;
+use crate::governance::{Approval, Ballot, Unsound};
 use crate::{ConfigChange, Entry, Event, Genesis, Layout, ModelSpec, State, TrainingPlan};
 
 const ORIGIN: &str = "test";
@@ -18,7 +19,17 @@ fn apply(state: &mut State, event: Event) {
     });
 }
 
-/// Site 1, whose key is `key(1)`, has invited the holder of the ticket.
+/// `site`, whose key is `key(site)`, proposes a change that needs no other's approval.
+fn decide(state: &mut State, site: u8, (change, attachment): (Change, Attachment)) {
+    let (site, key) = (SiteId(site.into()), key(site));
+    let proposal = state.governance().propose(site, change, 0, EXPIRES_MS);
+    let change = ConfigChange::propose(proposal, attachment, ORIGIN, &key);
+    apply(state, Event::Reconfigure { site, change });
+    let ballot = state.open_proposals(0).next().unwrap().ballot.clone();
+    apply(state, Event::Enact(ballot.into()));
+}
+
+/// Site 1, the only one, has invited the holder of the ticket.
 fn invited() -> (State, Ticket) {
     let spec = ModelSpec {
         learner: String::new(),
@@ -39,17 +50,10 @@ fn invited() -> (State, Ticket) {
         sites,
         plan,
         lease_ms: 5000,
+        approvals: None,
     });
     let ticket = Ticket(key(100));
-    let change =
-        ConfigChange::Invite(ticket.invitation(ORIGIN, &key(1), PSEUDONYM_KEY, EXPIRES_MS));
-    apply(
-        &mut state,
-        Event::Reconfigure {
-            site: SiteId(1),
-            change,
-        },
-    );
+    decide(&mut state, 1, ticket.invitation(None, PSEUDONYM_KEY));
     (state, ticket)
 }
 
@@ -79,19 +83,27 @@ fn a_ticket_admits_one_key_however_often_that_key_asks() {
 fn an_invitation_ends_with_its_time_or_its_issuer() {
     let (mut state, ticket) = invited();
     assert_eq!(judge(&state, &ticket, 2, EXPIRES_MS), Err(Denial::Expired));
+    let other = Ticket(key(101));
+    decide(&mut state, 1, other.invitation(None, PSEUDONYM_KEY));
+    let admission = judge(&state, &other, 3, 0).unwrap();
+    apply(&mut state, Event::Admit(admission));
+    let removal = state
+        .governance()
+        .propose(SiteId(2), Change::Remove(SiteId(1)), 0, 1);
+    let approvals = vec![Approval::sign(removal.id(ORIGIN), SiteId(2), &key(3))];
     apply(
         &mut state,
-        Event::Reconfigure {
-            site: SiteId(1),
-            change: ConfigChange::Remove(SiteId(1)),
-        },
+        Event::Enact(Box::new(Ballot {
+            proposal: removal,
+            approvals,
+        })),
     );
     assert_eq!(judge(&state, &ticket, 2, 0), Err(Denial::InviterRemoved));
 }
 
 #[test]
 fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_pseudonym_key() {
-    let (state, ticket) = invited();
+    let (mut state, ticket) = invited();
     assert_eq!(judge(&state, &Ticket(key(101)), 2, 0), Err(Denial::Unknown));
     let overheard = ticket.application(ORIGIN, &key(2).verifying_key(), None);
     assert_eq!(
@@ -104,18 +116,12 @@ fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_pseudonym_key()
         name: "Elsewhere".parse().ok(),
         ..admission.clone()
     };
-    assert_eq!(renamed.vouched_key(&key(1).verifying_key(), ORIGIN), None);
-    assert_eq!(admission.vouched_key(&key(4).verifying_key(), ORIGIN), None);
-    assert_eq!(
-        admission.vouched_key(&key(1).verifying_key(), "another"),
-        None
-    );
+    let added = state.governance().clone().add(&Record::Admission(renamed));
+    assert_eq!(added, Err(Unsound::Uninvited));
+    assert_eq!(admission.signed_key("another"), None);
 
-    let masked = state
-        .invitation(&admission.ticket)
-        .unwrap()
-        .1
-        .masked_pseudonym_key;
+    apply(&mut state, Event::Admit(admission.clone()));
+    let masked = state.admitted(&admission).unwrap().masked_pseudonym_key;
     assert_ne!(masked, PSEUDONYM_KEY);
     assert_eq!(ticket.mask(masked), PSEUDONYM_KEY);
 }

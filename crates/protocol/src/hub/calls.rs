@@ -5,14 +5,11 @@ use std::collections::BTreeSet;
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use crate::{
-    Call, CallId, Commitment, ConfigChange, Event, LinkChange, Pseudonym, Query, Receipt, Reply,
-    SiteId, Subject, encoded_bytes,
+    Call, CallId, Commitment, Event, LinkChange, Pseudonym, Query, Receipt, Reply, SiteId, Subject,
 };
 
 /// The most patients, or links, in one call.
 pub const CALL_PATIENTS_MAX: usize = 50_000;
-/// Every hello carries two training plans, so neither may be large.
-const PLAN_BYTES_MAX: usize = 256 << 10;
 
 impl EntryBuilder<'_> {
     pub(super) fn call(
@@ -171,52 +168,6 @@ impl EntryBuilder<'_> {
             self.events.push(Event::Excuse { site: other });
             self.sealed = true;
         }
-        Ok(())
-    }
-
-    fn reconfigure(&mut self, quotas: &mut Quotas, site: SiteId, change: ConfigChange) -> Outcome {
-        let plans = self.state.plans();
-        let objection = match &change {
-            ConfigChange::Remove(site) if self.state.member(*site).is_none() => {
-                Some("there is no such site")
-            }
-            ConfigChange::Remove(site) if !self.state.belongs(*site) => return Ok(()),
-            ConfigChange::Propose(plan) if !plan.layout.is_possible() => {
-                Some("no site can have that layout")
-            }
-            ConfigChange::Propose(plan) if encoded_bytes(plan) > PLAN_BYTES_MAX => {
-                Some("the features and settings are too long")
-            }
-            ConfigChange::Propose(plan) if plan.spec == plans.serving.spec => {
-                Some("that model spec is serving already")
-            }
-            ConfigChange::Abandon | ConfigChange::Switch if plans.candidate.is_none() => {
-                Some("there is no candidate")
-            }
-            ConfigChange::Declare(new) if self.state.systems().contains(new) => return Ok(()),
-            // The member that is away may know the name already. An erasure cannot wait for it, and
-            // need not: a system that takes any id makes no pseudonym differ.
-            ConfigChange::Declare(new) if self.state.lacks_a_member() && !new.is_by_use() => {
-                let reason = "nothing can be declared until every hospital that the recovery left \
-                              out is back or removed";
-                return Err(Reply::Unavailable(reason.into()));
-            }
-            ConfigChange::Declare(new) => {
-                let sites = self.state.members().count();
-                self.state.systems().objection(new, site, sites)
-            }
-            _ => None,
-        };
-        if let Some(objection) = objection {
-            return Err(Reply::Forbidden(objection.into()));
-        }
-        self.charge(
-            quotas,
-            site,
-            Event::Reconfigure { site, change },
-            Priority::Vital,
-        )?;
-        self.sealed = true;
         Ok(())
     }
 }

@@ -142,6 +142,7 @@ mod tests {
             sites: Vec::new(),
             plan,
             lease_ms: 1,
+            approvals: None,
         });
         let cosigned = SignedHead {
             head: state.head(),

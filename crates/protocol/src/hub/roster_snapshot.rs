@@ -12,9 +12,8 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_transparency::{Roster, Tree};
 
 use super::settings::GRACE_MS;
-use crate::{
-    Admission, Commitment, Header, LogIndex, Millis, RosterSignature, SignedHead, SiteId, State,
-};
+use crate::governance::Record;
+use crate::{Commitment, Header, LogIndex, Millis, RosterSignature, SignedHead, SiteId, State};
 
 /// A snapshot is used for this long, so that a site that has come back is soon heard again.
 const FRESH_MS: Millis = 3_000;
@@ -31,14 +30,14 @@ pub struct RosterSnapshot {
     pub header: Header,
     /// Every site ever admitted, in order.
     pub sites: Vec<SiteRoster>,
+    /// The records that show who they are.
+    pub membership: Vec<Record>,
 }
 
 /// One site in a [`RosterSnapshot`].
 pub struct SiteRoster {
     /// Its identity.
     pub key: VerifyingKey,
-    /// How it joined, unless it is a founder.
-    pub admission: Option<Admission>,
     /// Its roster.
     pub roster: Roster,
     /// What it signed when that last grew.
@@ -107,7 +106,6 @@ impl RosterSnapshots {
         let Some(header) = state.header() else { return };
         let sites = state.members().map(|(_, member)| SiteRoster {
             key: member.key,
-            admission: member.admission.clone(),
             roster: member.roster.clone(),
             commitment: member.commitment,
             roster_signature: None,
@@ -117,6 +115,7 @@ impl RosterSnapshots {
             tree: state.tree().clone(),
             header,
             sites: sites.collect(),
+            membership: state.governance().membership_records(),
         };
         self.open = Some(Open {
             roster_snapshot,

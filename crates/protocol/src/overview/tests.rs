@@ -33,6 +33,7 @@ fn state(requests: &[(u64, &[u16])]) -> State {
             },
         },
         lease_ms: 5000,
+        approvals: None,
     });
     state.apply(&Entry {
         time_ms: 0,

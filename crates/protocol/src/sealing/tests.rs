@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 
 use super::*;
+use crate::governance::Governance;
 use crate::model::version_name;
 use crate::site::Settings;
 use crate::{Contribution, Incarnation, Parts, Version};
@@ -25,7 +26,7 @@ fn settings(site: u16) -> Settings {
         origin: "test".into(),
         signer: Box::new(key(site)),
         identity: Box::new(key(site)),
-        founders: Vec::new(),
+        founding: Governance::new("test", &[], None, Digest::default()),
         secret: [100 + site as u8; 32],
         lease_ms: 1,
     }

@@ -7,12 +7,13 @@ use ed25519_dalek::VerifyingKey;
 
 use super::exchange::Exchange;
 use super::holdings::Holdings;
-use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble};
+use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
+use crate::governance::{Governance, Unsound};
 use crate::{
-    CallId, Millis, Pseudonym, Query, Receipt, Reply, SignedConfiguration, SignedHead, SiteId,
-    ToHub,
+    CallId, Configuration, Digest, Millis, Pseudonym, Query, Receipt, Reply, SignedConfiguration,
+    SignedHead, SiteId, ToHub,
 };
 
 /// How long a client request waits for a quorum.
@@ -25,6 +26,10 @@ const REQUESTS_MAX: usize = 4_096;
 pub(super) struct Core {
     pub(super) settings: Settings,
     pub(super) memory: Memory,
+    /// What the records of the configuration in `memory` add up to.
+    pub(super) governance: Governance,
+    /// The fingerprint of contested records that an operator has accepted.
+    pub(super) accepted: Option<Digest>,
     /// The head last handed to [`Output::Save`].
     pub(super) saved: Option<SignedHead>,
     pub(super) holdings: Holdings,
@@ -60,36 +65,49 @@ impl Core {
         self.last_call
     }
 
-    /// The hub has taken in the configuration that the hello showed, so its own is never the older.
-    pub(super) fn configure(&mut self, signed: Arc<SignedConfiguration>) {
-        if self
-            .memory
-            .configuration
-            .as_ref()
-            .is_none_or(|kept| kept.configuration != signed.configuration)
-        {
+    /// An honest hub has taken in the configuration that the hello showed, so its own is never the
+    /// older.
+    pub(super) fn configure(&mut self, signed: Arc<SignedConfiguration>) -> Verdict {
+        let kept = self.memory.configuration.as_ref();
+        if kept.is_none_or(|kept| kept.configuration != signed.configuration) {
+            self.governance = self.verify(&signed.configuration)?;
+            self.accepted = None;
             self.outputs.push(Output::Remember(Arc::clone(&signed)));
             self.memory.configuration = Some(signed);
         }
+        Ok(())
+    }
+
+    fn verify(&self, shown: &Configuration) -> Result<Governance, Trouble> {
+        let governance = self.governance.follow(&shown.records).or_else(|conflict| {
+            let all = self.governance.start_over(&shown.records);
+            match all.map_err(Trouble::Unapproved)? {
+                all if self.accepted == Some(all.fingerprint()) => Ok(all),
+                all => Err(Trouble::Contested(conflict, all.fingerprint())),
+            }
+        })?;
+        if governance.plans(shown.plans.iter()).as_ref() != Ok(&shown.plans) {
+            return Err(Trouble::Unapproved(Unsound::WrongPlans));
+        }
+        match governance.membership().key(self.settings.incarnation.site) {
+            Some(_) => Ok(governance),
+            None => Err(Trouble::Unapproved(Unsound::Uninvited)),
+        }
+    }
+
+    /// Whether the other hospitals have removed this one.
+    pub(super) fn is_removed(&self) -> bool {
+        let membership = self.governance.membership();
+        membership.is_removed(self.settings.incarnation.site)
     }
 
     /// The other hospitals that belong.
     pub(super) fn others(&self) -> BTreeMap<SiteId, VerifyingKey> {
-        let known = self
-            .memory
-            .configuration
-            .as_ref()
-            .map(|it| &it.configuration);
-        let mut keys = self.settings.founders.clone();
-        for admission in known.iter().flat_map(|known| &known.admissions) {
-            keys.extend(VerifyingKey::from_bytes(&admission.key));
-        }
-        let is_removed = |key: &VerifyingKey| {
-            (known.iter().flat_map(|known| &known.removals)).any(|it| it.key == key.to_bytes())
-        };
-        ((1..).map(SiteId).zip(keys))
-            .filter(|(site, key)| *site != self.settings.incarnation.site && !is_removed(key))
-            .collect()
+        let (own, membership) = (self.settings.incarnation.site, self.governance.membership());
+        let others = membership
+            .all()
+            .filter(|&(site, _)| site != own && !membership.is_removed(site));
+        others.map(|(site, &key)| (site, key)).collect()
     }
 
     /// Ends every lease, and lets go of all that was learned from patients.

@@ -31,7 +31,9 @@ impl History {
         receipts: Vec<Receipt>,
     ) -> Verdict<Self> {
         let consistent = extends(core.memory.head, welcome.head, &welcome.proof);
-        if !(consistent || core.recovery.is_some() || welcome.removed) {
+        // The hospitals' decisions stand in any history, so they can be taken in first.
+        core.configure(Arc::clone(&welcome.configuration))?;
+        if !(consistent || core.recovery.is_some() || core.is_removed()) {
             return Err(Some(Trouble::Forked));
         }
         let mut history = Self {
@@ -39,7 +41,6 @@ impl History {
             consistent,
         };
         history.accept(core, welcome.head);
-        core.configure(Arc::clone(&welcome.configuration));
         let mut notes = core.enrol(welcome.roster.iter().map(|&(pseudonym, _)| pseudonym));
         notes.extend(core.keep(receipts));
         core.save(notes);

@@ -2,17 +2,16 @@
 
 use std::sync::Arc;
 
-use ed25519_dalek::VerifyingKey;
-
 use super::memory::Note;
 #[cfg(doc)]
 use super::{Memory, Site};
+use crate::governance::{Governance, Unsound};
 #[cfg(doc)]
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::{Credentials, Identity, Members};
 use crate::{
-    CallId, ConfigChange, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Query,
-    Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans, Version,
+    CallId, ConfigChange, Digest, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym,
+    Query, Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans, Version,
 };
 
 /// What a site is told when it starts.
@@ -21,12 +20,12 @@ pub struct Settings {
     pub incarnation: Incarnation,
     /// The federation's name.
     pub origin: String,
+    /// The federation as it was founded.
+    pub founding: Governance,
     /// The site's identity key.
     pub signer: Signer,
     /// The same key, for sealing.
     pub identity: Box<dyn Identity>,
-    /// The founding sites' keys, in order.
-    pub founders: Vec<VerifyingKey>,
     /// The site's own secret.
     pub secret: [u8; 32],
     /// The longest lease that the site accepts, whatever a hub says.
@@ -140,6 +139,17 @@ pub enum Trouble {
     /// A hub sent a head that does not extend the last.
     #[error("a hub showed a history that contradicts the one this site has checked")]
     Forked,
+    /// A hub asserted a member, a removal or a plan that the hospitals did not approve, or dropped
+    /// one that they did.
+    #[error("a hub showed members or a model that this site refuses: {0}")]
+    Unapproved(Unsound),
+    /// Each record is sound, but they do not continue those that the site has verified. Either two
+    /// histories of the ledger have met, or a hub has conspired with former members.
+    #[error(
+        "a hub showed decisions that conflict with this site's: {0}; if the other hospitals agree \
+         to them, run `tamsin recover --accept {1}`"
+    )]
+    Contested(Unsound, Digest),
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,
@@ -149,7 +159,7 @@ pub enum Trouble {
     /// A hub sent a version that is not the ledger's, or not made of what hospitals signed.
     #[error("a hub sent a forged version of the model: {0}")]
     Forged(&'static str),
-    /// An operator has removed the site.
+    /// The other hospitals have removed the site.
     #[error(
         "this hospital was removed from the federation; keep its site running so \
          that it attests erasures"

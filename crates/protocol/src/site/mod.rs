@@ -29,9 +29,10 @@ pub use self::memory::{Memory, Note};
 use self::recovery::Recovery;
 use self::serving::Serving;
 use self::session::Session;
+use crate::governance::{Governance, Membership};
 use crate::{
-    Admission, CallId, Contribution, Hello, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt,
-    SignedHead, SiteId, ToHub, ToSite, Welcome,
+    CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt,
+    SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -54,10 +55,17 @@ pub struct Site {
 
 impl Site {
     /// A site that has just started, with what its disk remembers.
-    pub fn new(settings: Settings, memory: Memory) -> Self {
+    pub fn new(settings: Settings, mut memory: Memory) -> Self {
+        // Only what was verified is ever saved. Anything else is as good as an empty disk.
+        let saved = memory.configuration.as_ref();
+        let replayed =
+            saved.and_then(|it| settings.founding.replay(&it.configuration.records).ok());
+        memory.configuration.take_if(|_| replayed.is_none());
         let (site, secret) = (settings.incarnation.site, settings.secret);
         let (holdings, _) = Holdings::reconcile(site, secret, &[], Vec::new(), &memory.losses);
         let core = Core {
+            governance: replayed.unwrap_or_else(|| settings.founding.clone()),
+            accepted: None,
             settings,
             saved: memory.head,
             memory,
@@ -198,6 +206,11 @@ impl Site {
         self.hang_up();
     }
 
+    /// An operator accepts the [contested](Trouble::Contested) records with this fingerprint.
+    pub fn accept(&mut self, fingerprint: Digest) {
+        self.core.accepted = Some(fingerprint);
+    }
+
     /// Does all that has become possible. Call it after every batch of input, and as time passes.
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         let core = &mut self.core;
@@ -261,10 +274,26 @@ impl Site {
         matches!(self.link, Link::Open(_))
     }
 
-    /// The hospitals that have joined since the founding, in order, as last heard.
-    pub fn admissions(&self) -> &[Admission] {
-        let known = self.core.memory.configuration.as_ref();
-        known.map_or(&[], |signed| &signed.configuration.admissions)
+    /// What the hospitals have decided, as this site has verified it. It is saved before anything
+    /// is done on its strength.
+    pub fn governance(&self) -> &Governance {
+        &self.core.governance
+    }
+
+    /// Who belongs, as this site has verified it. No hub can add to it, or take from it.
+    pub fn membership(&self) -> &Membership {
+        self.core.governance.membership()
+    }
+
+    /// The verified training plans, once a hub has been heard.
+    pub fn plans(&self) -> Option<&TrainingPlans> {
+        let signed = self.core.memory.configuration.as_ref()?;
+        Some(&signed.configuration.plans)
+    }
+
+    /// The epoch of the newest head that the site has accepted.
+    pub fn epoch(&self) -> u32 {
+        self.head().map_or(0, |signed| signed.head.epoch)
     }
 
     /// How many hubs were voting, as last heard.
@@ -328,12 +357,12 @@ impl Core {
         (self.holdings, self.losses_saved) = (holdings, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();
-        let must_restore = match welcome.removed {
+        let must_restore = match self.is_removed() {
             true => diverged && self.recovery.is_some(),
             false => diverged || welcome.halted || !strays.is_empty(),
         };
         Ok(if must_restore || !welcome.vouched {
-            let strays = if welcome.removed && welcome.vouched {
+            let strays = if self.is_removed() && welcome.vouched {
                 Vec::new()
             } else {
                 strays

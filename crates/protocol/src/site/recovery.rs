@@ -73,7 +73,7 @@ impl Recovery {
     pub(super) fn receive(&mut self, core: &mut Core, message: ToSite) -> Verdict {
         match (message, &self.step) {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
-            (ToSite::Configured(signed), _) => core.configure(signed),
+            (ToSite::Configured(signed), _) => core.configure(signed)?,
             (ToSite::Erase { requests, .. } | ToSite::Receipts(requests), _) => {
                 core.save_receipts(requests)
             }

@@ -66,14 +66,13 @@ impl Session {
         disk: &dyn Disk,
     ) -> Self {
         let Welcome {
-            removed,
             halted,
             lease_ms,
             configuration,
             last_erasure,
             ..
         } = welcome;
-        let plans = configuration.configuration.plans.clone();
+        let (plans, removed) = (configuration.configuration.plans.clone(), core.is_removed());
         let mut session = Self {
             history,
             plans: plans.clone(),
@@ -162,7 +161,7 @@ impl Session {
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
             ToSite::Configured(signed) => {
                 let (plans, others) = (signed.configuration.plans.clone(), core.others());
-                core.configure(signed);
+                core.configure(signed)?;
                 let is_new_plan = self.plans != plans;
                 if is_new_plan {
                     self.plans = plans.clone();
@@ -172,8 +171,10 @@ impl Session {
                 if is_new_plan || others != core.others() {
                     self.batch(core, self.last_erasure(), Vec::new());
                 }
+                if core.is_removed() && !self.removed {
+                    self.leave(core);
+                }
             }
-            ToSite::Removed => self.leave(core),
             ToSite::Reply(id, Reply::Done)
                 if let Some((_, rest)) = self.restoring.take_if(|(call, _)| *call == id) =>
             {

@@ -6,16 +6,14 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Roster;
 
 use super::timeline::as_of;
-use crate::{Admission, Commitment, Digest, LogIndex, Slot};
+use crate::{Commitment, Digest, LogIndex, Slot};
 
 /// What the ledger knows of one site.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Member {
     /// Its identity.
     pub key: VerifyingKey,
-    /// How it joined, unless it is a founder.
-    pub admission: Option<Admission>,
-    /// Whether an operator has removed it.
+    /// Whether it has been removed.
     pub removed: bool,
     /// Every pseudonym that it has ever enrolled. None can be loaded after its erasure, so this
     /// proves for all time whether the site was a holder.

@@ -2,10 +2,20 @@
 
 use ed25519_dalek::VerifyingKey;
 use imbl::Vector;
+use serde::{Deserialize, Serialize};
 use tamsin_transparency::Roster;
 
 use super::{Member, State};
-use crate::{Admission, Admitted, Application, Denial, Invitation, SiteId, Slot};
+use crate::governance::{Change, OpenProposal, Record};
+use crate::{Admission, Admitted, Application, Denial, SiteId, Slot};
+
+/// What hubs alone keep of an approved invitation. A ledger that loses this cannot get it back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Invited {
+    pub(super) by: SiteId,
+    pub(super) expires_ms: u64,
+    pub(super) masked_pseudonym_key: [u8; 32],
+}
 
 impl State {
     /// One site, if it was ever admitted.
@@ -15,9 +25,7 @@ impl State {
 
     /// The site whose key this is, if it was ever admitted.
     pub fn site_of(&self, key: &[u8; 32]) -> Option<SiteId> {
-        self.members()
-            .find(|(_, member)| member.key.as_bytes() == key)
-            .map(|(site, _)| site)
+        self.governance.membership().site_of(key)
     }
 
     /// Whether `site` was admitted, and has not been removed.
@@ -32,37 +40,33 @@ impl State {
 
     /// What the holder of this admission is told, if it is in the ledger.
     pub(crate) fn admitted(&self, admission: &Admission) -> Option<Admitted> {
-        let site = self.site_of(&admission.key)?;
+        let invited = self.invitations.get(&admission.ticket)?;
         Some(Admitted {
-            site,
-            masked_pseudonym_key: self.invitation(&admission.ticket)?.1.masked_pseudonym_key,
+            site: self.site_of(&admission.key)?,
+            records: self.governance.membership_records(),
+            masked_pseudonym_key: invited.masked_pseudonym_key,
         })
     }
 
-    /// Whether the sites' numbers have run out.
-    fn is_full(&self) -> bool {
-        self.members.len() + 1 >= u16::MAX.into()
+    /// Takes in a record, and returns whether it was sound and new.
+    pub(super) fn record(&mut self, record: &Record) -> bool {
+        let is_added = self.governance.add(record).is_ok();
+        self.mirror_membership();
+        is_added
     }
 
-    /// The invitation with this ticket, and who issued it.
-    pub(crate) fn invitation(&self, ticket: &[u8; 32]) -> Option<&(SiteId, Invitation)> {
-        self.invitations.get(ticket)
-    }
-
-    /// The newcomer's key, if a site of this ledger invited it and it is no site yet.
-    pub(super) fn admissible(&self, admission: &Admission) -> Option<VerifyingKey> {
-        if self.is_full() || self.site_of(&admission.key).is_some() {
-            return None;
+    /// Gives each site that the hospitals have admitted a [`Member`], and marks the removed.
+    pub(super) fn mirror_membership(&mut self) {
+        let membership = self.governance.membership().clone();
+        for (site, &key) in membership.all() {
+            if self.member(site).is_none() {
+                self.add_member(key);
+            }
+            self.member_mut(site).removed = membership.is_removed(site);
         }
-        admission.vouched_key(&self.member(admission.inviter)?.key, &self.origin)
     }
 
-    pub(super) fn admit(&mut self, admission: &Admission) -> Option<SiteId> {
-        self.admissible(admission)
-            .map(|key| self.add_member(key, Some(admission.clone())))
-    }
-
-    pub(super) fn add_member(&mut self, key: VerifyingKey, admission: Option<Admission>) -> SiteId {
+    pub(super) fn add_member(&mut self, key: VerifyingKey) -> SiteId {
         let slot = Slot {
             shards: self.plans.serving.layout.shards,
             ..Slot::default()
@@ -70,7 +74,6 @@ impl State {
         let roster = Roster::new(self.members.len() as u16 + 1);
         self.members.push(Member {
             key,
-            admission,
             removed: false,
             roster,
             commitment: None,
@@ -96,32 +99,30 @@ impl Application {
         key: VerifyingKey,
         wall_ms: u64,
     ) -> Result<Admission, Denial> {
-        let &(inviter, invitation) = state.invitation(&self.ticket).ok_or(Denial::Unknown)?;
-        let admission = self.admission(inviter, &invitation, key);
-        let sponsor = state.member(inviter).ok_or(Denial::Unknown)?;
-        admission
-            .vouched_key(&sponsor.key, state.origin())
-            .ok_or(Denial::Unknown)?;
-        let mut admissions = state
-            .members()
-            .filter_map(|(_, member)| member.admission.as_ref());
-        let user = admissions
-            .find(|used| used.ticket == self.ticket)
-            .map(|used| used.key);
-        match state.site_of(key.as_bytes()) {
-            _ if user.is_some_and(|user| user != admission.key) => Err(Denial::Used),
-            Some(site)
-                if !state.belongs(site)
-                    || state
-                        .member(site)
-                        .is_some_and(|member| member.admission.is_none()) =>
-            {
+        let (governance, admission) = (&state.governance, self.admission(key));
+        let signed = admission.signed_key(state.origin());
+        signed.ok_or(Denial::Unknown)?;
+        let is_for_it = |open: &OpenProposal| match &open.ballot.proposal.change {
+            Change::Invite(invitation) => invitation.ticket == self.ticket,
+            _ => false,
+        };
+        let Some(invited) = state.invitations.get(&self.ticket) else {
+            return Err(match state.open_proposals(wall_ms).any(is_for_it) {
+                true => Denial::Unapproved,
+                false => Denial::Unknown,
+            });
+        };
+        let is_newcomer = |site| governance.newcomers().any(|(it, _)| it == site);
+        let site = state.site_of(key.as_bytes());
+        match site {
+            _ if (governance.user_of(&self.ticket)).is_some_and(|user| Some(user) != site) => {
                 Err(Denial::Used)
             }
+            Some(site) if !state.belongs(site) || !is_newcomer(site) => Err(Denial::Used),
             Some(_) => Ok(admission),
-            None if wall_ms >= invitation.expires_ms => Err(Denial::Expired),
-            None if sponsor.removed => Err(Denial::InviterRemoved),
-            None if state.is_full() => Err(Denial::Full),
+            None if wall_ms >= invited.expires_ms => Err(Denial::Expired),
+            None if !state.belongs(invited.by) => Err(Denial::InviterRemoved),
+            None if governance.membership().is_full() => Err(Denial::Full),
             // A site that a recovery left out may know of a newcomer who has the next number
             // already.
             None if state.lacks_a_member() => Err(Denial::Recovering),

@@ -7,6 +7,7 @@ mod member;
 mod membership;
 mod paged;
 mod persons;
+mod proposals;
 mod receipts;
 mod recovery;
 mod reports;
@@ -15,21 +16,22 @@ mod timeline;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use erasures::{Erasure, Erasures};
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
 use links::Links;
 pub(crate) use links::{Graph, ends};
 pub use member::Member;
-
+use membership::Invited;
 use paged::Map;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Branch, Hash, Head, Tree};
 use timeline::as_of;
 
+use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::{
-    ConfigChange, Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
-    Invitation, LateLink, LinkState, LogIndex, Millis, PatientLink, Provenance, Pseudonym,
-    Publication, Revision, SiteId, SlotChange, TrainingPlans,
+    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LateLink, LinkState,
+    LogIndex, Millis, PatientLink, Provenance, Pseudonym, Publication, SiteId, SlotChange,
+    TrainingPlans,
 };
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -37,16 +39,17 @@ use crate::{
 /// Hubs keep snapshots of it: a change to any field needs a new format number there.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct State {
-    origin: String,
+    governance: Governance,
+    /// Those neither decided nor withdrawn, by id.
+    proposals: OrdMap<Digest, OpenProposal>,
     lease_ms: Millis,
     plans: TrainingPlans,
-    revision: Revision,
     systems: Declarations,
     /// The head just after the last change to the [`Configuration`](crate::Configuration).
     configured: Head,
     members: Vec<Member>,
-    /// By ticket, with who issued each.
-    invitations: BTreeMap<[u8; 32], (SiteId, Invitation)>,
+    /// The approved ones, by ticket.
+    invitations: BTreeMap<[u8; 32], Invited>,
     incarnations: BTreeSet<Incarnation>,
     erasures: Erasures,
     links: Links,
@@ -72,13 +75,13 @@ impl State {
     /// The state before any entry.
     pub fn new(genesis: &Genesis) -> Self {
         let mut state = Self {
-            origin: genesis.origin.clone(),
+            governance: genesis.governance(),
+            proposals: OrdMap::new(),
             lease_ms: genesis.lease_ms,
             plans: TrainingPlans {
                 serving: genesis.plan.clone(),
                 candidate: None,
             },
-            revision: Revision::default(),
             systems: Declarations::default(),
             configured: Head::default(),
             members: Vec::new(),
@@ -100,7 +103,7 @@ impl State {
         };
         for &key in &genesis.sites {
             // A ledger that is new cannot be told from one that was lost whole.
-            let site = state.add_member(key, None);
+            let site = state.add_member(key);
             state.erasures.doubt_roster(site);
         }
         state
@@ -194,7 +197,8 @@ impl State {
                     .attest(log_index, *site, attestation.pseudonyms());
             }
             Event::Reconfigure { site, change } => self.reconfigure(*site, change),
-            Event::Admit(admission) => _ = self.admit(admission),
+            Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),
+            Event::Enact(ballot) => self.enact(ballot),
             Event::Halt { epoch } => self.halt(log_index, *epoch),
             Event::Reinstate(configuration) => self.reinstate(log_index, configuration),
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
@@ -247,37 +251,6 @@ impl State {
         }
     }
 
-    fn reconfigure(&mut self, by: SiteId, change: &ConfigChange) {
-        match change {
-            ConfigChange::Invite(invitation) => {
-                _ = self
-                    .invitations
-                    .entry(invitation.ticket)
-                    .or_insert((by, *invitation))
-            }
-            ConfigChange::Remove(site) if self.member(*site).is_some() => {
-                self.member_mut(*site).removed = true
-            }
-            ConfigChange::Remove(_) => {}
-            ConfigChange::Declare(declaration) => self.systems.add(declaration, by),
-            ConfigChange::Propose(plan) => self.revise().candidate = Some(plan.clone()),
-            ConfigChange::Abandon => self.revise().candidate = None,
-            ConfigChange::Switch => {
-                if let Some(candidate) = self.plans.candidate.take() {
-                    self.revise().serving = candidate;
-                }
-            }
-        }
-    }
-
-    fn revise(&mut self) -> &mut TrainingPlans {
-        self.revision = Revision {
-            epoch: self.epoch(),
-            changes: self.revision.changes + 1,
-        };
-        &mut self.plans
-    }
-
     fn rosters_root(&self) -> Hash {
         Header::rosters_root(self.members.iter().map(|member| member.roster.root()))
     }
@@ -289,7 +262,7 @@ impl State {
 
     /// The federation's name.
     pub fn origin(&self) -> &str {
-        &self.origin
+        self.governance.origin()
     }
 
     /// The length of a lease.

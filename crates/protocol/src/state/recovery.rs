@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 
 use super::State;
 use super::timeline::as_of;
-use crate::{ConfigChange, Configuration, Event, LogIndex, Removal, SiteId};
+use crate::governance::{Governance, Record};
+use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans};
 
 impl State {
     pub(super) fn halt(&mut self, log_index: LogIndex, epoch: u32) {
@@ -51,74 +52,69 @@ impl State {
     /// Admissions, removals and declarations only add up, and the later choice of model wins, so
     /// the order in which configurations are shown does not matter.
     pub(super) fn reinstate(&mut self, log_index: LogIndex, shown: &Configuration) {
-        for admission in &shown.admissions {
-            if let Some(site) = self.admit(admission) {
-                self.await_vouch(site);
-            }
-        }
-        for Removal { key, roster } in &shown.removals {
-            let Some(site) = self.site_of(key) else {
-                continue;
-            };
+        let known = self.members.len();
+        (self.governance, self.plans) = self.joined_with(shown);
+        self.mirror_membership();
+        let sites: Vec<SiteId> = self.members().map(|(site, _)| site).collect();
+        sites[known..].iter().for_each(|&it| self.await_vouch(it));
+        for site in sites {
             let member = self.member_mut(site);
-            member.removed = true;
-            match *roster == Some(member.roster.root()) {
-                true => self.vouch(log_index, site),
-                false => self.excuse(site),
+            let closed = shown.closed_rosters.get(member.key.as_bytes());
+            match (member.removed, closed == Some(&member.roster.root())) {
+                (true, true) => self.vouch(log_index, site),
+                (true, false) => self.excuse(site),
+                (false, _) => {}
             }
         }
         for (declaration, by) in shown.systems.iter() {
             self.systems.add(declaration, by);
         }
-        if shown.revision > self.revision {
-            (self.plans, self.revision) = (shown.plans.clone(), shown.revision);
-        }
+    }
+
+    /// What this ledger's records and the sound ones of `shown` add up to.
+    fn joined_with(&self, shown: &Configuration) -> (Governance, TrainingPlans) {
+        let join = |is_wanted: fn(&Record) -> bool| {
+            let mut joined = self.governance.clone();
+            let records = shown.records.iter().filter(|record| is_wanted(record));
+            records.for_each(|record| _ = joined.add(record));
+            let plans = joined.plans(self.plans.iter().chain(shown.plans.iter()));
+            Some((joined, plans.ok()?))
+        };
+        // If two histories gave one number to two newcomers, the later records of one are unsound
+        // here, and the rest may name a plan that nobody has kept.
+        (join(|_| true).or_else(|| join(Record::is_of_members)))
+            .unwrap_or_else(|| (self.governance.clone(), self.plans.clone()))
     }
 
     /// Whether [`Event::Reinstate`] would bring anything back.
     pub(crate) fn has_lost_part_of(&self, shown: &Configuration) -> bool {
-        let still_belongs = |removal: &Removal| {
-            self.site_of(&removal.key)
-                .is_some_and(|site| self.belongs(site))
-        };
-        shown.revision > self.revision
-            || (shown.systems.iter()).any(|(declaration, _)| !self.systems.contains(declaration))
-            || shown.removals.iter().any(still_belongs)
-            || shown
-                .admissions
-                .iter()
-                .any(|admission| self.admissible(admission).is_some())
+        let kept = self.governance.records().len();
+        (shown.systems.iter()).any(|(declaration, _)| !self.systems.contains(declaration))
+            || (!shown.records.iter().all(|it| self.governance.has(it))
+                && self.joined_with(shown).0.records().len() > kept)
     }
 
     pub(super) fn is_reconfigured_by(&self, event: &Event) -> bool {
         match event {
-            Event::Reconfigure { change, .. } => !matches!(change, ConfigChange::Invite(_)),
+            Event::Reconfigure { change, .. } => matches!(change, ConfigChange::Declare(_)),
             Event::Vouch { site } => !self.belongs(*site),
             other => matches!(
                 other,
-                Event::Genesis(_) | Event::Admit(_) | Event::Reinstate(_)
+                Event::Genesis(_) | Event::Admit(_) | Event::Enact(_) | Event::Reinstate(_)
             ),
         }
     }
 
     /// Who belongs, and what is trained.
     pub fn configuration(&self) -> Configuration {
-        let removals = self
-            .members()
-            .filter(|(_, member)| member.removed)
-            .map(|(site, member)| Removal {
-                key: member.key.to_bytes(),
-                roster: self.knows_roster(site).then(|| member.roster.root()),
-            });
+        let closed = (self.members())
+            .filter(|&(site, member)| member.removed && self.knows_roster(site))
+            .map(|(_, member)| (member.key.to_bytes(), member.roster.root()));
         Configuration {
             head: self.configured,
-            admissions: self
-                .members()
-                .filter_map(|(_, member)| member.admission.clone())
-                .collect(),
-            removals: removals.collect(),
+            records: self.governance.records().to_vec(),
             plans: self.plans.clone(),
-            revision: self.revision,
+            closed_rosters: closed.collect(),
             systems: self.systems.clone(),
         }
     }

@@ -1,21 +1,9 @@
 //! What a site makes of the leader's grants.
 
-use tamsin_protocol::site::{Disk, Memory, Output, Settings, Site};
+use tamsin_protocol::site::{Memory, Output, Settings, Site};
 use tamsin_protocol::*;
 
 use crate::script::*;
-
-struct Empty;
-
-impl Disk for Empty {
-    fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
-        Vec::new()
-    }
-
-    fn holding(&self, _: Pseudonym) -> Option<Holding> {
-        None
-    }
-}
 
 fn welcomed_site() -> Site {
     let mut script = Script::founded(2);
@@ -24,9 +12,9 @@ fn welcomed_site() -> Site {
     let settings = Settings {
         incarnation: script.memory(HOLDER).incarnation,
         origin: "test".into(),
+        founding: script.hub.state().governance().clone(),
         signer: Box::new(key(HOLDER)),
         identity: Box::new(key(HOLDER)),
-        founders: Vec::new(),
         secret: [0; 32],
         lease_ms: LEASE_MS,
     };

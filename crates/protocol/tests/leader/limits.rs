@@ -37,10 +37,7 @@ fn purge(pseudonyms: Vec<Pseudonym>, slices: u32) -> Purge {
 #[test]
 fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
     let mut script = Script::new();
-    script.call(
-        BYSTANDER,
-        Call::Reconfigure(ConfigChange::Remove(SiteId(HOLDER))),
-    );
+    script.decide(BYSTANDER, removal(HOLDER));
     script.erase();
     script.pass(2 * LEASE_MS, &[BYSTANDER]);
     script.hello(HOLDER, 0, None);
@@ -62,10 +59,12 @@ fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
         },
         Call::Confirm(vec![(PATIENT, Holding::default().seal(&[0; 32]))]),
         Call::Query(Query::Network),
-        Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))),
     ] {
         assert_eq!(script.call(HOLDER, call), Some(Reply::Removed));
     }
+    let (id, reply) = script.propose(HOLDER, removal(BYSTANDER));
+    assert_eq!(reply, Some(Reply::Removed));
+    assert_eq!(script.approve(HOLDER, id), Some(Reply::Removed));
     script.call(
         HOLDER,
         Call::RestoreRequests(vec![ReceiptKey([2; 32]).issue(request)]),
@@ -289,10 +288,7 @@ fn a_removed_hospital_cannot_keep_the_leader_busy_with_listing_its_roster() {
             },
         );
     }
-    script.call(
-        BYSTANDER,
-        Call::Reconfigure(ConfigChange::Remove(SiteId(HOLDER))),
-    );
+    script.decide(BYSTANDER, removal(HOLDER));
     let is_welcomed = |script: &mut Script| {
         script
             .said
@@ -314,26 +310,13 @@ fn a_member_cannot_hold_up_versions_by_proposing_candidates() {
     script.enrol(BYSTANDER, Pseudonym([9; 16]));
     script.call(BYSTANDER, Call::Erase(vec![Pseudonym([9; 16])]));
     script.offer(BYSTANDER, script.hub.state().last_index(), "clean");
-    let plan = TrainingPlan {
-        spec: ModelSpec { seed: 1, ..spec() },
-        layout: Layout {
-            shards: 1,
-            slices: 1,
-        },
-    };
     // It keeps its slot, and leaves the leader with no offer that could fill it.
-    script.call(
-        BYSTANDER,
-        Call::Reconfigure(ConfigChange::Propose(plan.clone())),
-    );
+    script.decide(BYSTANDER, training(1));
     script.offer(BYSTANDER, 0, "stale");
     let erased_at = script.erase();
     script.offer(HOLDER, erased_at, "clean");
     for _ in 0..30 {
-        script.call(
-            BYSTANDER,
-            Call::Reconfigure(ConfigChange::Propose(plan.clone())),
-        );
+        script.decide(BYSTANDER, training(1));
         script.pass(1_000, &[HOLDER, BYSTANDER]);
     }
     assert_eq!(script.stage(), Stage::Fenced);

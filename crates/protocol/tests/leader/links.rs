@@ -270,8 +270,7 @@ fn every_member_keeps_what_a_removed_hospital_gives_back() {
     lost.call(HOLDER, Call::Erase(vec![UNHELD]));
 
     let mut script = Script::new();
-    let removal = ConfigChange::Remove(SiteId(HOLDER));
-    script.call(BYSTANDER, Call::Reconfigure(removal));
+    script.decide(BYSTANDER, removal(HOLDER));
     script.hello(HOLDER, 0, None);
     script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
     let (given, kept) = (lost.receipts(HOLDER), script.receipts(BYSTANDER));

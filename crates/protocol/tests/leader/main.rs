@@ -1,11 +1,13 @@
 //! The leading hub's rules, one short script each.
 #![allow(clippy::unwrap_used, reason = "a test")]
 
+mod approvals;
 mod erasure;
 mod grants;
 mod large_persons;
 mod limits;
 mod links;
+mod lying_hub;
 mod recovery;
 mod relay;
 mod script;

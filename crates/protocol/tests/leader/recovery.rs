@@ -115,22 +115,8 @@ fn a_halt_outlasts_every_lease_even_if_all_vouch_at_once() {
 fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
     let mut lost = Script::new();
     let before_its_removal = lost.memory(HOLDER);
-    let plan = TrainingPlan {
-        spec: ModelSpec { seed: 1, ..spec() },
-        layout: Layout {
-            shards: 1,
-            slices: 1,
-        },
-    };
-    for change in [
-        ConfigChange::Remove(SiteId(HOLDER)),
-        ConfigChange::Propose(plan),
-        ConfigChange::Switch,
-    ] {
-        assert_eq!(
-            lost.call(BYSTANDER, Call::Reconfigure(change)),
-            Some(Reply::Done)
-        );
+    for change in [removal(HOLDER), training(1), switching(1)] {
+        assert_eq!(lost.decide(BYSTANDER, change), Some(Reply::Done));
     }
     let mut script = Script::started(2, &[], false);
     let [victim, taken] = [9, 10].map(|number| ErasureRequest::new(Pseudonym([number; 16]), 1));
@@ -181,12 +167,10 @@ fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     let mut script = Script::founded(3);
     script.erase();
     let away = script.head(99);
+    let (id, _) = script.propose(3, removal(BYSTANDER));
     script.hub.disconnect(3);
     script.said.clear();
-    script.call(
-        HOLDER,
-        Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))),
-    );
+    script.approve(HOLDER, id);
     script.hello(3, 0, Some(away));
     let heirs = script.said.iter().filter(|(_, message)| match message {
         ToSite::Receipts(receipts) => receipts[0].request().unwrap().pseudonym == PATIENT,
@@ -251,10 +235,7 @@ fn members_inherit_the_requests_of_a_hospital_whose_removal_comes_back_late() {
     let mut lost = Script::founded(3);
     lost.erase();
     let mut script = Script::started(3, &lost.entries, false);
-    lost.call(
-        HOLDER,
-        Call::Reconfigure(ConfigChange::Remove(SiteId(BYSTANDER))),
-    );
+    lost.decide(HOLDER, removal(BYSTANDER));
     script.hello(3, 0, None);
     script.pass(LEASE_MS + 500, &[]);
     script.show(lost.memory(HOLDER));

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use ed25519_dalek::{Signer, SigningKey};
+use tamsin_protocol::governance::{Approval, Attachment, Change};
 use tamsin_protocol::hub::{Hub, Output, Settings, Write};
 use tamsin_protocol::sealing::{Keyring, SealedContribution, WrappedKey};
 use tamsin_protocol::*;
 
 pub const LEASE_MS: Millis = 5_000;
+pub const PROPOSAL_MS: Millis = 3_600_000;
 pub const QUOTA_BYTES: u64 = 64 << 20;
 pub const RECEIPT_KEY: ReceiptKey = ReceiptKey([1; 32]);
 pub const PATIENT: Pseudonym = Pseudonym([7; 16]);
@@ -27,18 +29,38 @@ pub fn spec() -> ModelSpec {
     }
 }
 
+pub fn plan(seed: u64) -> TrainingPlan {
+    TrainingPlan {
+        spec: ModelSpec { seed, ..spec() },
+        layout: Layout {
+            shards: 1,
+            slices: 1,
+        },
+    }
+}
+
+pub fn removal(site: u16) -> (Change, Attachment) {
+    (Change::Remove(SiteId(site)), Attachment::None)
+}
+
+pub fn training(seed: u64) -> (Change, Attachment) {
+    (
+        Change::Train(plan(seed).name()),
+        Attachment::Plan(plan(seed)),
+    )
+}
+
+pub fn switching(seed: u64) -> (Change, Attachment) {
+    (Change::Switch(plan(seed).name()), Attachment::None)
+}
+
 pub fn hub(index: u8, hubs: u8, sites: u16, restored: bool) -> Hub {
     let genesis = Genesis {
         origin: "test".into(),
         sites: (1..=sites).map(|site| key(site).verifying_key()).collect(),
-        plan: TrainingPlan {
-            spec: spec(),
-            layout: Layout {
-                shards: 1,
-                slices: 1,
-            },
-        },
+        plan: plan(0),
         lease_ms: LEASE_MS,
+        approvals: None,
     };
     let state = State::new(&genesis);
     Hub::new(
@@ -82,6 +104,19 @@ pub fn offer(readers: &[u16], applied: LogIndex, content: &str, shards: usize) -
         contribution,
     };
     [ToHub::Keys(Arc::new(keyring)), offer]
+}
+
+/// A site's disk, with no records on it.
+pub struct Empty;
+
+impl site::Disk for Empty {
+    fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
+        Vec::new()
+    }
+
+    fn holding(&self, _: Pseudonym) -> Option<Holding> {
+        None
+    }
 }
 
 /// A leader with two sites. Site 1 holds the patient. Link numbers are site numbers.
@@ -218,6 +253,36 @@ impl Script {
             (to, ToSite::Reply(_, reply)) if *to == site => Some(reply.clone()),
             _ => None,
         })
+    }
+
+    /// The proposal's id, and the reply.
+    pub fn propose(
+        &mut self,
+        site: u16,
+        (change, attachment): (Change, Attachment),
+    ) -> (Digest, Option<Reply>) {
+        let (state, expires_ms) = (self.hub.state(), self.now + PROPOSAL_MS);
+        let proposal =
+            (state.governance()).propose(SiteId(site), change, state.epoch(), expires_ms);
+        let id = proposal.id("test");
+        let change = ConfigChange::propose(proposal, attachment, "test", &key(site));
+        (id, self.call(site, Call::Reconfigure(change)))
+    }
+
+    pub fn approve(&mut self, site: u16, id: Digest) -> Option<Reply> {
+        let approval = Approval::sign(id, SiteId(site), &key(site));
+        self.call(site, Call::Reconfigure(ConfigChange::Approve(id, approval)))
+    }
+
+    /// `site` proposes, and every site that is connected approves. Returns the reply to `site`.
+    pub fn decide(&mut self, site: u16, change: (Change, Attachment)) -> Option<Reply> {
+        let (id, reply) = self.propose(site, change);
+        if reply == Some(Reply::Done) {
+            let sites = self.hub.state().members().count() as u16;
+            (1..=sites).for_each(|site| _ = self.approve(site, id));
+            assert!(self.hub.state().governance().is_decided(id));
+        }
+        reply
     }
 
     pub fn commitment(&self, site: u16, pseudonyms: &[Pseudonym]) -> Commitment {

@@ -5,6 +5,7 @@ pub(crate) mod form;
 use std::collections::{BTreeSet, HashMap};
 
 use tamsin_node::{IdScope, SiteConfig};
+use tamsin_protocol::governance::Record;
 use tamsin_protocol::systems::{Declarations, Meaning, SHARED};
 use tamsin_protocol::{Configuration, SiteId};
 use tamsin_records::PatientId;
@@ -51,7 +52,10 @@ pub struct Systems {
 
 impl Systems {
     pub(crate) fn of(config: &SiteConfig, configuration: Option<&Configuration>) -> Self {
-        let joined = configuration.map_or(0, |known| known.admissions.len());
+        let records = configuration.iter().flat_map(|known| &known.records);
+        let joined = records
+            .filter(|it| matches!(it, Record::Admission(_)))
+            .count();
         // A newcomer knows its own number before it has heard of any admission.
         let sites = ((config.trust.sites.len() + joined) as u16).max(config.id.0);
         let declarations = configuration.map(|known| known.systems.clone());

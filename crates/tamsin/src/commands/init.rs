@@ -1,5 +1,6 @@
 //! `tamsin init`.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -30,6 +31,10 @@ pub struct Args {
     /// How long a site may serve without hearing from a hub
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     lease: Duration,
+    /// How many hospitals must agree to invite, remove or change the model. It cannot be changed
+    /// later [default: a majority of the members at the time]
+    #[arg(long, value_name = "N")]
+    approvals: Option<NonZeroU16>,
     /// The first port. Each node takes four
     #[arg(long, value_name = "P", default_value_t = 7100)]
     base_port: u16,
@@ -91,6 +96,7 @@ pub fn run(args: Args) -> Result<()> {
         spec,
         ids,
         lease,
+        approvals: args.approvals,
         base_port,
         hosts,
         names,

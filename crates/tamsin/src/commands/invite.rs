@@ -2,21 +2,26 @@
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
-use tamsin_client::retry;
-use tamsin_client::shapes::InvitationRequest;
+use anyhow::{Context, Result, bail};
+use tamsin_client::shapes::{Decision, InvitationRequest};
+use tamsin_client::{Client, retry};
 use tamsin_node::InvitationFile;
 use tamsin_protocol::HospitalName;
 
+use super::proposals::made;
 use crate::target::{PATIENCE, Target};
 
 /// Invite one hospital to join the running federation
 ///
 /// Send it the file by a channel that you trust. Whoever has the file can join, once, with
 /// `tamsin join`.
+///
+/// Short of enough hospitals' approval, this prints a proposal's id and exits with 3. The file is
+/// written all the same, and works once they have approved. Run the command again to see whether
+/// they have.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -24,10 +29,10 @@ pub struct Args {
     /// Where to write the invitation
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// The name under which the hospital joins, unless it chooses another
+    /// The name that approvers see, and under which the hospital joins unless it chooses another
     #[arg(long)]
     name: Option<HospitalName>,
-    /// How long it can be used, at most 30 days
+    /// How long there is to approve it and use it, at most 30 days
     #[arg(long, default_value = "72h", value_parser = humantime::parse_duration)]
     valid_for: Duration,
     /// Print the result as JSON
@@ -45,25 +50,35 @@ pub async fn run(
         json,
     }: Args,
 ) -> Result<()> {
-    let (site, request) = (
-        target.site().await?,
-        InvitationRequest {
-            valid_for_seconds: valid_for.as_secs(),
-        },
-    );
-    let file = OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(&output);
-    let file = file.with_context(|| format!("cannot create {}", output.display()))?;
-    let issued = retry(PATIENCE, || {
-        site.post::<InvitationFile>("/v1/invitations", &request)
-    })
-    .await;
-    let mut invitation = issued.inspect_err(|_| _ = fs::remove_file(&output))?;
-    invitation.name = name;
-    serde_json::to_writer_pretty(file, &invitation)?;
+    let site = target.site().await?;
+    let request = InvitationRequest {
+        name,
+        valid_for_seconds: valid_for.as_secs(),
+    };
+    let invitation = match InvitationFile::read(&output) {
+        Ok(earlier) if earlier.name == request.name && earlier.expires_at > SystemTime::now() => {
+            earlier
+        }
+        _ => issue(&site, &request, &output).await?,
+    };
+    let id = invitation.proposal.context("the file names no proposal")?;
+    let proposal = retry(PATIENCE, || site.proposal(id)).await;
+    let proposal = proposal.with_context(|| format!("the invitation in {}", output.display()))?;
+    if let Some(site) = &proposal.joined_as {
+        bail!(
+            "{site} has joined with {}; name another file",
+            output.display()
+        );
+    }
+    if !proposal.decided {
+        if !json {
+            eprintln!(
+                "Wrote {}, which works once it is approved.",
+                output.display()
+            );
+        }
+        return made(Decision::Pending(proposal.into()), json);
+    }
 
     let (output, expires_at) = (
         output.display(),
@@ -82,4 +97,21 @@ pub async fn run(
         println!("There, run `tamsin join DIR --invitation {output}`.");
     }
     Ok(())
+}
+
+async fn issue(
+    site: &Client,
+    request: &InvitationRequest,
+    output: &Path,
+) -> Result<InvitationFile> {
+    let file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(output);
+    let file = file.with_context(|| format!("cannot create {}", output.display()))?;
+    let issued = retry(PATIENCE, || site.post("/v1/invitations", request)).await;
+    let invitation = issued.inspect_err(|_| _ = fs::remove_file(output))?;
+    serde_json::to_writer_pretty(file, &invitation)?;
+    Ok(invitation)
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tamsin_node::{Error, Host, InvitationFile, Listing};
-use tamsin_protocol::HospitalName;
+use tamsin_protocol::{Denial, HospitalName};
 
 use crate::exit::Exit;
 
@@ -49,7 +49,9 @@ pub async fn run(
     let mut invitation = InvitationFile::read(&invitation)?;
     invitation.name = name.or(invitation.name);
     let directory = match tamsin_node::join(&dir, &invitation, host, port).await {
-        Err(error @ Error::Unreachable(_)) => return Err(Exit::TryAgain(error.to_string()).into()),
+        Err(error @ (Error::Unreachable(_) | Error::Denied(Denial::Unapproved))) => {
+            return Err(Exit::TryAgain(error.to_string()).into());
+        }
         joined => joined?,
     };
     if json {

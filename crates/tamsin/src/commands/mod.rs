@@ -2,6 +2,7 @@
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their
 //! work. `training_plan` alone is no command: it has the flags that `init` and `model` share.
 
+mod approve;
 mod audit;
 mod completions;
 mod demo;
@@ -20,6 +21,7 @@ mod model;
 mod parquet_sandbox;
 mod plan;
 mod predict;
+mod proposals;
 mod recover;
 mod remove;
 mod run;
@@ -76,6 +78,8 @@ commands! {
     Invite => invite,
     Join => join,
     Remove => remove,
+    Proposals => proposals,
+    Approve => approve,
     Recover => recover,
     Synth => synth,
     ParquetSandbox => parquet_sandbox,

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tamsin_client::shapes::{Model, NamedPlan, Switch};
+use tamsin_client::shapes::{Decision, Model, NamedPlan, Switch};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::TrainingPlan;
 use tamsin_worker::Identity;
 
+use super::proposals::made;
 use super::training_plan::PlanArgs;
 use crate::exit::Exit;
 use crate::progress;
@@ -19,6 +20,9 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 ///
 /// A candidate trains beside the model that serves, every erasure applies to both, and nothing
 /// changes for patients until you switch.
+///
+/// Proposing and switching each need other hospitals' approval. Short of that, they print a
+/// proposal's id and exit with 3.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tamsin model propose net --features new.toml\n  tamsin model switch net --wait"
@@ -69,9 +73,11 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Status(_) => now,
         Action::Propose { plan, .. } => {
             let plan = plan.plan(Some(now.serving.plan.into()))?.into();
-            retry(PATIENCE, || site.propose(&plan)).await?
+            made(retry(PATIENCE, || site.propose(&plan)).await?, args.json)?
         }
-        Action::Switch { wait, force, .. } => switch(&site, now, wait, force).await?,
+        Action::Switch { wait, force, .. } => {
+            made(switch(&site, now, wait, force).await?, args.json)?
+        }
         Action::Abandon(_) => retry(PATIENCE, || site.abandon()).await?,
     };
     if args.json {
@@ -82,7 +88,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Result<Model> {
+async fn switch(site: &Client, mut now: Model, wait: bool, force: bool) -> Result<Decision<Model>> {
     let spec = now
         .candidate
         .as_ref()

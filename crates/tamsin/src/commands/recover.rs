@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tamsin_client::shapes::{Network, Presence, Recovery};
 use tamsin_client::{Client, Method, eventually, retry};
-use tamsin_protocol::SiteId;
+use tamsin_protocol::{Digest, SiteId};
 
 use crate::exit::Exit;
 use crate::target::{PATIENCE, Target};
@@ -26,6 +26,10 @@ pub struct Args {
     /// Go on without these sites. Requests that only they remember are lost until they return
     #[arg(long, value_name = "SITE,..", value_delimiter = ',')]
     without: Vec<SiteId>,
+    /// Accept the decisions that this site contests, by the fingerprint in its status. First ask
+    /// the other hospitals whether they made them
+    #[arg(long, value_name = "FINGERPRINT")]
+    accept: Option<Digest>,
     /// How long to wait for the ledger to be whole again
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     wait: Duration,
@@ -35,6 +39,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let recovery = Recovery {
         without: args.without.iter().map(SiteId::to_string).collect(),
+        accept: args.accept,
     };
     let mut sites = args.target.sites()?;
     sites.retain(|site| {

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use tamsin_client::retry;
 use tamsin_protocol::SiteId;
 
+use super::proposals::made;
 use crate::target::{PATIENCE, Target};
 
 /// Remove a hospital from the federation. This cannot be undone
@@ -11,6 +12,8 @@ use crate::target::{PATIENCE, Target};
 /// Its contribution is withdrawn, and it serves no more predictions. It still owes the erasure of
 /// every patient whom it holds: such requests stay open, with that reason, until its site runs and
 /// attests them.
+///
+/// Short of enough hospitals' approval, this prints a proposal's id and exits with 3.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tamsin remove net/site-1 site-7 --yes")]
 pub struct Args {
@@ -40,7 +43,7 @@ pub async fn run(
         "this removes {hospital} for good; add --yes if you mean it"
     );
     let site = target.site().await?;
-    retry(PATIENCE, || site.remove(hospital)).await?;
+    made(retry(PATIENCE, || site.remove(hospital)).await?, json)?;
     if json {
         println!("{}", serde_json::json!({"removed": hospital.to_string()}));
     } else {

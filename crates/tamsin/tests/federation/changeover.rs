@@ -31,9 +31,14 @@ pub async fn tamsin(
     Ok((output.status.code(), String::from_utf8(printed)?))
 }
 
-/// Runs `tamsin model ACTION`, which must succeed.
+/// Runs `tamsin model ACTION`, which must succeed once the sites have approved.
 pub async fn model(cluster: &Cluster, action: &str, flags: &[&str]) -> Result<()> {
     let (code, printed) = tamsin(cluster, &["model", action], flags).await?;
+    if code == Some(3)
+        && let [proposal] = &cluster.site(1).proposals().await?.open[..]
+    {
+        return cluster.carry(proposal.id).await;
+    }
     ensure!(code == Some(0), "{printed}");
     Ok(())
 }
@@ -105,7 +110,7 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
 
 #[tokio::test]
 async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Result<()> {
-    let cluster = Region::launch_larger(Spec::new(2).with(MLP)).await?;
+    let cluster = Region::launch_larger(Spec::new(2).with(MLP).with(["--approvals=1"])).await?;
     let (before, checkpoints) = (
         cluster.settle().await?,
         cluster.site(1).status().await?.checkpoints,

@@ -138,6 +138,7 @@ impl Liar {
             sites: trust.sites,
             plan,
             lease_ms: 3_000,
+            approvals: None,
         });
         let signer: Signer = Box::new(signing_key);
         let configuration =
@@ -148,7 +149,6 @@ impl Liar {
             halted: false,
             lease_ms: 3_000,
             vouched: true,
-            removed: false,
             configuration,
             last_erasure: 0,
             roster: Vec::new(),

@@ -9,6 +9,7 @@ use tamsin_client::shapes::State;
 use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{Node, SiteConfig};
+use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::sealing::Sealer;
 use tamsin_protocol::{
     Attestation, Attested, Call, Contribution, Digest, Hello, Incarnation, Part, Parts, Pseudonym,
@@ -144,10 +145,18 @@ async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()>
         features: " ".repeat(40 << 20),
         ..hub.spec
     };
-    let change = tamsin_protocol::ConfigChange::Propose(tamsin_protocol::TrainingPlan {
+    let plan = tamsin_protocol::TrainingPlan {
         spec,
         layout: hub.layout,
-    });
+    };
+    let proposal =
+        (hub.trust.governance()).propose(SiteId(2), Change::Train(plan.name()), 0, u64::MAX);
+    let change = tamsin_protocol::ConfigChange::propose(
+        proposal,
+        Attachment::Plan(plan),
+        &hub.trust.origin,
+        &member,
+    );
     rogue
         .outbox
         .send(ToHub::Call(1, Call::Reconfigure(change)))

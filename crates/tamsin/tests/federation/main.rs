@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 mod access;
+mod approvals;
 mod audits;
 mod certificates;
 mod changeover;

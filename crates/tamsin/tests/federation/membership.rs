@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tamsin_client::shapes::State;
+use tamsin_client::shapes::{Decision, State};
 use tamsin_client::{Client, retry};
 use tamsin_node::{InvitationFile, SiteConfig};
-use tamsin_protocol::ConfigChange;
+use tamsin_protocol::SiteId;
+use tamsin_protocol::governance::Attachment;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, settle};
 
 use crate::TAMSIN;
@@ -15,17 +16,14 @@ use crate::keys::refuses;
 use crate::support::{stays, tamsin};
 
 /// Invites, joins and starts `site-{number}`, on a port that site 1 has and does not use.
-fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
+async fn admit(cluster: &Cluster, inviter: &str, number: u16) -> Result<Client> {
     let port = SiteConfig::open(&cluster.dir().join("site-1"))?
         .listen
         .port()
         + number
         - 1;
-    tamsin(
-        cluster.dir(),
-        &format!("invite {inviter} --output ../invitation-{number} --name Clinic-{number}"),
-    )
-    .succeeds();
+    let invite = format!("invite {inviter} --output ../invitation-{number} --name Clinic-{number}");
+    cluster.decide(&invite).await?;
     tamsin(
         cluster.dir(),
         &format!("join ../new-{number} --invitation ../invitation-{number} --port {port}"),
@@ -60,12 +58,12 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
     let earlier = erase(&founder, &[stays[0].patient.clone()]).await?;
     complete(&founder, &earlier).await?;
 
-    let second = admit(&cluster, "site-1", 2)?;
+    let second = admit(&cluster, "site-1", 2).await?;
     assert_eq!(
         load(&second, &stays).await?.suppressed,
         stays[0].rows.len() as u64
     );
-    let third = admit(&cluster, "site-2", 3)?;
+    let third = admit(&cluster, "site-2", 3).await?;
     load(&third, &stays[5..]).await?;
     let sites = [founder.clone(), second, third.clone()];
     settle(&sites, PATIENCE).await?;
@@ -98,7 +96,7 @@ async fn newcomers_train_erase_and_certify_like_founders() -> Result<()> {
 #[tokio::test]
 async fn every_site_knows_the_hospitals_names_and_nobody_can_alter_them() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(2).with(["--name=site-1=St Mary's"])).await?;
-    let newcomer = admit(&cluster, "site-1", 3)?;
+    let newcomer = admit(&cluster, "site-1", 3).await?;
     let (sites, stays) = ([cluster.site(2).clone(), newcomer.clone()], stays(3));
     load(cluster.site(1), &stays).await?;
     settle(&sites, PATIENCE).await?;
@@ -149,7 +147,7 @@ async fn every_site_knows_the_hospitals_names_and_nobody_can_alter_them() -> Res
 #[tokio::test]
 async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
-    admit(&cluster, "site-1", 2)?;
+    admit(&cluster, "site-1", 2).await?;
     tamsin(cluster.dir(), "join ../thief --invitation ../invitation-2").fails(1, "has been used");
     assert_eq!(fs::read_dir(cluster.scratch().join("thief"))?.count(), 0);
 
@@ -179,18 +177,24 @@ async fn an_invitation_works_once_and_gives_away_no_key() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_newcomer_refuses_a_wrong_pseudonym_key_and_a_wrong_identity() -> Result<()> {
-    let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await?;
-    admit(&cluster, "site-1", 2)?;
+    let cluster = Cluster::launch(TAMSIN, Spec::new(1).with(["--approvals=1"])).await?;
+    admit(&cluster, "site-1", 2).await?;
     cluster.kill("site-2");
     cluster.edit("site-2", "identity.key", |_| "0".repeat(64))?;
     refuses(&cluster, "site-2", "identity.key does not match").await?;
 
     let inviter = SiteConfig::open(&cluster.dir().join("site-1"))?;
-    let (file, mut invitation) = InvitationFile::issue(&inviter, PATIENCE);
-    invitation.masked_pseudonym_key[0] ^= 1;
+    let (file, change, mut attachment) = InvitationFile::issue(&inviter, None, PATIENCE);
+    if let Attachment::MaskedPseudonymKey(masked) = &mut attachment {
+        masked[0] ^= 1;
+    }
     cluster.kill("site-1");
     let site = tamsin_site::Site::start(inviter)?;
-    let invite = || async { Ok(site.reconfigure(ConfigChange::Invite(invitation)).await?) };
+    let invite = || async {
+        Ok(site
+            .propose(change.clone(), attachment.clone(), PATIENCE)
+            .await?)
+    };
     eventually("the invitation to be in the ledger", PATIENCE, invite).await?;
     fs::write(
         cluster.scratch().join("damaged"),
@@ -252,11 +256,17 @@ async fn a_removed_hospital_stops_serving_and_its_erasures_wait_for_it() -> Resu
 #[tokio::test]
 async fn a_ledger_that_was_lost_whole_gets_back_who_joined_and_who_left() -> Result<()> {
     let cluster = Cluster::launch(TAMSIN, Spec::new(2)).await?;
-    let (founder, newcomer, stays) = (cluster.site(1), admit(&cluster, "site-1", 3)?, stays(20));
+    let (founder, newcomer, stays) = (
+        cluster.site(1),
+        admit(&cluster, "site-1", 3).await?,
+        stays(20),
+    );
     for site in [founder, cluster.site(2), &newcomer] {
         load(site, &stays).await?;
     }
-    tamsin(cluster.dir(), "remove site-1 site-2 --yes").succeeds();
+    let removal = cluster.site(1).remove(SiteId(2)).await?;
+    assert!(matches!(removal, Decision::Pending(_)));
+    assert_eq!(newcomer.remove(SiteId(2)).await?, Decision::Made(()));
     settle(&[founder.clone(), newcomer.clone()], PATIENCE).await?;
 
     cluster.kill_all();

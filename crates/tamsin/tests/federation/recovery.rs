@@ -109,12 +109,9 @@ async fn a_restored_hub_completes_nothing_while_the_only_site_that_knows_better_
 #[tokio::test]
 async fn the_model_the_holders_and_a_loss_of_records_outlive_the_ledger() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
-    tamsin(
-        region.dir(),
-        "model propose site-1 --learner mlp --shards 2 --slices 2",
-    )
-    .succeeds();
-    tamsin(region.dir(), "model switch site-1 --wait").succeeds();
+    let propose = "model propose site-1 --learner mlp --shards 2 --slices 2";
+    region.decide(propose).await?;
+    region.decide("model switch site-1 --wait").await?;
     let ids = erase(region.site(1), &region.held_by(&[1, 2])[..1]).await?;
     complete(region.site(1), &ids).await?;
     region.kill("site-3");
@@ -153,7 +150,7 @@ async fn a_removed_hospital_halts_nobody_and_attests_without_its_operator() -> R
     let region = Region::launch(Spec::new(3)).await?;
     let patients = &region.held_by(&[3])[..2];
     let taken_there = erase(region.site(3), &[stays(1).remove(0).patient]).await?;
-    tamsin(region.dir(), "remove site-1 site-3 --yes").succeeds();
+    region.decide("remove site-1 site-3 --yes").await?;
     region.forget(&patients[..1]).await?;
 
     lose_the_ledger(&region)?;
@@ -172,7 +169,7 @@ async fn a_removed_hospital_halts_nobody_and_attests_without_its_operator() -> R
 #[tokio::test]
 async fn a_recovery_need_not_be_told_of_a_removed_hospital_that_is_down() -> Result<()> {
     let region = Region::launch(Spec::new(3)).await?;
-    tamsin(region.dir(), "remove site-1 site-2 --yes").succeeds();
+    region.decide("remove site-1 site-2 --yes").await?;
     region.kill("site-2");
     lose_the_ledger(&region)?;
     tamsin(region.dir(), "recover .").succeeds();

@@ -161,7 +161,7 @@ pub(super) async fn train_twin(
     twin.start_all().await?;
     let sites = twin.sites();
     for removed in (1..=sites.len()).filter(|&site| clients.is_removed(site)) {
-        twin.operate(&format!("remove site-1 site-{removed} --yes"))
+        twin.decide(&format!("remove site-1 site-{removed} --yes"))
             .await?;
     }
     let members = clients.members();

@@ -31,8 +31,9 @@ pub fn file(name: &'static str) -> Target {
 
 pub fn invitation() -> Target {
     let dir = founded();
-    let (file, _) = InvitationFile::issue(
+    let (file, ..) = InvitationFile::issue(
         &SiteConfig::open(&dir.path().join("site-1")).unwrap(),
+        None,
         Duration::ZERO,
     );
     Target::new([serde_json::to_vec(&file).unwrap()], move |input| {

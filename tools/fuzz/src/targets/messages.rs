@@ -8,13 +8,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_node::Trust;
 use tamsin_proof::{Certificate, Content, Evidence, ProofTask, Prover, Signed};
+use tamsin_protocol::governance::{Approval, Attachment, Change, Governance};
 use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::hub::{self, Hub, Write};
 use tamsin_protocol::site::{self, ClientRequest, Disk, Site};
 use tamsin_protocol::{
-    ConfigChange, Contribution, Digest, Entry, Genesis, Holding, Incarnation, Layout, Millis,
-    ModelSpec, Parts, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State, Ticket, ToHub,
-    ToSite, TrainingPlan, Wanted,
+    Call, ConfigChange, Contribution, Digest, Entry, Genesis, Hello, Holding, Incarnation, Layout,
+    Millis, ModelSpec, Parts, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State,
+    Ticket, ToHub, ToSite, TrainingPlan, Wanted,
 };
 
 use crate::Target;
@@ -79,6 +80,7 @@ struct Hubs {
     leader: Hub,
     follower: State,
     entries: Vec<Vec<u8>>,
+    newcomer_steps: u32,
     now: Millis,
 }
 
@@ -90,6 +92,7 @@ impl Hubs {
             sites,
             plan: plan(0),
             lease_ms: LEASE_MS,
+            approvals: None,
         };
         let follower = State::new(&genesis);
         let settings = hub::Settings {
@@ -108,6 +111,7 @@ impl Hubs {
             leader,
             follower,
             entries: Vec::new(),
+            newcomer_steps: 0,
             now: 0,
         };
         hubs.step(Vec::new());
@@ -123,6 +127,7 @@ impl Hubs {
             }
             self.leader.receive(self.now, 0, message);
         }
+        self.hear_newcomer();
         if let Some(write) = self.leader.next_write(self.now, self.now) {
             if let Write::Append(_, entry) = write {
                 self.follower
@@ -133,7 +138,7 @@ impl Hubs {
             assert_eq!(self.leader.state().head(), self.follower.head());
         }
         let sent = |output| match output {
-            hub::Output::Send(_, reply) => Some(reply),
+            hub::Output::Send(0, reply) => Some(reply),
             _ => None,
         };
         self.leader
@@ -141,6 +146,41 @@ impl Hubs {
             .into_iter()
             .filter_map(sent)
             .collect()
+    }
+
+    /// Once the model is switched, a second hospital joins, and removes the first.
+    fn hear_newcomer(&mut self) {
+        let (state, newcomer) = (self.leader.state(), key(2).verifying_key());
+        if state.plans().serving != plan(1) {
+            return;
+        }
+        self.newcomer_steps += 1;
+        let (link, message) = match self.newcomer_steps {
+            1 => (
+                1,
+                ToHub::Apply(Ticket(key(3)).application(ORIGIN, &newcomer, None)),
+            ),
+            2 => (
+                2,
+                ToHub::Hello(Hello {
+                    incarnation: Incarnation {
+                        site: SiteId(2),
+                        run: 0,
+                    },
+                    head: None,
+                    configuration: None,
+                    recovering: false,
+                }),
+            ),
+            3 => {
+                let removal = (Change::Remove(SiteId(1)), Attachment::None);
+                let call = Call::Reconfigure(proposal(state.governance(), 2, removal));
+                (2, ToHub::Call(0, call))
+            }
+            _ => return,
+        };
+        self.leader.connect(link, newcomer);
+        self.leader.receive(self.now, link, message);
     }
 
     /// Nothing until the erasure is complete and the site has answered a roster snapshot.
@@ -163,10 +203,21 @@ impl Hubs {
     }
 }
 
+fn proposal(
+    governance: &Governance,
+    site: u8,
+    (change, attachment): (Change, Attachment),
+) -> ConfigChange {
+    let proposal = governance.propose(SiteId(site.into()), change, 0, u64::MAX);
+    ConfigChange::propose(proposal, attachment, ORIGIN, &key(site))
+}
+
 /// A site that has a client request of every kind to run, and trains in no time.
 struct Hospital {
     rules: Site,
     requests: Vec<ClientRequest>,
+    /// What it proposes after those.
+    changes: Vec<(Change, Attachment)>,
     now: Millis,
 }
 
@@ -176,30 +227,31 @@ impl Hospital {
             site: SiteId(1),
             run: 0,
         };
+        let founding = Governance::new(ORIGIN, &[key(1).verifying_key()], None, plan(0).name());
         let (origin, signer) = (ORIGIN.into(), Box::new(key(1)));
         let mut rules = Site::new(
             site::Settings {
                 incarnation,
                 origin,
+                founding,
                 signer,
                 identity: Box::new(key(1)),
-                founders: vec![key(1).verifying_key()],
                 secret: [0; 32],
                 lease_ms: LEASE_MS,
             },
             site::Memory::default(),
         );
         rules.greeted();
+        let (unknown, candidate) = (Digest::default(), plan(1).name());
+        let changes = vec![
+            (Change::Switch(candidate), Attachment::None),
+            (Change::Train(candidate), Attachment::Plan(plan(1))),
+            Ticket(key(3)).invitation(None, [0; 32]),
+        ];
+        let approval = Approval::sign(unknown, SiteId(1), &key(1));
         let requests = vec![
-            ClientRequest::Reconfigure(ConfigChange::Remove(SiteId(1))),
-            ClientRequest::Reconfigure(ConfigChange::Switch),
-            ClientRequest::Reconfigure(ConfigChange::Propose(plan(1))),
-            ClientRequest::Reconfigure(ConfigChange::Invite(Ticket(key(2)).invitation(
-                ORIGIN,
-                &key(1),
-                [0; 32],
-                0,
-            ))),
+            ClientRequest::Reconfigure(ConfigChange::Approve(unknown, approval)),
+            ClientRequest::Reconfigure(ConfigChange::Withdraw(unknown)),
             ClientRequest::Query(Query::Version(Digest::default())),
             ClientRequest::Erase(vec![PATIENT]),
             ClientRequest::Confirm(vec![(PATIENT, first_holding())]),
@@ -208,6 +260,7 @@ impl Hospital {
         Self {
             rules,
             requests,
+            changes,
             now: 0,
         }
     }
@@ -217,11 +270,13 @@ impl Hospital {
         messages
             .into_iter()
             .for_each(|message| self.rules.receive(self.now, message, &EmptyDisk));
-        if let Some(request) = self
-            .requests
-            .pop_if(|_| self.now.is_multiple_of(4 * STEP_MS) && self.now > 6 * STEP_MS)
-        {
-            self.rules.submit(self.now, request);
+        if self.now.is_multiple_of(4 * STEP_MS) && self.now > 6 * STEP_MS {
+            let governance = self.rules.governance();
+            let propose = |change| ClientRequest::Reconfigure(proposal(governance, 1, change));
+            if let Some(request) = (self.requests.pop()).or_else(|| self.changes.pop().map(propose))
+            {
+                self.rules.submit(self.now, request);
+            }
         }
         self.rules.advance(self.now, &EmptyDisk);
         let mut sent = Vec::new();
@@ -265,7 +320,7 @@ fn conversation() -> Conversation {
     let (mut hubs, mut hospital, mut talk) =
         (Hubs::new(), Hospital::new(), Conversation::default());
     let mut replies = Vec::new();
-    for _ in 0..44 {
+    for _ in 0..54 {
         talk.to_site.push(replies.clone());
         let sent = hospital.step(replies);
         talk.to_hub.push(sent.clone());

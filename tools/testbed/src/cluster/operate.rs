@@ -1,10 +1,14 @@
 //! What an operator does at the command line.
 
 use std::fs;
+use std::process::Output;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
 use tamsin_client::Client;
+use tamsin_client::shapes::Proposal;
 use tamsin_launcher::Ports;
+use tamsin_protocol::Digest;
 
 use super::{Cluster, lock};
 
@@ -12,19 +16,46 @@ impl Cluster {
     /// Runs `tamsin` in the federation's folder with these words, and fails with what it said
     /// unless it succeeds.
     pub async fn operate(&self, words: &str) -> Result<()> {
+        succeeded(words, &self.output_of(words).await?)
+    }
+
+    /// The same for a command that proposes a change. If that needs approvals, the sites that are
+    /// awake give theirs in turn, until it is carried out.
+    pub async fn decide(&self, words: &str) -> Result<()> {
+        let output = self.output_of(&format!("{words} --json")).await?;
+        let printed = serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default();
+        match printed["proposal"].as_str() {
+            Some(id) if output.status.code() == Some(3) => self.carry(id.parse()?).await,
+            _ => succeeded(words, &output),
+        }
+    }
+
+    /// Has the sites that are awake approve a proposal in turn, until it is carried out.
+    pub async fn carry(&self, id: Digest) -> Result<()> {
+        let founders = self.sites().iter().map(|site| site.name().to_owned());
+        let mut refusals = String::new();
+        for site in founders
+            .chain(self.newcomers())
+            .filter(|it| self.is_awake(it))
+        {
+            let output = self
+                .output_of(&format!("approve {site} {id} --json"))
+                .await?;
+            // A hospital has no say once it is removed, nor in its own removal.
+            refusals += &String::from_utf8_lossy(&output.stderr);
+            if serde_json::from_slice::<Proposal>(&output.stdout).is_ok_and(|it| it.decided) {
+                return Ok(());
+            }
+        }
+        bail!("too few hospitals approved {id}: {refusals}")
+    }
+
+    async fn output_of(&self, words: &str) -> Result<Output> {
         let mut command = tokio::process::Command::from(self.command());
-        let output = command
+        let command = command
             .args(words.split_whitespace())
-            .current_dir(self.dir())
-            .kill_on_drop(true)
-            .output()
-            .await?;
-        ensure!(
-            output.status.success(),
-            "`tamsin {words}` said: {}",
-            String::from_utf8_lossy(&output.stderr).trim()
-        );
-        Ok(())
+            .current_dir(self.dir());
+        Ok(command.kill_on_drop(true).output().await?)
     }
 
     /// Has a new hospital join on the invitation of `inviter`, and returns its admin's client. Its
@@ -34,7 +65,7 @@ impl Cluster {
         let ports = Ports::claim(1)?;
         let port = ports.range.start;
         let home = format!("../newcomer-{port}");
-        self.operate(&format!("invite {inviter} --output {home}.json"))
+        self.decide(&format!("invite {inviter} --output {home}.json"))
             .await?;
         self.operate(&format!(
             "join {home} --invitation {home}.json --port {port}"
@@ -56,4 +87,14 @@ impl Cluster {
             .map(|(name, _)| name.clone())
             .collect()
     }
+}
+
+fn succeeded(words: &str, output: &Output) -> Result<()> {
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "`tamsin {words}` said: {}",
+        said.trim()
+    );
+    Ok(())
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{LeaderState, Written};
+use crate::governance::Change;
 use crate::hub::calls::CALL_PATIENTS_MAX;
 use crate::hub::entry_builder::{DeferredReply, LinkReply};
 use crate::hub::output::{LinkId, Output};
@@ -11,7 +12,7 @@ use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    ConfigChange, Denial, ErasureStatus, Event, LinkState, Linked, PatientLink, Pseudonym, Reply,
+    Denial, ErasureStatus, Event, LinkState, Linked, PatientLink, Pseudonym, Reply,
     SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
 };
 
@@ -161,22 +162,17 @@ impl LeaderState {
                     ToSite::Attested(attestation.pseudonyms().collect()),
                 );
             }
-            Event::Reconfigure {
-                change: ConfigChange::Remove(site),
-                ..
-            } => {
+            Event::Enact(ballot) if let Change::Remove(site) = &ballot.proposal.change => {
                 let receipts: Vec<ToSite> = self.receipts(state.subjects_from(*site)).collect();
                 for (heir, _) in state.members().filter(|&(heir, _)| state.belongs(heir)) {
                     receipts
                         .iter()
                         .for_each(|message| self.tell(state, outputs, heir, message.clone()));
                 }
-                self.tell(state, outputs, *site, ToSite::Removed);
             }
-            Event::Reconfigure {
-                change: ConfigChange::Switch,
-                ..
-            } => self.slots.call_for_offers(now),
+            Event::Enact(ballot) if matches!(ballot.proposal.change, Change::Switch(_)) => {
+                self.slots.call_for_offers(now)
+            }
             // Sessions from either side of these know the wrong things.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
                 let stale = self
@@ -300,11 +296,8 @@ impl LeaderState {
         site: SiteId,
         keyrings: &Keyrings,
     ) {
-        if state.is_halted() {
+        if state.is_halted() || !state.belongs(site) {
             return;
-        }
-        if !state.belongs(site) {
-            return self.tell(state, outputs, site, ToSite::Removed);
         }
         let Some((relay, provenance)) = self.slots.current().zip(state.provenance()) else {
             return;

@@ -176,6 +176,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             Query::Backlog
             | Query::LateLinks
             | Query::Network
+            | Query::Proposals
             | Query::Page { .. }
             | Query::Feed { .. }
             | Query::Received { .. }

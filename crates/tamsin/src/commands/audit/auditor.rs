@@ -93,7 +93,7 @@ impl Auditor<'_> {
 
         let mut report = Report {
             scope,
-            admissions: annex.admissions,
+            membership: annex.membership,
             readings: Vec::new(),
         };
         let mut deadline = Instant::now() + self.patience;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tamsin_client::retry;
-use tamsin_client::shapes::{State, TrainingPlan};
+use tamsin_client::shapes::{Decision, State, TrainingPlan};
 use tokio::time::timeout;
 
 use super::Operator;
@@ -73,7 +73,7 @@ impl Operator<'_> {
                 sites.removed.sort_unstable();
                 lock(&self.clients.memory).removed.push(site);
                 cluster
-                    .operate(&format!("remove {} {} --yes", home.name(), name(site)))
+                    .decide(&format!("remove {} {} --yes", home.name(), name(site)))
                     .await?;
             }
             Change::Propose => {
@@ -82,13 +82,17 @@ impl Operator<'_> {
                     seed: self.dice.bits() >> 32,
                     ..serving
                 };
-                let candidate = retry(patience, || home.propose(&plan)).await?.candidate;
+                if let Decision::Pending(proposal) = retry(patience, || home.propose(&plan)).await?
+                {
+                    cluster.carry(proposal.id).await?;
+                }
+                let candidate = retry(patience, || home.model()).await?.candidate;
                 models.candidate = Some(candidate.context("the proposal left no candidate")?.spec);
                 self.candidate_seed = Some(plan.seed);
             }
             Change::Switch => {
                 cluster
-                    .operate(&format!("model switch {} --wait", home.name()))
+                    .decide(&format!("model switch {} --wait", home.name()))
                     .await?;
                 models.serving = models.candidate.take().context("nothing was proposed")?;
                 self.serving_seed = self.candidate_seed.take();

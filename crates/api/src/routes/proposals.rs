@@ -1,0 +1,203 @@
+//! Changes that several hospitals must agree to, in words that an approver can judge.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use similar::TextDiff;
+use tamsin_client::shapes::{Proposal, ProposalKind, Proposals, Timestamp, hospital_label};
+use tamsin_office::{Action, Event};
+use tamsin_protocol::governance::Change;
+use tamsin_protocol::{Digest, ModelSpec, SiteId, TrainingPlan};
+use tamsin_site::Standing;
+use tamsin_worker::Identity;
+
+use crate::app::App;
+use crate::extract::{Named, Who};
+use crate::pools;
+use crate::problem::{Refusal, Result};
+
+/// List the proposals that wait for approvals, and those that were carried out
+#[utoipa::path(
+    get, path = "/v1/proposals", tag = "members", operation_id = "list_proposals",
+    responses((status = 200, description = "This site has checked every signature.", body = Proposals))
+)]
+pub async fn list(State(app): State<App>) -> Result<Json<Proposals>> {
+    let all = shown(&app, app.site.proposals().await?).await?;
+    let (decided, mut open): (_, Vec<_>) = all.into_iter().partition(|it| it.decided);
+    open.sort_by_key(|proposal| proposal.expires_at);
+    Ok(Json(Proposals { open, decided }))
+}
+
+/// See one proposal
+#[utoipa::path(
+    get, path = "/v1/proposals/{id}", tag = "members", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "It is open, or was carried out.", body = Proposal),
+        (status = 404, description = "There is no such proposal, or it has lapsed."),
+    )
+)]
+pub async fn proposal(State(app): State<App>, Named(id): Named<Digest>) -> Result<Json<Proposal>> {
+    let standing = app.site.proposal(id).await.map_err(or_unknown)?;
+    Ok(Json(shown(&app, vec![standing]).await?.remove(0)))
+}
+
+/// Add this hospital's agreement to a proposal
+///
+/// The site signs it with its identity key. The last approval that is needed carries the change
+/// out. An approval cannot be taken back.
+#[utoipa::path(
+    post, path = "/v1/proposals/{id}/approve", tag = "members", operation_id = "approve_proposal",
+    params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "The approval is in the ledger.", body = Proposal),
+        (status = 404, description = "There is no such proposal, or it has lapsed."),
+        (status = 422, description = "It is this hospital's own removal."),
+    )
+)]
+pub async fn approve(
+    State(app): State<App>,
+    Who(caller): Who,
+    Named(id): Named<Digest>,
+) -> Result<Json<Proposal>> {
+    let standing = app.site.approve(id).await.map_err(or_unknown)?;
+    noted(&app, &caller.name, standing).await.map(Json)
+}
+
+/// Take back one of this hospital's proposals
+#[utoipa::path(
+    post, path = "/v1/proposals/{id}/withdraw", tag = "members", operation_id = "withdraw_proposal",
+    params(("id" = String, Path)),
+    responses(
+        (status = 204, description = "It is not open now."),
+        (status = 404, description = "That is not the id of a proposal."),
+        (status = 422, description = "It is another hospital's, or has been carried out."),
+    )
+)]
+pub async fn withdraw(
+    State(app): State<App>,
+    Who(caller): Who,
+    Named(id): Named<Digest>,
+) -> Result<StatusCode> {
+    app.site.withdraw_proposal(id).await?;
+    let event = Event::new(Action::ProposalWithdrawn, &caller.name);
+    app.office.note(event.detail(&id.to_string()));
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn or_unknown(error: tamsin_site::Error) -> Refusal {
+    match error {
+        tamsin_site::Error::NotFound => Refusal::Unknown("open proposal"),
+        other => other.into(),
+    }
+}
+
+/// Writes in the audit trail that `who` has had this site sign a proposal.
+pub async fn noted(app: &App, who: &str, standing: Standing) -> Result<Proposal> {
+    let action = match standing.ballot.proposal.by == app.site.config().id {
+        true => Action::Proposed,
+        false => Action::ProposalApproved,
+    };
+    let proposal = shown(app, vec![standing]).await?.remove(0);
+    let detail = format!("{} ({})", proposal.summary, proposal.id);
+    tracing::info!(who, decided = proposal.decided, "signed: {detail}");
+    app.office.note(Event::new(action, who).detail(&detail));
+    Ok(proposal)
+}
+
+/// The reply to a request for a change that still lacks approvals.
+pub fn pending(proposal: Proposal) -> Response {
+    (StatusCode::ACCEPTED, Json(proposal)).into_response()
+}
+
+async fn shown(app: &App, all: Vec<Standing>) -> Result<Vec<Proposal>> {
+    let (names, serving) = (app.site.names().await?, app.site.plans().await?.serving);
+    let label = move |site: SiteId| {
+        let name = names.get(&site).map(ToString::to_string);
+        hospital_label(&site.to_string(), name.as_ref())
+    };
+    let show = move |standing: Standing| {
+        let (kind, summary) = summary(&standing, &label);
+        let (proposal, approvals) = (&standing.ballot.proposal, &standing.ballot.approvals);
+        let open_plan = standing.missing.and(standing.plan.as_ref());
+        Proposal {
+            id: standing.id,
+            kind,
+            summary: printable(&summary),
+            differences: open_plan.map_or(Vec::new(), |plan| differences(&serving, plan)),
+            proposed_by: proposal.by.to_string(),
+            approved_by: approvals.iter().map(|it| it.site.to_string()).collect(),
+            decided: standing.missing.is_none(),
+            approvals_missing: standing.missing.unwrap_or(0) as u32,
+            expires_at: Timestamp(proposal.expires_ms),
+            joined_as: standing.joined.map(|site| site.to_string()),
+            plan: standing.plan.map(Into::into),
+        }
+    };
+    Ok(pools::urgent(move || all.into_iter().map(show).collect()).await)
+}
+
+fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKind, String) {
+    let model = |name: &Digest| match &standing.plan {
+        Some(TrainingPlan { spec, layout }) => format!(
+            "{:.80}, seed {}, {} x {}",
+            Identity::in_spec(spec).map_or(spec.learner.clone(), |identity| identity.label()),
+            spec.seed,
+            layout.shards,
+            layout.slices
+        ),
+        None => format!("plan {name:?}"),
+    };
+    match &standing.ballot.proposal.change {
+        Change::Invite(invitation) => {
+            let named = invitation.name.as_ref().map(|name| format!("“{name}”"));
+            let whom = named.unwrap_or_else(|| "a hospital".into());
+            (ProposalKind::Invite, format!("Let {whom} join"))
+        }
+        &Change::Remove(site) => (
+            ProposalKind::Remove,
+            format!("Remove {} for good", label(site)),
+        ),
+        Change::Train(name) => (
+            ProposalKind::Train,
+            format!("Train a candidate at every hospital: {}", model(name)),
+        ),
+        Change::Switch(name) => (
+            ProposalKind::Switch,
+            format!("Serve the candidate at every hospital: {}", model(name)),
+        ),
+        Change::Abandon(_) => (ProposalKind::Abandon, "Drop the candidate".into()),
+    }
+}
+
+/// A unified diff of the two plans.
+fn differences(serving: &TrainingPlan, proposed: &TrainingPlan) -> Vec<String> {
+    let text = |TrainingPlan { spec, layout }: &TrainingPlan| {
+        let ModelSpec {
+            learner,
+            seed,
+            features,
+            settings,
+        } = spec;
+        let (shards, slices) = (layout.shards, layout.slices);
+        format!(
+            "learner = {learner:?}\nseed = {seed}\nshards = {shards}\nslices = {slices}\n\
+             # settings\n{settings}\n# features\n{features}\n"
+        )
+    };
+    let (old, new) = (text(serving), text(proposed));
+    // Another hospital chose the text. Past this time the diff is still right, only longer.
+    let mut config = TextDiff::configure();
+    let diff = (config.timeout(std::time::Duration::from_millis(50))).diff_lines(&old, &new);
+    let unified = diff.unified_diff().context_radius(2).to_string();
+    unified.lines().map(printable).collect()
+}
+
+/// Another hospital wrote the text, so it must not steer a terminal or reverse what is around it.
+fn printable(text: &str) -> String {
+    let shown = |c: char| match c {
+        '"' | '\'' | '\\' => c.to_string(),
+        _ => c.escape_debug().to_string(),
+    };
+    text.chars().map(shown).collect()
+}

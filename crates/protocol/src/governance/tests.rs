@@ -1,0 +1,194 @@
+//! How approvals are counted, and what no list of records can be made to say.
+
+use ed25519_dalek::SigningKey;
+
+use super::*;
+use crate::Ticket;
+
+const ORIGIN: &str = "test";
+const FOUNDING_PLAN: Digest = Digest([0; 32]);
+const PLAN: Digest = Digest([1; 32]);
+
+fn key(site: u16) -> SigningKey {
+    SigningKey::from_bytes(&[site as u8; 32])
+}
+
+/// With no `approvals`, a majority.
+fn founded(sites: u16, approvals: u16) -> Governance {
+    let keys: Vec<_> = (1..=sites).map(|site| key(site).verifying_key()).collect();
+    Governance::new(ORIGIN, &keys, NonZeroU16::new(approvals), FOUNDING_PLAN)
+}
+
+/// The first of the `approvers` proposes.
+fn ballot(governance: &Governance, change: Change, approvers: &[u16]) -> Ballot {
+    let proposal = governance.propose(SiteId(approvers[0]), change, 0, 1_000);
+    let id = proposal.id(ORIGIN);
+    let approve = |&site: &u16| Approval::sign(id, SiteId(site), &key(site));
+    Ballot {
+        approvals: approvers.iter().map(approve).collect(),
+        proposal,
+    }
+}
+
+#[track_caller]
+fn decide(governance: &mut Governance, change: Change, approvers: &[u16]) -> Record {
+    let record = Record::Decision(ballot(governance, change, approvers));
+    governance.add(&record).unwrap();
+    record
+}
+
+#[track_caller]
+fn admit(governance: &mut Governance, site: u16, approvers: &[u16]) {
+    let (ticket, key) = (Ticket(key(100 + site)), key(site).verifying_key());
+    decide(governance, ticket.invitation(None, [0; 32]).0, approvers);
+    let admission = ticket.application(ORIGIN, &key, None).admission(key);
+    governance.add(&Record::Admission(admission)).unwrap();
+}
+
+fn remove(site: u16) -> Change {
+    Change::Remove(SiteId(site))
+}
+
+/// What a site that knows `governance` says to one more decision.
+fn shown(governance: &Governance, ballot: Ballot) -> Result<(), Unsound> {
+    let records = [governance.records(), &[Record::Decision(ballot)]].concat();
+    governance.follow(&records).map(drop)
+}
+
+#[test]
+fn the_proposer_counts_and_the_number_is_capped_without_the_one_who_is_removed() {
+    let needed = |sites, approvals, change| {
+        let governance = founded(sites, approvals);
+        1 + governance.shortfall(&ballot(&governance, change, &[1]))
+    };
+    let train = [1, 2, 3, 4, 40].map(|sites| needed(sites, 0, Change::Train(PLAN)));
+    assert_eq!(train, [1, 2, 2, 3, 21]);
+    let removal = [2, 3, 4, 40].map(|sites| needed(sites, 0, remove(2)));
+    assert_eq!(removal, [1, 2, 3, 21]);
+    assert_eq!(needed(3, 9, Change::Train(PLAN)), 3);
+    assert_eq!(needed(3, 9, remove(2)), 2);
+    assert_eq!(needed(40, 1, remove(2)), 1);
+    assert_eq!(needed(40, 0, Change::Abandon(PLAN)), 1);
+}
+
+#[test]
+fn a_majority_is_of_the_members_at_the_time() {
+    let mut governance = founded(1, 0);
+    admit(&mut governance, 2, &[1]);
+    admit(&mut governance, 3, &[1, 2]);
+    admit(&mut governance, 4, &[3, 2]);
+    let train = |governance: &Governance, by: &[u16]| {
+        shown(governance, ballot(governance, Change::Train(PLAN), by))
+    };
+    assert_eq!(train(&governance, &[1, 2]), Err(Unsound::Unapproved));
+    assert_eq!(train(&governance, &[4, 3, 2]), Ok(()));
+    decide(&mut governance, remove(4), &[1, 2, 3]);
+    assert_eq!(train(&governance, &[1, 2]), Ok(()));
+    assert_eq!(train(&governance, &[1, 4]), Err(Unsound::Unapproved));
+}
+
+#[test]
+fn an_approval_counts_once_for_its_own_change_hospital_and_federation() {
+    let governance = founded(3, 0);
+    let twice = ballot(&governance, Change::Train(PLAN), &[1, 1]);
+    assert_eq!(shown(&governance, twice), Err(Unsound::Unapproved));
+    let own_removal = ballot(&governance, remove(3), &[1, 3]);
+    assert_eq!(shown(&governance, own_removal), Err(Unsound::Unapproved));
+
+    let genuine = ballot(&governance, Change::Train(PLAN), &[1, 2]);
+    assert_eq!(shown(&governance, genuine.clone()), Ok(()));
+    let mut borrowed = ballot(&governance, Change::Train(Digest([2; 32])), &[1]);
+    borrowed.approvals.push(genuine.approvals[1]);
+    assert_eq!(shown(&governance, borrowed), Err(Unsound::Forged));
+    let mut renamed = genuine.clone();
+    renamed.approvals[1] = Approval::sign(genuine.proposal.id(ORIGIN), SiteId(2), &key(1));
+    assert_eq!(shown(&governance, renamed), Err(Unsound::Forged));
+    let elsewhere = Governance::new("another", &governance.membership.keys, None, FOUNDING_PLAN);
+    assert_eq!(shown(&elsewhere, genuine), Err(Unsound::Forged));
+}
+
+#[test]
+fn a_founder_that_once_decided_alone_cannot_go_on_doing_so() {
+    let (at_first, mut governance) = (founded(1, 0), founded(1, 0));
+    admit(&mut governance, 2, &[1]);
+    let alone = ballot(&at_first, Change::Train(PLAN), &[1]);
+    assert_eq!(shown(&governance, alone), Err(Unsound::Outdated));
+}
+
+#[test]
+fn removals_cannot_be_shown_without_the_admissions_before_them() {
+    let mut governance = founded(3, 0);
+    admit(&mut governance, 4, &[1, 2]);
+    admit(&mut governance, 5, &[1, 2, 3]);
+    let removals = [
+        decide(&mut governance, remove(2), &[1, 3, 4]),
+        decide(&mut governance, remove(3), &[1, 4, 5]),
+    ];
+    assert_eq!(
+        governance.replay(&removals),
+        Err(Unsound::UnknownElectorate)
+    );
+
+    // Nor can site 1 claim that there was a time when it was the only one left.
+    let mut alone = founded(3, 0);
+    alone.membership.removed = [SiteId(2), SiteId(3)].into();
+    let record = Record::Decision(ballot(&alone, Change::Train(PLAN), &[1]));
+    assert_eq!(governance.add(&record), Err(Unsound::UnknownElectorate));
+}
+
+#[test]
+fn approvals_of_an_earlier_switch_bring_no_model_back() {
+    let mut governance = founded(3, 0);
+    decide(&mut governance, Change::Train(PLAN), &[1, 2]);
+    // All approve it, a hub holds it back, and the hospitals choose another model.
+    let withheld = ballot(&governance, Change::Switch(PLAN), &[1, 2, 3]);
+    let better = Digest([2; 32]);
+    decide(&mut governance, Change::Train(better), &[1, 2]);
+    let switch = decide(&mut governance, Change::Switch(better), &[1, 2]);
+    assert!(governance.objection(&withheld.proposal, 0, 0).is_some());
+    governance.add(&Record::Decision(withheld)).unwrap();
+    assert_eq!(
+        (governance.serving(), governance.candidate()),
+        (better, None)
+    );
+    assert_eq!(governance.add(&switch), Err(Unsound::Repeated));
+}
+
+#[test]
+fn abandoning_drops_that_candidate_and_no_later_one() {
+    let mut governance = founded(3, 0);
+    decide(&mut governance, Change::Train(PLAN), &[1, 2]);
+    let (training, _) = governance.candidate().unwrap();
+    decide(&mut governance, Change::Abandon(training), &[3]);
+    assert_eq!(governance.candidate(), None);
+    decide(&mut governance, Change::Train(PLAN), &[1, 2]);
+    decide(&mut governance, Change::Abandon(training), &[2]);
+    assert!(governance.candidate().is_some());
+}
+
+#[test]
+fn two_histories_are_joined_in_either_order() {
+    let (mut one, mut other) = (founded(5, 0), founded(5, 0));
+    let removal = decide(&mut one, remove(5), &[1, 2, 3]);
+    let training = decide(&mut other, Change::Train(PLAN), &[1, 2, 4]);
+    let joined = [removal, training];
+    assert_eq!(one.follow(&joined), other.follow(&joined));
+    assert!(
+        other
+            .follow(&joined)
+            .unwrap()
+            .membership
+            .is_removed(SiteId(5))
+    );
+}
+
+#[test]
+fn a_proposal_lapses_with_its_time_its_maker_or_the_ledgers_epoch() {
+    let mut governance = founded(3, 0);
+    let proposal = ballot(&governance, Change::Train(PLAN), &[3]).proposal;
+    assert_eq!(governance.objection(&proposal, 0, 999), None);
+    assert!(governance.objection(&proposal, 0, 1_000).is_some());
+    assert!(governance.objection(&proposal, 1, 0).is_some());
+    decide(&mut governance, remove(3), &[1, 2]);
+    assert!(governance.objection(&proposal, 0, 0).is_some());
+}
