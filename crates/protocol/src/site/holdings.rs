@@ -22,6 +22,8 @@ pub(super) struct Holdings {
     /// Patients of whom the disk may have less than was confirmed. Only the disk can clear one,
     /// because news of loads and of damage arrives in any order.
     doubted: BTreeSet<Pseudonym>,
+    /// Patients whose records count as lost, though the disk has yet to drop them.
+    forfeited: BTreeSet<Pseudonym>,
 }
 
 /// What a welcome leaves to be done.
@@ -51,7 +53,7 @@ impl Holdings {
                 .map(|(pseudonym, _)| pseudonym.0)
                 .collect::<Vec<_>>(),
         );
-        let (erased, owed, attesting, confirmed, doubted) = Default::default();
+        let (erased, owed, attesting, confirmed, doubted, forfeited) = Default::default();
         let mut this = Self {
             secret,
             roster,
@@ -60,6 +62,7 @@ impl Holdings {
             attesting,
             confirmed,
             doubted,
+            forfeited,
         };
         let mut catch_up = CatchUp::default();
         let mut on_disk = Vec::new();
@@ -178,6 +181,13 @@ impl Holdings {
         self.doubted.extend(pseudonyms);
     }
 
+    /// These patients are about to be dropped, though nobody asked to erase them.
+    pub(super) fn forfeit(&mut self, pseudonyms: &[Pseudonym], disk: &dyn Disk) {
+        let held = (pseudonyms.iter()).filter_map(|&it| Some((it, disk.holding(it)?)));
+        self.confirm(&held.collect::<Vec<_>>());
+        self.forfeited.extend(pseudonyms);
+    }
+
     /// Clears doubts up to the first that is founded, so that asking often costs little.
     pub(super) fn lacks_records(&mut self, disk: &dyn Disk) -> bool {
         while let Some(&pseudonym) = self.doubted.first() {
@@ -211,6 +221,7 @@ impl Holdings {
     }
 
     fn lacks(&self, pseudonym: Pseudonym, held: Option<Holding>) -> bool {
+        let held = held.filter(|_| !self.forfeited.contains(&pseudonym));
         self.confirmed
             .get(&pseudonym)
             .is_some_and(|confirmed| held.unwrap_or_default().lacks(confirmed))

@@ -370,7 +370,11 @@ impl Core {
             Link::Recovering(Box::new(Recovery::open(self, history, &welcome, strays)))
         } else {
             self.recovery = None;
-            // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them.
+            // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them,
+            // and first saves that it will lack their records.
+            self.holdings.forfeit(&strays, disk);
+            self.losses_saved = false;
+            self.save_losses(disk);
             catch_up.to_erase.extend(strays);
             Link::Open(Box::new(Session::open(
                 self, history, welcome, catch_up, disk,
