@@ -25,6 +25,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
 - [Reading records](reading-records.md): parsers, and the choice of allocator.
+- [Further columns](further-columns.md): a fixed row with spare places, named at founding.
 - [A form refuses, and never rewrites](forms-refuse.md): identifier systems, and why no id is folded.
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
 - [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tamsin_fhir::Mapping;
 use tamsin_office::Office;
+use tamsin_records::Columns;
 use tamsin_site::Site;
 
 use crate::metrics::Requests;
@@ -18,6 +19,8 @@ pub struct AppState {
     pub office: Office,
     /// How many drafts the ledger keeps for this site, as last heard.
     pub late_links: AtomicUsize,
+    /// The columns that the federation's records have.
+    pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.
     pub mapping: Mapping,
     /// Absent if the site has no identity provider.

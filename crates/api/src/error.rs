@@ -12,6 +12,9 @@ pub enum Error {
         "cannot listen on {0}: {1}; stop what uses that port, or change `listen` under [https]"
     )]
     Listen(SocketAddr, std::io::Error),
+    /// The further columns in its `trust.json` are wrong.
+    #[error(transparent)]
+    Columns(#[from] tamsin_records::DeclarationError),
     /// Its `fhir.toml` is wrong.
     #[error(transparent)]
     Mapping(#[from] MappingError),

@@ -14,7 +14,7 @@ use hyper::body::Body as _;
 use serde::de::DeserializeOwned;
 use tamsin_client::shapes::{BODY_BYTES_MAX, IDS_MAX, PatientIds};
 use tamsin_node::access::Caller;
-use tamsin_records::{Batch, Format, Labels, PatientId, ROWS_MAX, parse_within};
+use tamsin_records::{Batch, Format, PatientId, ROWS_MAX, Schema, parse_within};
 
 use crate::admission::Pass;
 use crate::lane::{Room, SMALL_BODY_BYTES};
@@ -108,7 +108,7 @@ impl Upload {
     /// parsing.
     pub async fn parse<T: Send + 'static>(
         self,
-        parse: fn(&[u8]) -> Result<T>,
+        parse: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
     ) -> Result<(T, Room)> {
         let Self { bytes, room } = self;
         if bytes.len() <= SMALL_BODY_BYTES {
@@ -216,7 +216,7 @@ pub fn limit_ids(count: usize) -> Result<()> {
 }
 
 /// Reads a CSV or Parquet body.
-pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
+pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
     let format = media_type(request.headers()).and_then(Format::from_media_type);
     let format = format.ok_or(Refusal::WrongMediaType(
         "text/csv or application/vnd.apache.parquet",
@@ -229,15 +229,16 @@ pub async fn table(request: Request, labels: Labels) -> Result<(Batch, Room)> {
     let lane = pass(request.extensions())?.lane.clone();
     let Upload { bytes, mut room } = Upload::read(request, weight).await?;
     if format == Format::Parquet {
-        let bytes = bytes.clone();
-        pools::bulk(move || parquet_sandbox::check(&bytes)).await?;
+        let (bytes, columns) = (bytes.clone(), schema.columns.clone());
+        pools::bulk(move || parquet_sandbox::check(&bytes, &columns)).await?;
     }
     loop {
         // A few bytes of Parquet can hold millions of rows, so reading stops where the room ends.
         let (bytes, max_rows) = (bytes.clone(), room.bytes() / ROW_BYTES_MIN);
+        let schema = schema.clone();
         let parsed;
         (parsed, room) =
-            pools::bulk(move || (parse_within(max_rows, format, bytes, labels), room)).await;
+            pools::bulk(move || (parse_within(max_rows, format, bytes, &schema), room)).await;
         match parsed {
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
                 lane.widen(&mut room, BODY_BYTES_MAX).await?

@@ -40,12 +40,14 @@ pub use server::listen;
 use sign_in::SignIn;
 use tamsin_fhir::Mapping;
 use tamsin_office::Office;
+use tamsin_records::Columns;
 use tamsin_site::Site;
 use tokio::net::TcpListener;
 
 /// Serves a site's clients and delivers its webhooks. Returns only if it cannot start.
 pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
-    let mapping = Mapping::of_site(&site.config().folder)?;
+    let columns = Columns::with_further(&site.config().trust.terms.columns)?;
+    let mapping = Mapping::of_site(&site.config().folder, &columns)?;
     let config = site.config();
     let disks = [Some(config.data_dir.clone()), config.mirror.clone()];
     let office = Office::open(
@@ -60,6 +62,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         office,
         late_links: Default::default(),
         site,
+        columns,
         mapping,
         requests: Default::default(),
         webhook_failing: Arc::default(),

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use rustix::process::{Resource, Rlimit, setrlimit};
+use tamsin_records::Columns;
 
 use crate::problem::{Refusal, Result};
 
@@ -21,11 +22,13 @@ const PROCESSOR_SECONDS: u64 = 60;
 const STACK_BYTES: usize = 512 << 10;
 
 /// Whether `body` is safe to decode in this process. It may still be malformed.
-pub(crate) fn check(body: &[u8]) -> Result<()> {
+pub(crate) fn check(body: &[u8], columns: &Columns) -> Result<()> {
     let try_parsing = || {
         let mut command = Command::new(this_program()?);
         let mut sandbox = command
             .arg(SUBCOMMAND)
+            // It would otherwise stop at a further column, and let the rest pass untried.
+            .args(columns.further())
             .stdin(Stdio::piped())
             .stderr(Stdio::null())
             .spawn()?;
@@ -57,7 +60,7 @@ fn this_program() -> io::Result<PathBuf> {
 }
 
 /// The sandbox's side: limits this process for good, and decodes its standard input.
-pub fn parquet_sandbox() -> io::Result<()> {
+pub fn parquet_sandbox(columns: Columns) -> io::Result<()> {
     for (resource, most) in [
         (Resource::Data, MEMORY_BYTES),
         (Resource::Cpu, PROCESSOR_SECONDS),
@@ -74,7 +77,8 @@ pub fn parquet_sandbox() -> io::Result<()> {
     let mut body = Vec::new();
     io::stdin().read_to_end(&mut body)?;
     let decoder = std::thread::Builder::new().stack_size(STACK_BYTES);
-    let decoding = decoder.spawn(|| tamsin_records::rehearse_parquet(body.into()))?;
+    let decoding =
+        decoder.spawn(move || tamsin_records::rehearse_parquet(body.into(), &columns))?;
     decoding
         .join()
         .map_err(|_| io::Error::other("the decoder panicked"))

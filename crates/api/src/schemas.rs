@@ -17,7 +17,8 @@ impl PartialSchema for Question {
         let number = |kind: SchemaType| ObjectBuilder::new().schema_type(kind);
         let mut hour = ObjectBuilder::new()
             .description(Some(
-                "One hour. A measurement that is absent or null is missing.",
+                "One hour. A measurement that is absent or null is missing. It may also have the \
+                 federation's further columns, which GET /v1/columns lists.",
             ))
             .property(
                 "hour",
@@ -64,7 +65,7 @@ impl ToSchema for Table {}
 impl PartialSchema for Table {
     fn schema() -> RefOr<Schema> {
         let description = format!(
-            "Records with the columns patient_id (1 to {} bytes, bare or as SYSTEM|VALUE), encounter_id, hour, SepsisLabel, and any of {}.",
+            "Records with the columns patient_id (1 to {} bytes, bare or as SYSTEM|VALUE), encounter_id, hour, SepsisLabel, and any of {} and the federation's further columns.",
             PatientId::BYTES_MAX,
             MEASUREMENTS.join(", ")
         );

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_founding::{Directory, Listing, NodeRole};
 use tamsin_protocol::{Digest, Pseudonym};
-use tamsin_records::{Format, PatientId, Row, Stay, to_csv, to_question};
+use tamsin_records::{Columns, Format, PatientId, Row, Stay};
 
 use crate::Error;
 use crate::shapes::*;
@@ -28,6 +28,8 @@ pub struct Client {
     http: reqwest::Client,
     authorization: Option<HeaderValue>,
     timeout: Duration,
+    /// What the values of the rows that it is given are.
+    columns: Columns,
 }
 
 fn read(path: &Path) -> Result<String, Error> {
@@ -64,6 +66,7 @@ impl Client {
             http,
             authorization: None,
             timeout: TIMEOUT,
+            columns: Columns::default(),
         })
     }
 
@@ -143,6 +146,21 @@ impl Client {
 
 /// The routes.
 impl Client {
+    /// A client that can also send rows with the federation's further columns, which it asks for.
+    pub async fn with_further_columns(&self) -> Result<Self, Error> {
+        let FurtherColumns { further } = self.get("/v1/columns").await?;
+        let columns = Columns::with_further(&further);
+        Ok(Self {
+            columns: columns.map_err(|error| Error::Setup(error.to_string()))?,
+            ..self.clone()
+        })
+    }
+
+    /// The standard columns, or those that [`Self::with_further_columns`] found.
+    pub fn columns(&self) -> &Columns {
+        &self.columns
+    }
+
     /// Stores records, and returns once they are durable.
     pub async fn load(&self, format: Format, body: impl Into<Bytes>) -> Result<LoadReply, Error> {
         self.post_bytes("/v1/records", format.media_type(), body.into())
@@ -151,12 +169,13 @@ impl Client {
 
     /// Stores stays that fit in one request.
     pub async fn load_stays(&self, stays: &[Stay]) -> Result<LoadReply, Error> {
-        self.load(Format::Csv, to_csv(stays)).await
+        self.load(Format::Csv, self.columns.to_csv(stays)).await
     }
 
     /// The risk at the last of `hours`.
     pub async fn predict(&self, hours: &[Row]) -> Result<Prediction, Error> {
-        self.predict_json(to_question(hours).into()).await
+        self.predict_json(self.columns.to_question(hours).into())
+            .await
     }
 
     /// The same, with the measurements that drove it.
@@ -164,7 +183,7 @@ impl Client {
         self.post_bytes(
             "/v1/predict?explain=true",
             "application/json",
-            to_question(hours).into(),
+            self.columns.to_question(hours).into(),
         )
         .await
     }
@@ -187,7 +206,8 @@ impl Client {
 
     /// A risk for each row of each stay, in order.
     pub async fn predict_stays(&self, stays: &[Stay]) -> Result<BatchPrediction, Error> {
-        self.predict_batch(Format::Csv, to_csv(stays)).await
+        self.predict_batch(Format::Csv, self.columns.to_csv(stays))
+            .await
     }
 
     /// Asks for up to [`IDS_MAX`] erasures. The site replies when all have reached `wait`, or after

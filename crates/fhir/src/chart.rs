@@ -2,7 +2,7 @@
 
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, Unit};
-use tamsin_records::{MEASUREMENT_COUNT, MEASUREMENTS, Row};
+use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::error::ChartError;
 use crate::mapping::{Mapping, column_index};
@@ -39,12 +39,10 @@ impl Chart {
                 mapping.convert(observation, code, quantity)
             })? {
                 Some((column, value)) => {
-                    let time = observation
-                        .time()
-                        .ok_or(ChartError::Untimed(MEASUREMENTS[column]))?;
+                    let time = observation.time().ok_or(ChartError::Untimed(column))?;
                     self.readings.push(Reading {
                         time,
-                        column,
+                        column: column.index().expect("a mapping names only measurements"),
                         value,
                     });
                 }

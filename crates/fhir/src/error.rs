@@ -1,5 +1,7 @@
 //! Why an observation cannot be used.
 
+use tamsin_records::Column;
+
 /// An observation that the model needs and that cannot be read without guessing.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChartError {
@@ -7,22 +9,22 @@ pub enum ChartError {
     #[error("{column} came in the unit \"{unit}\", which fhir.toml does not convert")]
     Unit {
         /// Which measurement.
-        column: &'static str,
+        column: Column,
         /// The start of the unit's text.
         unit: String,
     },
     /// The value does not fit a 32-bit float.
     #[error("a value of {0} is too large")]
-    TooLarge(&'static str),
+    TooLarge(Column),
     /// The observation cannot be placed in an hour.
     #[error("an observation of {0} has no effective time of day with a time zone")]
-    Untimed(&'static str),
+    Untimed(Column),
 }
 
 impl ChartError {
     /// A unit is free text that ends up on screens, so only what a UCUM code can hold is kept of
     /// it.
-    pub(crate) fn unit(column: &'static str, unit: &str) -> Self {
+    pub(crate) fn unit(column: Column, unit: &str) -> Self {
         let plain = |c: &char| c.is_ascii_alphabetic() || "/[]{}%*. 01".contains(*c);
         Self::Unit {
             column,

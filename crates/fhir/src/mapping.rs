@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::Deserialize;
-use tamsin_records::MEASUREMENTS;
+use tamsin_records::{Column, Columns, MEASUREMENTS};
 
 use crate::error::ChartError;
 use crate::resources::{Concept, LOINC, Observation, Quantity};
@@ -30,7 +30,7 @@ pub enum MappingError {
     /// It was written for another release.
     #[error("the FHIR mapping has format {0}, and this release reads only format {FORMAT}")]
     Format(u32),
-    /// It names something that Tamsin does not measure.
+    /// It names something that this federation does not measure.
     #[error("the FHIR mapping names the unknown column `{0}`")]
     Column(String),
     /// An entry for a code could never match, because an earlier one always does.
@@ -67,7 +67,7 @@ enum Conversion {
 }
 
 struct Rule {
-    column: usize,
+    column: Column,
     category: Option<String>,
     units: HashMap<String, Conversion>,
 }
@@ -80,31 +80,32 @@ pub struct Mapping {
 
 impl Default for Mapping {
     fn default() -> Self {
-        Self::parse(DEFAULT_MAPPING)
+        Self::parse(DEFAULT_MAPPING, &Columns::default())
             .expect("the shipped mapping is parsed by every test of this crate")
     }
 }
 
 impl Mapping {
     /// The mapping in a site's folder, or else the one that ships.
-    pub fn of_site(folder: &Path) -> Result<Self, MappingError> {
+    pub fn of_site(folder: &Path, columns: &Columns) -> Result<Self, MappingError> {
         let path = folder.join(MAPPING_FILE);
         if path.exists() {
-            Self::read(&path)
+            Self::read(&path, columns)
         } else {
             Ok(Self::default())
         }
     }
 
     /// Reads a mapping from a file.
-    pub fn read(path: &Path) -> Result<Self, MappingError> {
+    pub fn read(path: &Path, columns: &Columns) -> Result<Self, MappingError> {
         Self::parse(
             &fs::read_to_string(path).map_err(|error| MappingError::Read(path.into(), error))?,
+            columns,
         )
     }
 
     /// Reads a mapping from its text.
-    pub fn parse(text: &str) -> Result<Self, MappingError> {
+    pub fn parse(text: &str, columns: &Columns) -> Result<Self, MappingError> {
         let Header { format } = toml::from_str(text)?;
         if format != FORMAT {
             return Err(MappingError::Format(format));
@@ -120,7 +121,8 @@ impl Mapping {
             units,
         } in toml::from_str::<File>(text)?.measurement
         {
-            let column = column_index(&column).ok_or(MappingError::Column(column))?;
+            let measurement = columns.named(&column).filter(|it| it.index().is_some());
+            let column = measurement.ok_or(MappingError::Column(column))?;
             for code in loinc {
                 let earlier = mapping.rules_of_code.entry(code.clone()).or_default();
                 let hides_this = |rule: &Rule| rule.category.is_none() || rule.category == category;
@@ -147,7 +149,7 @@ impl Mapping {
         observation: &Observation,
         code: &Concept,
         quantity: &Quantity,
-    ) -> Result<Option<(usize, f32)>, ChartError> {
+    ) -> Result<Option<(Column, f32)>, ChartError> {
         let listed = code
             .codes_in(LOINC)
             .filter_map(|code| self.rules_of_code.get(code))
@@ -162,16 +164,15 @@ impl Mapping {
             return Ok(None);
         };
         let Rule { column, units, .. } = &self.rules[rule];
-        let name = MEASUREMENTS[*column];
         let converted = match units.get(quantity.unit()) {
             Some(Conversion::Factor(times)) => value * times,
             Some(Conversion::Affine { add, times }) => (value + add) * times,
-            None => return Err(ChartError::unit(name, quantity.unit())),
+            None => return Err(ChartError::unit(*column, quantity.unit())),
         } as f32;
         if converted.is_finite() {
             Ok(Some((*column, converted)))
         } else {
-            Err(ChartError::TooLarge(name))
+            Err(ChartError::TooLarge(*column))
         }
     }
 }

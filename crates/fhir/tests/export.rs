@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tamsin_fhir::{DEFAULT_MAPPING, Mapping, read_export};
-use tamsin_records::MEASUREMENTS;
+use tamsin_records::{Columns, MEASUREMENTS};
 
 const HEALTHY: &str = "patient_id,encounter_id,sepsis_onset\np1,e1,\n";
 
@@ -202,8 +202,11 @@ fn nothing_is_guessed() {
 
 #[test]
 fn a_hospital_can_edit_the_mapping() {
-    let edited =
-        Mapping::parse(&DEFAULT_MAPPING.replace("\"{beats}/min\" = 1", "Hz = 60")).unwrap();
+    let edited = Mapping::parse(
+        &DEFAULT_MAPPING.replace("\"{beats}/min\" = 1", "Hz = 60"),
+        &Columns::default(),
+    )
+    .unwrap();
     let pulse = observation("08:00", &["8867-4"], 1.5, "Hz");
     assert_eq!(
         read(&edited, HEALTHY, &[pulse]),
@@ -216,7 +219,7 @@ fn a_hospital_can_edit_the_mapping() {
         ("9279-1", "8867-4", "twice"),
         ("category = \"vital-signs\"", "", "2708-6 twice"),
     ] {
-        let error = Mapping::parse(&DEFAULT_MAPPING.replace(from, to))
+        let error = Mapping::parse(&DEFAULT_MAPPING.replace(from, to), &Columns::default())
             .err()
             .unwrap()
             .to_string();

@@ -41,6 +41,8 @@ pub struct Terms {
     pub pseudonym_key: Digest,
     /// Whom a bare patient id names.
     pub ids: IdScope,
+    /// The further columns that its records have, in the order in which sites store them.
+    pub columns: Vec<String>,
     /// How long leases last.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
@@ -70,6 +72,7 @@ impl Terms {
     pub fn new(
         pseudonym_key: Digest,
         ids: IdScope,
+        columns: Vec<String>,
         lease: Duration,
         approvals: Option<NonZeroU16>,
         spec: &ModelSpec,
@@ -78,6 +81,7 @@ impl Terms {
         Self {
             pseudonym_key,
             ids,
+            columns,
             lease,
             approvals,
             founding: TrainingPlan {

@@ -277,6 +277,7 @@ impl HubConfig {
         let own = Terms::new(
             trust.terms.pseudonym_key,
             trust.terms.ids,
+            trust.terms.columns.clone(),
             settings.lease,
             trust.terms.approvals,
             &spec,

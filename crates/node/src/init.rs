@@ -36,6 +36,8 @@ pub struct InitOptions {
     pub spec: ModelSpec,
     /// Whom a bare patient id names.
     pub ids: IdScope,
+    /// The further columns that records have. The caller has checked them.
+    pub columns: Vec<String>,
     /// How long a lease lasts.
     pub lease: Duration,
     /// How many hospitals must agree to a change, unless it is a majority.
@@ -65,6 +67,7 @@ impl InitOptions {
             checkpoints: None,
             spec,
             ids: IdScope::Shared,
+            columns: Vec::new(),
             lease,
             approvals: None,
             base_port: 7100,
@@ -256,6 +259,7 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
     let terms = Terms::new(
         pseudonym_key.check_value(),
         options.ids,
+        options.columns.clone(),
         options.lease,
         options.approvals,
         &options.spec,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use crate::{Column, Error, Fault, MEASUREMENT_COUNT, PatientId, Record, Row, Stay};
+use crate::{Column, Columns, Error, Fault, PatientId, Record, Row, Stay};
 
 /// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds
 /// any number.
@@ -20,6 +20,8 @@ pub struct Batch {
     pub stays: Vec<Stay>,
     /// Where each row of the request went, in the request's order. Identical rows share a place.
     pub places: Vec<Place>,
+    /// What the rows' values are.
+    pub columns: Columns,
 }
 
 /// Where a row lies in a [`Batch`].
@@ -91,7 +93,7 @@ impl Batch {
         }
         for (stay, indices) in self.stays.iter_mut().zip(disordered) {
             if let Some(indices) = indices {
-                stay.rows = put_in_order(&stay.rows, indices, &mut self.places)?;
+                stay.rows = put_in_order(&stay.rows, indices, &mut self.places, &self.columns)?;
             }
         }
         Ok(())
@@ -117,12 +119,14 @@ pub struct BatchBuilder {
 }
 
 impl BatchBuilder {
-    /// One that refuses more than `max_rows`, and more keys than a request may hold.
-    pub fn bounded(max_rows: usize) -> Self {
-        Self {
-            max_rows: Some(max_rows),
+    /// Given `max_rows`, it refuses more than that, and more keys than a request may hold.
+    pub fn new(columns: &Columns, max_rows: Option<usize>) -> Self {
+        let mut builder = Self {
+            max_rows,
             ..Self::default()
-        }
+        };
+        builder.batch.columns = columns.clone();
+        builder
     }
 
     /// Adds the next record.
@@ -144,7 +148,7 @@ impl BatchBuilder {
     }
 
     fn stay_of(&mut self, record: Record) -> Result<u32, Error> {
-        let Batch { stays, places } = &mut self.batch;
+        let Batch { stays, places, .. } = &mut self.batch;
         if let Some(last) = places.last() {
             let stay = &stays[last.stay as usize];
             if stay.patient.expose() == record.patient && stay.encounter == record.encounter {
@@ -186,6 +190,7 @@ fn put_in_order(
     rows: &[Row],
     mut indices: Vec<usize>,
     places: &mut [Place],
+    columns: &Columns,
 ) -> Result<Vec<Row>, Error> {
     indices.sort_by_key(|&index| rows[places[index].row as usize].hour);
     let mut ordered: Vec<Row> = Vec::with_capacity(rows.len());
@@ -196,10 +201,10 @@ fn put_in_order(
             None => ordered.push(*row),
             Some(kept) if kept == row => {}
             Some(kept) => {
-                let differs = |&at: &usize| kept.values[at].to_bits() != row.values[at].to_bits();
-                let column = (0..MEASUREMENT_COUNT)
-                    .find(differs)
-                    .map_or(Column::Label, Column::Measurement);
+                let differs = |at: usize| kept.values[at].to_bits() != row.values[at].to_bits();
+                let column = (columns.measurements())
+                    .find(|column| column.index().is_some_and(differs))
+                    .unwrap_or(Column::Label);
                 return Err(Error::Conflict {
                     row: index as u64 + 1,
                     column,

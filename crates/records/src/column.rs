@@ -2,7 +2,10 @@
 
 use std::fmt;
 
-use crate::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Row};
+use crate::{MEASUREMENTS, PatientId, Row};
+
+pub(crate) const NAME_BYTES_MAX: usize = 24;
+pub(crate) type Name = arrayvec::ArrayString<NAME_BYTES_MAX>;
 
 /// Whether rows must say how the patient fared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +27,8 @@ pub enum Column {
     Hour,
     /// An index into [`MEASUREMENTS`].
     Measurement(usize),
+    /// A measurement that a federation has declared: an index into [`Row::values`], and its name.
+    Further(usize, Name),
     /// `SepsisLabel`
     Label,
 }
@@ -55,29 +60,29 @@ pub enum Fault {
 }
 
 impl Column {
-    /// Every column, in the order in which we write them.
-    pub fn all() -> impl Iterator<Item = Self> {
-        let measurements = (0..MEASUREMENT_COUNT).map(Self::Measurement);
-        [Self::Patient, Self::Encounter, Self::Hour]
-            .into_iter()
-            .chain(measurements)
-            .chain([Self::Label])
+    /// Where a measurement lies in [`Row::values`].
+    pub const fn index(self) -> Option<usize> {
+        match self {
+            Self::Measurement(index) | Self::Further(index, _) => Some(index),
+            _ => None,
+        }
     }
 
     /// Its name in a header.
-    pub const fn name(self) -> &'static str {
+    pub fn name(&self) -> &str {
         match self {
             Self::Patient => "patient_id",
             Self::Encounter => "encounter_id",
             Self::Hour => "hour",
-            Self::Measurement(index) => MEASUREMENTS[index],
+            Self::Measurement(index) => MEASUREMENTS[*index],
+            Self::Further(_, name) => name,
             Self::Label => "SepsisLabel",
         }
     }
 
-    /// The column with exactly this name.
+    /// The standard column with exactly this name.
     #[inline]
-    pub fn named(name: &str) -> Option<Self> {
+    pub(crate) fn standard(name: &str) -> Option<Self> {
         match MEASUREMENTS
             .iter()
             .position(|&measurement| measurement == name)
@@ -102,7 +107,9 @@ impl Column {
     #[inline]
     pub(crate) fn store(self, number: f64, labels: Labels, row: &mut Row) -> Result<(), Fault> {
         match self {
-            Self::Measurement(index) => row.values[index] = narrow(number)?,
+            Self::Measurement(index) | Self::Further(index, _) => {
+                row.values[index] = narrow(number)?
+            }
             Self::Hour if f64::from(number as u32) == number => row.hour = number as u32,
             Self::Hour => return Err(Fault::NotHour),
             Self::Label if number == 0.0 || number == 1.0 => row.label = Some(number == 1.0),

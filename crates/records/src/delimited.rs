@@ -5,32 +5,32 @@ use std::io::{self, Read, Write};
 use csv::{ByteRecord, ReaderBuilder};
 
 use crate::header::{KEY, resolve};
-use crate::{Column, Error, Fault, Labels, Record, Row, Stay};
+use crate::{Column, Columns, Error, Fault, Record, Row, Schema, Stay};
 
 /// PhysioNet's files hold one stay each, and do not name it.
 const PSV_ENCOUNTER: &str = "1";
 
 pub(crate) fn scan_csv<E: From<Error>>(
     input: impl Read,
-    labels: Labels,
+    schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    scan(input, None, labels, sink)
+    scan(input, None, schema, sink)
 }
 
 pub(crate) fn scan_psv<E: From<Error>>(
     input: impl Read,
     patient: &str,
-    labels: Labels,
+    schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    scan(input, Some(patient), labels, sink)
+    scan(input, Some(patient), schema, sink)
 }
 
 fn scan<E: From<Error>>(
     input: impl Read,
     psv_patient: Option<&str>,
-    labels: Labels,
+    schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
     let psv = psv_patient.is_some();
@@ -51,15 +51,15 @@ fn scan<E: From<Error>>(
     let names =
         cells
             .iter()
-            .take(Column::all().count() + 1)
+            .take(schema.columns.all().count() + 1)
             .map(|name| match str::from_utf8(name) {
-                Ok("ICULOS") if psv => Column::Hour.name(),
+                Ok("ICULOS") if psv => "hour",
                 name => name.unwrap_or("\u{fffd}"),
             });
     let columns = resolve(
         &names.collect::<Vec<_>>(),
         if psv { &[Column::Hour] } else { &KEY },
-        labels,
+        schema,
     )?;
 
     let mut row = Row::empty(0);
@@ -79,7 +79,8 @@ fn scan<E: From<Error>>(
             match column {
                 Column::Patient => column.id(cell).map(|id| patient = id),
                 Column::Encounter => column.id(cell).map(|id| encounter = id),
-                _ => parse_number(cell).and_then(|value| column.store(value, labels, &mut row)),
+                _ => parse_number(cell)
+                    .and_then(|value| column.store(value, schema.labels, &mut row)),
             }
             .map_err(|fault| fault.at(number, column))?;
         }
@@ -113,22 +114,18 @@ pub(crate) fn write_number(text: &mut Vec<u8>, value: f32) {
 /// Writes records as CSV, with every column.
 pub struct CsvWriter<W> {
     output: W,
+    columns: Columns,
     line: Vec<u8>,
 }
 
 impl<W: Write> CsvWriter<W> {
     /// Writes the header.
-    pub fn new(mut output: W) -> io::Result<Self> {
-        writeln!(
-            output,
-            "{}",
-            Column::all()
-                .map(Column::name)
-                .collect::<Vec<_>>()
-                .join(",")
-        )?;
+    pub fn new(mut output: W, columns: &Columns) -> io::Result<Self> {
+        let names: Vec<_> = columns.all().map(|column| column.to_string()).collect();
+        writeln!(output, "{}", names.join(","))?;
         Ok(Self {
             output,
+            columns: columns.clone(),
             line: Vec::new(),
         })
     }
@@ -149,7 +146,7 @@ impl<W: Write> CsvWriter<W> {
             line.push(b',');
         }
         write!(line, "{},", record.row.hour)?;
-        for value in record.row.values {
+        for &value in self.columns.values(record.row) {
             if !value.is_nan() {
                 write_number(line, value);
             }
@@ -172,14 +169,21 @@ impl<W: Write> CsvWriter<W> {
     }
 }
 
-/// The body of a request that loads `stays`.
+impl Columns {
+    /// The body of a request that loads `stays`.
+    pub fn to_csv<'a>(&self, stays: impl IntoIterator<Item = &'a Stay>) -> Vec<u8> {
+        let written = CsvWriter::new(Vec::new(), self).and_then(|mut writer| {
+            stays
+                .into_iter()
+                .flat_map(Stay::records)
+                .try_for_each(|record| writer.write(record))?;
+            writer.finish()
+        });
+        written.expect("writing to memory cannot fail")
+    }
+}
+
+/// [`Columns::to_csv`] with the standard columns.
 pub fn to_csv<'a>(stays: impl IntoIterator<Item = &'a Stay>) -> Vec<u8> {
-    let written = CsvWriter::new(Vec::new()).and_then(|mut writer| {
-        stays
-            .into_iter()
-            .flat_map(Stay::records)
-            .try_for_each(|record| writer.write(record))?;
-        writer.finish()
-    });
-    written.expect("writing to memory cannot fail")
+    Columns::default().to_csv(stays)
 }

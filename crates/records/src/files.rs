@@ -5,7 +5,9 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 
-use crate::{Batch, BatchBuilder, Column, Error, Fault, Labels, Record, delimited, parquet};
+use crate::{
+    Batch, BatchBuilder, Column, Columns, Error, Fault, Labels, Record, Schema, delimited, parquet,
+};
 
 const PROGRESS_ROWS: u64 = 10_000;
 
@@ -46,29 +48,30 @@ pub fn list_files(path: &Path) -> Result<Vec<PathBuf>, Error> {
 /// Hands each record of a CSV, Parquet or PhysioNet `.psv` file to `sink`, in bounded memory.
 pub fn scan<E: From<Error>>(
     path: &Path,
-    labels: Labels,
+    schema: &Schema,
     mut sink: impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
     let kind = kind(path).ok_or(Error::UnknownFormat)?;
     let file = File::open(path).map_err(Error::Io)?;
     match kind {
-        Kind::Csv => delimited::scan_csv(file, labels, &mut sink),
-        Kind::Parquet => parquet::scan_file(file, labels, &mut sink),
+        Kind::Csv => delimited::scan_csv(file, schema, &mut sink),
+        Kind::Parquet => parquet::scan_file(file, schema, &mut sink),
         Kind::Psv => {
             let name = path.file_stem().unwrap_or_default().as_encoded_bytes();
             let patient = Column::Patient
                 .id(name)
                 .map_err(|fault| fault.at(1, Column::Patient))?;
-            delimited::scan_psv(file, patient, labels, &mut sink)
+            delimited::scan_psv(file, patient, schema, &mut sink)
         }
     }
 }
 
 /// Reads a file, or all the files below a folder, into memory.
-pub fn read_file(path: &Path, labels: Labels) -> Result<Batch, Error> {
-    let mut batch = BatchBuilder::default();
+pub fn read_file(path: &Path, schema: impl Into<Schema>) -> Result<Batch, Error> {
+    let schema = schema.into();
+    let mut batch = BatchBuilder::new(&schema.columns, None);
     for file in list_files(path)? {
-        scan(&file, labels, |record| batch.push(record))?;
+        scan(&file, &schema, |record| batch.push(record))?;
     }
     batch.finish()
 }
@@ -78,11 +81,16 @@ pub fn read_file(path: &Path, labels: Labels) -> Result<Batch, Error> {
 ///
 /// It keeps a few bytes for each stay, and for each row only of those stays whose hours are out of
 /// order.
-pub fn check_files(files: &[PathBuf], progress: impl Fn(u64)) -> Result<u64, (&Path, Error)> {
+pub fn check_files<'a>(
+    files: &'a [PathBuf],
+    columns: &Columns,
+    progress: impl Fn(u64),
+) -> Result<u64, (&'a Path, Error)> {
+    let schema = columns.schema(Labels::Required);
     let hasher = RandomState::new();
     let stay_of = |record: Record| hasher.hash_one((record.patient, record.encounter));
     let (mut last_hours, mut disordered, mut rows) = (HashMap::new(), HashSet::new(), 0);
-    scan_each(files, |_, record| {
+    scan_each(files, &schema, |_, record| {
         let stay = stay_of(record);
         if last_hours
             .insert(stay, record.row.hour)
@@ -98,7 +106,7 @@ pub fn check_files(files: &[PathBuf], progress: impl Fn(u64)) -> Result<u64, (&P
     })?;
     if !disordered.is_empty() {
         let mut contents = HashMap::new();
-        scan_each(files, |row, record| {
+        scan_each(files, &schema, |row, record| {
             let stay = stay_of(record);
             let content = hasher.hash_one((record.row.values.map(f32::to_bits), record.row.label));
             let earlier = disordered
@@ -116,16 +124,17 @@ pub fn check_files(files: &[PathBuf], progress: impl Fn(u64)) -> Result<u64, (&P
 }
 
 /// Hands `sink` each record with its row number in its file.
-fn scan_each(
-    files: &[PathBuf],
+fn scan_each<'a>(
+    files: &'a [PathBuf],
+    schema: &Schema,
     mut sink: impl FnMut(u64, Record) -> Result<(), Error>,
-) -> Result<(), (&Path, Error)> {
+) -> Result<(), (&'a Path, Error)> {
     files.iter().try_for_each(|file| {
         let mut row = 0;
         let numbered = |record: Record| {
             row += 1;
             sink(row, record)
         };
-        scan(file, Labels::Required, numbered).map_err(|error| (file.as_path(), error))
+        scan(file, schema, numbered).map_err(|error| (file.as_path(), error))
     })
 }

@@ -13,6 +13,7 @@ mod header;
 mod parquet;
 mod question;
 mod record;
+mod schema;
 
 use bytes::Bytes;
 
@@ -24,6 +25,7 @@ pub use self::files::{check_files, list_files, read_file, scan};
 pub use self::parquet::{ParquetWriter, panic_is_contained, rehearse_parquet};
 pub use self::question::{Question, parse_question, to_question};
 pub use self::record::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay};
+pub use self::schema::{Columns, DeclarationError, FURTHER_MAX, Schema};
 
 /// A format that a site accepts over HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,8 +55,8 @@ impl Format {
 }
 
 /// Reads a whole request of at most [`ROWS_MAX`] rows, or refuses all of it.
-pub fn parse(format: Format, body: Bytes, labels: Labels) -> Result<Batch, Error> {
-    parse_within(ROWS_MAX, format, body, labels)
+pub fn parse(format: Format, body: Bytes, schema: impl Into<Schema>) -> Result<Batch, Error> {
+    parse_within(ROWS_MAX, format, body, &schema.into())
 }
 
 /// The same, for a caller who has room for only `max_rows`.
@@ -62,13 +64,13 @@ pub fn parse_within(
     max_rows: usize,
     format: Format,
     body: Bytes,
-    labels: Labels,
+    schema: &Schema,
 ) -> Result<Batch, Error> {
-    let mut batch = BatchBuilder::bounded(max_rows.min(ROWS_MAX));
+    let mut batch = BatchBuilder::new(&schema.columns, Some(max_rows.min(ROWS_MAX)));
     let sink = &mut |record: Record| batch.push(record);
     match format {
-        Format::Csv => delimited::scan_csv(&body[..], labels, sink)?,
-        Format::Parquet => parquet::scan_request(body, labels, sink)?,
+        Format::Csv => delimited::scan_csv(&body[..], schema, sink)?,
+        Format::Parquet => parquet::scan_request(body, schema, sink)?,
     }
     batch.finish()
 }

@@ -9,7 +9,7 @@ use std::fmt;
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 use crate::delimited::write_number;
-use crate::{Column, Error, Fault, Labels, MEASUREMENT_COUNT, MEASUREMENTS, Row};
+use crate::{Column, Columns, Error, Fault, Labels, MEASUREMENT_COUNT, Row};
 
 /// A request for one stay's risk at its last hour.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -21,7 +21,7 @@ pub struct Question {
 }
 
 /// Reads the body of a prediction.
-pub fn parse_question(body: &[u8]) -> Result<Question, Error> {
+pub fn parse_question(body: &[u8], columns: &Columns) -> Result<Question, Error> {
     // Checking the whole body at once is cheaper than checking each key.
     let text = str::from_utf8(body).map_err(|error| Error::Json {
         line: 1,
@@ -30,7 +30,7 @@ pub fn parse_question(body: &[u8]) -> Result<Question, Error> {
     let blame = Blame::default();
     let mut json = serde_json::Deserializer::from_str(text);
     match json
-        .deserialize_map(Body(&blame))
+        .deserialize_map(Body(&blame, columns))
         .and_then(|question| json.end().map(|()| question))
     {
         Ok(question) if question.hours.is_empty() => Err(Error::NoHours),
@@ -42,30 +42,32 @@ pub fn parse_question(body: &[u8]) -> Result<Question, Error> {
     }
 }
 
-/// The body of a prediction for the last of `hours`.
-pub fn to_question(hours: &[Row]) -> Vec<u8> {
-    let mut json = b"{\"hours\":[".to_vec();
-    for (index, row) in hours.iter().enumerate() {
-        json.extend(
-            format!(
-                "{}{{\"hour\":{}",
-                if index == 0 { "" } else { "," },
-                row.hour
-            )
-            .bytes(),
-        );
-        for (name, value) in MEASUREMENTS
-            .iter()
-            .zip(row.values)
-            .filter(|(_, value)| !value.is_nan())
-        {
-            json.extend([",\"", name, "\":"].into_iter().flat_map(str::bytes));
-            write_number(&mut json, value);
+impl Columns {
+    /// The body of a prediction for the last of `hours`.
+    pub fn to_question(&self, hours: &[Row]) -> Vec<u8> {
+        let mut json = b"{\"hours\":[".to_vec();
+        for (index, row) in hours.iter().enumerate() {
+            let comma = if index == 0 { "" } else { "," };
+            json.extend(format!("{comma}{{\"hour\":{}", row.hour).bytes());
+            let values = self.measurements().zip(self.values(row));
+            for (column, &value) in values.filter(|(_, value)| !value.is_nan()) {
+                json.extend(
+                    [",\"", column.name(), "\":"]
+                        .into_iter()
+                        .flat_map(str::bytes),
+                );
+                write_number(&mut json, value);
+            }
+            json.push(b'}');
         }
-        json.push(b'}');
+        json.extend(b"]}");
+        json
     }
-    json.extend(b"]}");
-    json
+}
+
+/// [`Columns::to_question`] with the standard columns.
+pub fn to_question(hours: &[Row]) -> Vec<u8> {
+    Columns::default().to_question(hours)
 }
 
 /// Carries our error past serde, whose own errors quote the input.
@@ -101,7 +103,7 @@ seed!(Hours, deserialize_seq);
 seed!(Hour, deserialize_map);
 seed!(Key, deserialize_str);
 
-struct Body<'a>(&'a Blame);
+struct Body<'a>(&'a Blame, &'a Columns);
 
 #[derive(serde::Deserialize)]
 #[serde(field_identifier, rename_all = "lowercase")]
@@ -123,7 +125,7 @@ impl<'de> Visitor<'de> for Body<'_> {
         let mut question = Question::default();
         while let Some(field) = map.next_key()? {
             match field {
-                Field::Hours => question.hours = map.next_value_seed(Hours(self.0))?,
+                Field::Hours => question.hours = map.next_value_seed(Hours(self.0, self.1))?,
                 Field::Explain => question.explain = map.next_value()?,
                 Field::Other => _ = map.next_value::<IgnoredAny>()?,
             }
@@ -132,7 +134,7 @@ impl<'de> Visitor<'de> for Body<'_> {
     }
 }
 
-struct Hours<'a>(&'a Blame);
+struct Hours<'a>(&'a Blame, &'a Columns);
 
 impl<'de> Visitor<'de> for Hours<'_> {
     type Value = Vec<Row>;
@@ -145,6 +147,7 @@ impl<'de> Visitor<'de> for Hours<'_> {
         let mut rows: Vec<Row> = Vec::with_capacity(24);
         while let Some(row) = list.next_element_seed(Hour {
             blame: self.0,
+            columns: self.1,
             number: rows.len() as u64 + 1,
         })? {
             if rows.last().is_some_and(|last| last.hour >= row.hour) {
@@ -161,6 +164,7 @@ impl<'de> Visitor<'de> for Hours<'_> {
 #[derive(Clone, Copy)]
 struct Hour<'a> {
     blame: &'a Blame,
+    columns: &'a Columns,
     number: u64,
 }
 
@@ -178,7 +182,7 @@ impl<'de> Visitor<'de> for Hour<'_> {
         let mut seen = 0;
         while let Some(column) = map.next_key_seed(Key(self))? {
             let bit = match column {
-                Column::Measurement(index) => 1 << index,
+                Column::Measurement(index) | Column::Further(index, _) => 1 << index,
                 Column::Hour => HOUR_BIT,
                 // A client may pass whole records; a prediction needs nothing else of them.
                 Column::Patient | Column::Encounter | Column::Label => {
@@ -216,7 +220,7 @@ impl Visitor<'_> for Key<'_> {
 
     #[inline]
     fn visit_str<E: de::Error>(self, name: &str) -> Result<Column, E> {
-        Column::named(name)
+        (self.0.columns.named(name))
             .ok_or_else(|| self.0.blame.on(Error::unknown_column(self.0.number, name)))
     }
 }

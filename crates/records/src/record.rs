@@ -2,12 +2,13 @@
 
 use std::fmt;
 
-/// How many measurements a record has room for.
-pub const MEASUREMENT_COUNT: usize = 39;
+/// How many measurements a record has room for: the standard ones, and then any that its
+/// federation has declared in its [`Columns`](crate::Columns).
+pub const MEASUREMENT_COUNT: usize = 55;
 
-/// The measurements' column names, in the order of [`Row::values`].
+/// The standard measurements' column names, in the order of [`Row::values`].
 #[rustfmt::skip]
-pub const MEASUREMENTS: [&str; MEASUREMENT_COUNT] = [
+pub const MEASUREMENTS: [&str; 39] = [
     "HR", "O2Sat", "Temp", "SBP", "MAP", "DBP", "Resp", "EtCO2", "BaseExcess", "HCO3", "FiO2", "pH", "PaCO2",
     "SaO2", "AST", "BUN", "Alkalinephos", "Calcium", "Chloride", "Creatinine", "Bilirubin_direct", "Glucose",
     "Lactate", "Magnesium", "Phosphate", "Potassium", "Bilirubin_total", "TroponinI", "Hct", "Hgb", "PTT",

@@ -162,7 +162,9 @@ fn a_bad_question_is_named_and_never_quoted() {
         (r#"{"hours":"secret"}"#, "expected JSON like"),
         (r#"{"hours":[{"hour":1}]} secret"#, "expected JSON like"),
     ] {
-        let error = parse_question(body.as_bytes()).unwrap_err().to_string();
+        let error = parse_question(body.as_bytes(), &Columns::default())
+            .unwrap_err()
+            .to_string();
         assert!(
             error.starts_with(message) && !error.contains("secret"),
             "{error}"
@@ -173,7 +175,7 @@ fn a_bad_question_is_named_and_never_quoted() {
 fn stays() -> impl Strategy<Value = Vec<Stay>> {
     let value = prop_oneof![Just(f32::NAN), prop::num::f32::NORMAL];
     let hour = (
-        prop::collection::vec(value, MEASUREMENT_COUNT),
+        prop::collection::vec(value, MEASUREMENTS.len()),
         any::<bool>(),
     );
     prop::collection::btree_map(
@@ -184,7 +186,7 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
     .prop_map(|stays| {
         let row = |(hour, (values, label)): (u32, (Vec<f32>, bool))| Row {
             hour,
-            values: values.try_into().unwrap(),
+            values: std::array::from_fn(|at| values.get(at).copied().unwrap_or(f32::NAN)),
             label: Some(label),
         };
         let stay = |(id, rows): (String, Vec<_>)| Stay {
@@ -196,6 +198,27 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
     })
 }
 
+#[test]
+fn further_columns_need_plain_names_of_their_own_and_room() {
+    let declare =
+        |names: &[&str]| Columns::with_further(&Vec::from_iter(names.iter().map(|&it| it.into())));
+    assert!(declare(&["GCS", "urine_ml"]).is_ok());
+    for wrong in [
+        "",
+        "9lives",
+        "a,b",
+        "hr",
+        "hour",
+        "ICULOS",
+        "gcs",
+        &"x".repeat(25),
+    ] {
+        assert!(declare(&["GCS", wrong]).is_err(), "{wrong:?}");
+    }
+    let names = Vec::from_iter((0..=FURTHER_MAX).map(|number| format!("c{number}")));
+    assert!(Columns::with_further(&names[1..]).is_ok() && Columns::with_further(&names).is_err());
+}
+
 proptest! {
     #[test]
     fn every_format_reads_back_the_same_bits(stays in stays()) {
@@ -203,7 +226,7 @@ proptest! {
             prop_assert_eq!(&parse(format, body.into(), Labels::Required).unwrap().stays, &stays);
         }
         let unlabelled: Vec<Row> = stays[0].rows.iter().map(|&row| Row { label: None, ..row }).collect();
-        prop_assert_eq!(parse_question(&to_question(&unlabelled)).unwrap().hours, unlabelled);
+        prop_assert_eq!(parse_question(&to_question(&unlabelled), &Columns::default()).unwrap().hours, unlabelled);
     }
 
     #[test]
@@ -214,7 +237,7 @@ proptest! {
         };
         _ = parse(Format::Csv, damaged(to_csv(&stays)).into(), Labels::Required);
         _ = parse(Format::Parquet, damaged(to_parquet(&stays)).into(), Labels::Required);
-        _ = parse_question(&damaged(to_question(&stays[0].rows)));
+        _ = parse_question(&damaged(to_question(&stays[0].rows)), &Columns::default());
     }
 }
 
@@ -226,7 +249,8 @@ fn files_are_checked_as_if_they_were_one_request() {
             std::fs::write(folder.path().join(name), format!("{HEADER}{lines}")).unwrap();
         }
         let files = list_files(folder.path()).unwrap();
-        check_files(&files, |_| ()).map_err(|(file, error)| (file.ends_with("b.csv"), error.row()))
+        check_files(&files, &Columns::default(), |_| ())
+            .map_err(|(file, error)| (file.ends_with("b.csv"), error.row()))
     };
     assert_eq!(check("q,e,1,70,0\np,e,1,80,0\n"), Ok(4));
     assert_eq!(check("q,e,1,70,0\np,e,1,79,0\n"), Err((true, Some(2))));

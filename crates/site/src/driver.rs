@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tamsin_learn::Learner;
+use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, clock};
 use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
@@ -292,7 +293,9 @@ impl Driver {
         let name = spec.name();
         let learner = match self.learners.get(&name) {
             Some(learner) => Arc::clone(learner),
-            None => tamsin_worker::learner(&spec, Some(&self.config.folder))
+            None => Features::parse(&spec.features)
+                .and_then(|features| features.require_columns(&self.config.trust.terms.columns))
+                .and_then(|()| tamsin_worker::learner(&spec, Some(&self.config.folder)))
                 .inspect_err(
                     |error| tracing::error!(%error, "this site cannot build the federation's learner"),
                 )

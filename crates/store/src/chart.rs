@@ -9,7 +9,7 @@ use crate::keys::Secret;
 
 /// A row's mask has a bit for each measurement that is present, and then this one for its label.
 const LABEL_BIT: u64 = 1 << MEASUREMENT_COUNT;
-const MASK_BYTES: usize = 5;
+const MASK_BYTES: usize = (MEASUREMENT_COUNT + 1).div_ceil(8);
 
 /// A patient's stays, by the keyed hash of their encounter id, which is also the order of training.
 #[derive(Default)]

@@ -150,7 +150,7 @@ pub(super) fn write(illness: &Illness, dice: &mut Dice) -> Vec<Row> {
             label: Some(illness.label_at(hour)),
             ..Row::empty(hour.into())
         };
-        row.values[MEASURES.len()..].copy_from_slice(&admission);
+        row.values[MEASURES.len()..][..admission.len()].copy_from_slice(&admission);
         // Backwards, so that the terms of each formula come first; only MAP needs one from before
         // it.
         for at in (0..MEASURES.len())

@@ -237,6 +237,10 @@ class Client:
         """Whether the site has lost records of each patient, so that they must be loaded again."""
         return self._in_batches("/v1/records/missing", "patient_ids", patient_ids, reply="missing")
 
+    def further_columns(self) -> list[str]:
+        """The measurements that this federation's records may have besides the standard ones."""
+        return list(self._call("GET", "/v1/columns").json()["further"])
+
     def status(self) -> dict[str, Any]:
         """The site's state. `trouble` says why a learner is failing."""
         return dict(self._call("GET", "/v1/status").json())

@@ -64,7 +64,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase, Audit], 4 => export::export, trail::export),
         lane!(&[Erase, Audit], 256 => trail::latest, trail::people),
         lane!(&[Audit], 4 => proof::audit),
-        lane!(ANYONE, 64 => systems::list),
+        lane!(ANYONE, 64 => systems::list, records::columns),
         lane!(ANYONE, 256 => status::status, status::identity, status::scrape),
     ]
 }

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use tamsin_client::shapes::{Model, NamedPlan, Proposal, Straggler, Switch, TrainingPlan};
+use tamsin_learn::features::Features;
 use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::{Answer, Progress, Query, SiteId};
 use tamsin_site::PROPOSAL_LIFETIME;
@@ -55,7 +56,12 @@ pub async fn propose(
         None => {
             let plan = tamsin_protocol::TrainingPlan::from(plan);
             let spec = plan.spec.clone();
-            let built = pools::urgent(move || tamsin_worker::learner(&spec, None).map(drop)).await;
+            let columns = app.columns.further();
+            let built = pools::urgent(move || {
+                Features::parse(&spec.features)?.require_columns(&columns)?;
+                tamsin_worker::learner(&spec, None).map(drop)
+            })
+            .await;
             built.map_err(|error| Refusal::Invalid(error.to_string()))?;
             let change = Change::Train(plan.name());
             request(&app, &caller.name, change, Attachment::Plan(plan)).await

@@ -36,7 +36,10 @@ pub async fn predict(
     Params(options): Params<Options>,
     body: Upload,
 ) -> Result<Json<Prediction>> {
-    let (question, _room) = body.parse(|bytes| Ok(parse_question(bytes)?)).await?;
+    let columns = app.columns.clone();
+    let (question, _room) = body
+        .parse(move |bytes| Ok(parse_question(bytes, &columns)?))
+        .await?;
     assess(app, question.hours, options.explain || question.explain)
         .await
         .map(Json)
@@ -77,7 +80,7 @@ pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Predictio
     responses((status = 200, description = "The risks, all from one version.", body = BatchPrediction))
 )]
 pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<Response> {
-    let (mut batch, room) = table(request, Labels::Optional).await?;
+    let (mut batch, room) = table(request, app.columns.schema(Labels::Optional)).await?;
     pools::bulk(move || {
         let _room = room;
         // Here an id only says which rows are one stay, so none is refused.

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Request, State};
 use tamsin_client::shapes::{
-    LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff,
+    FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff,
 };
 use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
@@ -15,6 +15,16 @@ use crate::pools;
 use crate::problem::{Refusal, Result};
 use crate::schemas::Table;
 
+/// List the federation's further columns
+#[utoipa::path(
+    get, path = "/v1/columns", tag = "records",
+    responses((status = 200, description = "They never change.", body = FurtherColumns))
+)]
+pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
+    let further = app.columns.further();
+    Json(FurtherColumns { further })
+}
+
 /// Load records
 ///
 /// Sending a record again changes nothing, and the same key with other values replaces it. Records
@@ -25,7 +35,7 @@ use crate::schemas::Table;
     responses((status = 200, description = "The records are durable.", body = LoadReply))
 )]
 pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadReply>> {
-    let (mut batch, room) = table(request, Labels::Required).await?;
+    let (mut batch, room) = table(request, app.columns.schema(Labels::Required)).await?;
     let pseudonyms = identify_stays(&app, &batch).await?;
     let pseudonyms = batch.unite(pseudonyms)?;
     // A client that hangs up does not stop the writing, so it must not give back the room either.

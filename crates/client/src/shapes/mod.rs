@@ -102,6 +102,14 @@ pub struct BatchPrediction {
     pub risks: Vec<f64>,
 }
 
+/// The measurements that a federation's records may have besides the standard ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(examples(json!({"further": ["GCS"]})))]
+pub struct FurtherColumns {
+    /// Their names, as they were declared when it was founded.
+    pub further: Vec<String>,
+}
+
 /// Patients, by the ids that hospitals know them by.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(examples(json!({"patient_ids": ["MRN-0012345"]})))]

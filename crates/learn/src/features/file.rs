@@ -6,6 +6,8 @@ use serde::Deserialize;
 #[serde(deny_unknown_fields)]
 pub(super) struct File {
     pub format: u32,
+    #[serde(default)]
+    pub columns: Vec<String>,
     pub signal: Vec<Declaration>,
 }
 

@@ -6,7 +6,7 @@ mod signal;
 
 use std::ops::Range;
 
-use tamsin_records::Row;
+use tamsin_records::{Columns, Row};
 
 pub use self::history::History;
 use self::history::Summary;
@@ -24,6 +24,7 @@ const SIGNALS_MAX: usize = 64;
 
 /// A checked features file.
 pub struct Features {
+    columns: Columns,
     signals: Vec<Signal>,
     inputs: Vec<Input>,
 }
@@ -50,7 +51,9 @@ impl Features {
                 "it may declare at most {SIGNALS_MAX} signals"
             )));
         }
+        let columns = Columns::with_further(&file.columns);
         let mut features = Self {
+            columns: columns.map_err(|error| refuse(error.to_string()))?,
             signals: Vec::new(),
             inputs: Vec::new(),
         };
@@ -67,7 +70,8 @@ impl Features {
 
     fn declare(&mut self, declared: &file::Declaration) -> Result<(), String> {
         let signal = self.signals.len();
-        self.signals.push(Signal::new(declared, &self.signals)?);
+        self.signals
+            .push(Signal::new(declared, &self.columns, &self.signals)?);
         for name in &declared.summaries {
             let summary =
                 Summary::named(name).ok_or_else(|| format!("no summary is named {name:?}"))?;
@@ -78,6 +82,22 @@ impl Features {
             });
         }
         Ok(())
+    }
+
+    /// The further columns that it declares.
+    pub fn further_columns(&self) -> Vec<String> {
+        self.columns.further()
+    }
+
+    /// Refuses a federation whose records have other columns where these features would look.
+    pub fn require_columns(&self, founded_with: &[String]) -> Result<(), Error> {
+        if founded_with.starts_with(&self.further_columns()) {
+            return Ok(());
+        }
+        Err(Error::ModelSpec(format!(
+            "features file: this federation was founded with `columns = {founded_with:?}`, which \
+             cannot change"
+        )))
     }
 
     /// How many inputs an hour has.

@@ -1,6 +1,6 @@
 //! One quantity that is followed through a stay: where it comes from and how it is scaled.
 
-use tamsin_records::{MEASUREMENTS, Row};
+use tamsin_records::{Column, Columns, Row};
 
 use super::INPUT_LIMIT;
 use super::file::{Declaration, Derivation};
@@ -30,7 +30,11 @@ enum Source {
 
 impl Signal {
     /// Resolves a declaration against the signals declared before it.
-    pub fn new(declaration: &Declaration, earlier: &[Signal]) -> Result<Self, String> {
+    pub fn new(
+        declaration: &Declaration,
+        columns: &Columns,
+        earlier: &[Signal],
+    ) -> Result<Self, String> {
         let Declaration {
             name,
             from,
@@ -42,8 +46,8 @@ impl Signal {
             return Err("it is declared twice".into());
         }
         let source = match from {
-            None => Source::Column(column(name)?),
-            Some(derivation) => Source::derived(derivation, earlier)?,
+            None => Source::Column(column(columns, name)?),
+            Some(derivation) => Source::derived(derivation, columns, earlier)?,
         };
         let [low, high] = normal.map(|bound| if *log { libm::logf(bound) } else { bound });
         let (centre, half_width) = ((low + high) / 2.0, (high - low) / 2.0);
@@ -93,7 +97,11 @@ impl Signal {
 }
 
 impl Source {
-    fn derived(derivation: &Derivation, earlier: &[Signal]) -> Result<Self, String> {
+    fn derived(
+        derivation: &Derivation,
+        columns: &Columns,
+        earlier: &[Signal],
+    ) -> Result<Self, String> {
         let signal = |name: &str| {
             let found = earlier.iter().position(|signal| signal.name == name);
             found.ok_or_else(|| format!("no signal above it is named {name:?}"))
@@ -101,7 +109,7 @@ impl Source {
         Ok(match derivation {
             Derivation::Hour => Self::Hour,
             Derivation::HoursBefore(name) => Self::HoursBefore {
-                column: column(name)?,
+                column: column(columns, name)?,
             },
             Derivation::Ratio([over, under]) => Self::Ratio(signal(over)?, signal(under)?),
             Derivation::Difference([from, taken]) => {
@@ -120,9 +128,7 @@ impl Source {
     }
 }
 
-fn column(name: &str) -> Result<usize, String> {
-    let found = MEASUREMENTS
-        .iter()
-        .position(|measurement| *measurement == name);
+fn column(columns: &Columns, name: &str) -> Result<usize, String> {
+    let found = columns.named(name).and_then(Column::index);
     found.ok_or_else(|| format!("no measurement is named {name:?}"))
 }

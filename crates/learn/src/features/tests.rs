@@ -11,11 +11,9 @@ fn row(hour: u32, measured: &[(&str, f32)]) -> Row {
             .find(|pair| pair.0 == name)
             .map_or(f32::NAN, |pair| pair.1)
     };
-    Row {
-        hour,
-        values: MEASUREMENTS.map(value),
-        label: None,
-    }
+    let mut row = Row::empty(hour);
+    row.values[..MEASUREMENTS.len()].copy_from_slice(&MEASUREMENTS.map(value));
+    row
 }
 
 #[track_caller]

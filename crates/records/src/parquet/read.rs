@@ -8,7 +8,7 @@ use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
 use crate::header::{KEY, resolve};
-use crate::{Column, Error, Fault, Labels, ROWS_MAX, Record, Row};
+use crate::{Column, Columns, Error, Fault, Labels, ROWS_MAX, Record, Row, Schema};
 
 /// Few enough that a run's rows stay in the cache while each column in turn is spread over them.
 const RUN_ROWS: usize = 1024;
@@ -36,7 +36,7 @@ fn decode<T>(call: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T, Err
 
 pub(crate) fn scan_request(
     body: Bytes,
-    labels: Labels,
+    schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let file = decode(|| SerializedFileReader::new(body))?;
@@ -53,33 +53,33 @@ pub(crate) fn scan_request(
     {
         return Err(Error::TooLarge);
     }
-    scan(&file, labels, sink)
+    scan(&file, schema, sink)
 }
 
 /// Makes the library do all that [`parse`](crate::parse) would make it do, and keeps nothing. Some
 /// bodies end the process instead, by exhausting its memory or stack, so this is for a process that
 /// can be spared.
-pub fn rehearse_parquet(body: Bytes) {
+pub fn rehearse_parquet(body: Bytes, columns: &Columns) {
     let mut rows = 0..ROWS_MAX;
-    _ = scan_request(body, Labels::Optional, &mut |_| {
+    _ = scan_request(body, &columns.schema(Labels::Optional), &mut |_| {
         rows.next().map(drop).ok_or(Error::TooLarge)
     });
 }
 
 pub(crate) fn scan_file<E: From<Error>>(
     file: File,
-    labels: Labels,
+    schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    scan(&decode(|| SerializedFileReader::new(file))?, labels, sink)
+    scan(&decode(|| SerializedFileReader::new(file))?, schema, sink)
 }
 
 fn scan<E: From<Error>>(
     file: &SerializedFileReader<impl ChunkReader + 'static>,
-    labels: Labels,
+    schema: &Schema,
     sink: &mut impl FnMut(Record) -> Result<(), E>,
 ) -> Result<(), E> {
-    let columns = columns_of(file, labels)?;
+    let columns = columns_of(file, schema)?;
     let mut run = Run {
         rows: vec![Row::empty(0); RUN_ROWS],
         patients: Vec::new(),
@@ -100,7 +100,7 @@ fn scan<E: From<Error>>(
                 run.fill(
                     column,
                     decode(|| cells::read(reader, meaning, count))?,
-                    labels,
+                    schema.labels,
                 )?;
             }
             run.drain(sink)?;
@@ -110,18 +110,18 @@ fn scan<E: From<Error>>(
     Ok(())
 }
 
-fn columns_of(file: &impl FileReader, labels: Labels) -> Result<Vec<(Column, Meaning)>, Error> {
-    let schema = file.metadata().file_metadata().schema_descr();
-    let fields = schema.root_schema().get_fields();
+fn columns_of(file: &impl FileReader, schema: &Schema) -> Result<Vec<(Column, Meaning)>, Error> {
+    let stored = file.metadata().file_metadata().schema_descr();
+    let fields = stored.root_schema().get_fields();
     let columns = resolve(
         &fields.iter().map(|field| field.name()).collect::<Vec<_>>(),
         &KEY,
-        labels,
+        schema,
     )?;
-    let flat = |at: usize| fields[at].is_primitive() && schema.column(at).max_rep_level() == 0;
+    let flat = |at: usize| fields[at].is_primitive() && stored.column(at).max_rep_level() == 0;
     (columns.into_iter().enumerate())
         .map(|(at, column)| match flat(at) {
-            true => Ok((column, Meaning::of(&schema.column(at)))),
+            true => Ok((column, Meaning::of(&stored.column(at)))),
             false => Err(wrong_type(column).at(1, column)),
         })
         .collect()

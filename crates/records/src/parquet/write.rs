@@ -10,13 +10,14 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::parser::parse_message_type;
 
-use crate::{Column, Record, Row};
+use crate::{Column, Columns, Record, Row};
 
 const GROUP_ROWS: usize = 64 * 1024;
 
-/// Writes records as Parquet, with every column.
+/// Writes records as Parquet, with every standard column.
 pub struct ParquetWriter<W: Write + Send> {
     file: SerializedFileWriter<W>,
+    columns: Columns,
     patients: Vec<ByteArray>,
     encounters: Vec<ByteArray>,
     rows: Vec<Row>,
@@ -25,10 +26,11 @@ pub struct ParquetWriter<W: Write + Send> {
 impl<W: Write + Send> ParquetWriter<W> {
     /// Starts a file.
     pub fn new(output: W) -> io::Result<Self> {
-        let fields = Column::all().map(|column| match column {
+        let columns = Columns::default();
+        let fields = columns.all().map(|column| match column {
             Column::Patient | Column::Encounter => format!("optional binary {column} (STRING);"),
             Column::Hour => format!("optional int64 {column};"),
-            Column::Measurement(_) => format!("optional float {column};"),
+            Column::Measurement(_) | Column::Further(..) => format!("optional float {column};"),
             Column::Label => format!("optional int32 {column};"),
         });
         let schema = parse_message_type(&format!(
@@ -42,6 +44,7 @@ impl<W: Write + Send> ParquetWriter<W> {
             SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties.build()))?;
         Ok(Self {
             file,
+            columns,
             patients: Vec::new(),
             encounters: Vec::new(),
             rows: Vec::new(),
@@ -79,7 +82,7 @@ impl<W: Write + Send> ParquetWriter<W> {
 
     fn write_group(&mut self) -> Result<()> {
         let mut group = self.file.next_row_group()?;
-        for column in Column::all() {
+        for column in self.columns.all() {
             let writer = group.next_column()?.expect("the schema has every column");
             let rows = self.rows.iter();
             match column {
@@ -90,9 +93,11 @@ impl<W: Write + Send> ParquetWriter<W> {
                     write::<ByteArrayType>(writer, self.encounters.drain(..).map(Some))
                 }
                 Column::Hour => write::<Int64Type>(writer, rows.map(|row| Some(row.hour.into()))),
-                Column::Measurement(at) => write::<FloatType>(
+                Column::Measurement(at) | Column::Further(at, _) => write::<FloatType>(
                     writer,
-                    rows.map(|row| Some(row.values[at]).filter(|value| !value.is_nan())),
+                    rows.map(|row| {
+                        Some(self.columns.values(row)[at]).filter(|value| !value.is_nan())
+                    }),
                 ),
                 Column::Label => {
                     write::<Int32Type>(writer, rows.map(|row| row.label.map(i32::from)))

@@ -67,9 +67,11 @@ pub async fn run(args: Args) -> Result<()> {
         (0.0..=1.0).contains(&threshold),
         "the threshold is a risk, from 0 to 1"
     );
+    let site = target.site().await?;
+    let site = retry(PATIENCE, || site.with_further_columns()).await?;
     let mut cohort = Cohort::default();
     for path in &args.held_out {
-        let stays = read_file(path, Labels::Required)
+        let stays = read_file(path, site.columns().schema(Labels::Required))
             .with_context(|| path.display().to_string())?
             .stays;
         cohort.add(
@@ -80,7 +82,6 @@ pub async fn run(args: Args) -> Result<()> {
             stays,
         );
     }
-    let site = target.site().await?;
     let (version, risks) = ask(&site, cohort.stays()).await?;
     let mut models = vec![Scored {
         name: "served".into(),

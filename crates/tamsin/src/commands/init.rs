@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tamsin_learn::features::Features;
 use tamsin_node::{Host, IdScope, InitOptions};
 use tamsin_protocol::Keep;
 use tamsin_protocol::{HospitalName, Layout, SiteId, TrainingPlan};
@@ -93,6 +94,7 @@ pub fn run(args: Args) -> Result<()> {
         hubs,
         layout,
         checkpoints,
+        columns: Features::parse(&spec.features)?.further_columns(),
         spec,
         ids,
         lease,

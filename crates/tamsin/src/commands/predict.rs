@@ -38,6 +38,7 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let site = args.target.site().await?;
+    let site = retry(PATIENCE, || site.with_further_columns()).await?;
     let body = match &args.file {
         None => io::read_to_string(io::stdin())?.into_bytes(),
         Some(file) if file.extension().is_some_and(|ending| ending == "json") => {
@@ -48,7 +49,7 @@ pub async fn run(args: Args) -> Result<()> {
             return table(&site, file, args.json).await;
         }
     };
-    let question = parse_question(&body)?;
+    let question = parse_question(&body, site.columns())?;
     let prediction = match args.explain || question.explain {
         true => site.explain(&question.hours).await?,
         false => site.predict(&question.hours).await?,
@@ -79,7 +80,8 @@ struct Line<'a> {
 }
 
 async fn table(site: &Client, file: &Path, json: bool) -> Result<()> {
-    let batch = read_file(file, Labels::Optional).with_context(|| file.display().to_string())?;
+    let batch = read_file(file, site.columns().schema(Labels::Optional))
+        .with_context(|| file.display().to_string())?;
     let bar = progress::bar("stays", Some(batch.stays.len() as u64));
     let mut table = csv::Writer::from_writer(io::stdout());
     for stays in batch.stays.chunks(STAYS_A_REQUEST) {

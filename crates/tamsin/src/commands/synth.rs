@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use rayon::prelude::*;
-use tamsin_records::{CsvWriter, ParquetWriter, Record, Stay};
+use tamsin_records::{Columns, CsvWriter, ParquetWriter, Record, Stay};
 use tamsin_synth::{Ids, Population};
 use tamsin_terminal::flags::PopulationArgs;
 
@@ -94,7 +94,7 @@ fn write(stem: &Path, format: Format, stays: impl Iterator<Item = Stay>) -> io::
     let create = |extension| File::create(stem.with_extension(extension)).map(BufWriter::new);
     match format {
         Format::Csv => {
-            let mut writer = CsvWriter::new(create("csv")?)?;
+            let mut writer = CsvWriter::new(create("csv")?, &Columns::default())?;
             each_record(stays, |record| writer.write(record))?;
             writer.finish().map(drop)
         }

@@ -22,7 +22,8 @@ pub struct PlanArgs {
     /// The root of all randomness in training [default: 1]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Declares the model's inputs [default: the features that ship with Tamsin]
+    /// Declares the model's inputs, and any further columns, such as GCS [default: the features
+    /// that ship with Tamsin]
     #[arg(long, value_name = "FILE")]
     features: Option<PathBuf>,
     /// Change one of the learner's own settings

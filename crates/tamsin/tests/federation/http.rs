@@ -120,6 +120,7 @@ async fn each_route_admits_only_its_roles() {
         "predict load erase audit",
         &[
             "GET /metrics",
+            "GET /v1/columns",
             "GET /v1/me",
             "GET /v1/status",
             "GET /v1/systems",

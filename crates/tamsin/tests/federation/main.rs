@@ -7,6 +7,7 @@ mod approvals;
 mod audits;
 mod certificates;
 mod changeover;
+mod columns;
 mod command_line;
 mod erasure;
 mod exactness;

@@ -312,7 +312,13 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
 
     // Every route that is not named here, present or future, is closed to the roles that may not
     // learn who holds whom.
-    let for_all = ["/v1/status", "/v1/me", "/v1/systems", "/metrics"];
+    let for_all = [
+        "/v1/status",
+        "/v1/me",
+        "/v1/systems",
+        "/v1/columns",
+        "/metrics",
+    ];
     let for_predictors = [
         "/v1/predict",
         "/v1/predict/batch",

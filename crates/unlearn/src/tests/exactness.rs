@@ -170,7 +170,7 @@ fn names_seeds_and_placements_are_pinned() {
     assert_eq!(
         names,
         [
-            "315c5386b64c1915f849bc9bc2e15b13399aac1c3065688027b90a797179a78a",
+            "41128d42ebad32ceddec5df145b976ab651110710e07b72027ba729a9eac8d3f",
             "726449230183fa8143e83b6be985f3a8320ba8e15ea4419c3d06a5afde6dbb34"
         ]
     );

@@ -5,7 +5,7 @@ use std::fs;
 use bytes::Bytes;
 use tamsin_fhir::{DEFAULT_MAPPING, Mapping};
 use tamsin_records::{
-    Batch, Format, Labels, Row, parse, parse_question, read_file, to_csv, to_question,
+    Batch, Columns, Format, Labels, Row, parse, parse_question, read_file, to_csv, to_question,
 };
 use tempfile::TempDir;
 
@@ -63,11 +63,11 @@ pub fn psv() -> Target {
 
 pub fn question() -> Target {
     Target::new(stored_seeds("question"), |input| {
-        let Ok(question) = parse_question(input) else {
+        let Ok(question) = parse_question(input, &Columns::default()) else {
             return false;
         };
         check_rows(&question.hours);
-        let again = parse_question(&to_question(&question.hours)).unwrap();
+        let again = parse_question(&to_question(&question.hours), &Columns::default()).unwrap();
         assert_eq!(to_question(&again.hours), to_question(&question.hours));
         true
     })
@@ -110,7 +110,7 @@ pub fn fhir_labels() -> Target {
 pub fn fhir_mapping() -> Target {
     let (read, export) = (fhir_reader(), stored_seeds("fhir").remove(0));
     Target::new([DEFAULT_MAPPING], move |input| {
-        Mapping::parse(&String::from_utf8_lossy(input))
+        Mapping::parse(&String::from_utf8_lossy(input), &Columns::default())
             .is_ok_and(|mapping| read(&export, LABELS.as_bytes(), &mapping))
     })
 }

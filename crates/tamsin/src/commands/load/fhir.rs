@@ -54,8 +54,8 @@ impl Args {
         labels: &Path,
     ) -> Result<Vec<Stay>> {
         let mapping = match &self.fhir_mapping {
-            Some(file) => Mapping::read(file)?,
-            None => Mapping::of_site(folder)?,
+            Some(file) => Mapping::read(file, site.columns())?,
+            None => Mapping::of_site(folder, site.columns())?,
         };
         let mut export = read_export(&ndjson_files(paths)?, labels, &mapping)?;
         report_what_is_skipped(&export)?;

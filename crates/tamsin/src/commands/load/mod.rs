@@ -10,7 +10,9 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply};
 use tamsin_client::{Client, retry};
-use tamsin_records::{CsvWriter, Format, Labels, Record, Stay, check_files, list_files, scan};
+use tamsin_records::{
+    Columns, CsvWriter, Format, Labels, Record, Stay, check_files, list_files, scan,
+};
 use tokio::runtime::Runtime;
 
 use crate::progress;
@@ -52,35 +54,41 @@ enum Source {
 pub fn run(args: Args) -> Result<()> {
     let sites = args.target.sites()?;
     let runtime = Runtime::new()?;
-    let sources = match args.fhir.labels()? {
+    let informed =
+        |site: &Client| runtime.block_on(retry(PATIENCE, || site.with_further_columns()));
+    let (site, sources) = match args.fhir.labels()? {
         Some(labels) => {
             ensure!(
                 sites.len() == 1,
                 "an export belongs to one hospital; name its folder, such as DIR/site-1"
             );
+            let site = informed(&sites[0])?;
             let import = args
                 .fhir
-                .import(&sites[0], args.target.folder(), &args.paths, labels);
-            vec![Source::Stays(
-                runtime.block_on(import).context("no record was loaded")?,
-            )]
+                .import(&site, args.target.folder(), &args.paths, labels);
+            let stays = runtime.block_on(import).context("no record was loaded")?;
+            (site, vec![Source::Stays(stays)])
         }
-        None => share_out(&args.paths, &sites)?
-            .into_iter()
-            .map(Source::Files)
-            .collect(),
+        None => {
+            let shares = share_out(&args.paths, &sites)?;
+            // Every site has the same columns, and this one has to be up anyway.
+            let first = shares.iter().take_while(|files| files.is_empty()).count();
+            let sources = shares.into_iter().map(Source::Files).collect();
+            (informed(&sites[first])?, sources)
+        }
     };
+    let columns = site.columns();
 
     let bar = progress::bar("records checked", None);
     let rows = sources
         .par_iter()
-        .map(|source| source.check(&bar))
+        .map(|source| source.check(columns, &bar))
         .sum::<Result<u64>>();
     bar.finish_and_clear();
     let bar = progress::bar("records loaded", Some(rows.context("nothing was loaded")?));
     let upload = |(site, source): (&Client, &Source)| {
-        let mut upload = Upload::new(site, &runtime, &bar)?;
-        source.each(|record| upload.push(record))?;
+        let mut upload = Upload::new(site, columns, &runtime, &bar)?;
+        source.each(columns, |record| upload.push(record))?;
         upload.finish()
     };
     let loads = sites
@@ -157,19 +165,19 @@ fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
 
 impl Source {
     /// How many records there are, if all are good.
-    fn check(&self, bar: &ProgressBar) -> Result<u64> {
+    fn check(&self, columns: &Columns, bar: &ProgressBar) -> Result<u64> {
         match self {
-            Self::Files(files) => check_files(files, |rows| bar.inc(rows))
+            Self::Files(files) => check_files(files, columns, |rows| bar.inc(rows))
                 .map_err(|(file, error)| anyhow!("{}: {error}", file.display())),
             Self::Stays(stays) => Ok(stays.iter().map(|stay| stay.rows.len() as u64).sum()),
         }
     }
 
-    fn each(&self, mut sink: impl FnMut(Record) -> Result<()>) -> Result<()> {
+    fn each(&self, columns: &Columns, mut sink: impl FnMut(Record) -> Result<()>) -> Result<()> {
         match self {
             Self::Files(files) => files
                 .iter()
-                .try_for_each(|file| scan(file, Labels::Required, &mut sink)),
+                .try_for_each(|file| scan(file, &columns.schema(Labels::Required), &mut sink)),
             Self::Stays(stays) => stays.iter().flat_map(Stay::records).try_for_each(sink),
         }
     }
@@ -178,6 +186,7 @@ impl Source {
 /// Cuts a stream of records into requests to one site.
 struct Upload<'a> {
     site: &'a Client,
+    columns: &'a Columns,
     runtime: &'a Runtime,
     bar: &'a ProgressBar,
     body: CsvWriter<Vec<u8>>,
@@ -186,10 +195,16 @@ struct Upload<'a> {
 }
 
 impl<'a> Upload<'a> {
-    fn new(site: &'a Client, runtime: &'a Runtime, bar: &'a ProgressBar) -> Result<Self> {
-        let body = CsvWriter::new(Vec::new())?;
+    fn new(
+        site: &'a Client,
+        columns: &'a Columns,
+        runtime: &'a Runtime,
+        bar: &'a ProgressBar,
+    ) -> Result<Self> {
+        let body = CsvWriter::new(Vec::new(), columns)?;
         Ok(Self {
             site,
+            columns,
             runtime,
             bar,
             body,
@@ -217,8 +232,10 @@ impl<'a> Upload<'a> {
     }
 
     fn send(&mut self) -> Result<()> {
-        let body =
-            Bytes::from(std::mem::replace(&mut self.body, CsvWriter::new(Vec::new())?).finish()?);
+        let body = Bytes::from(
+            std::mem::replace(&mut self.body, CsvWriter::new(Vec::new(), self.columns)?)
+                .finish()?,
+        );
         let loaded = self.runtime.block_on(retry(PATIENCE, || {
             self.site.load(Format::Csv, body.clone())
         }));
