@@ -62,6 +62,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.
 - [A name that pins the keys](a-name-that-pins-the-keys.md): one flipped bit made erasures erase nobody.
 - [Invitations](invitations.md): letting a hospital in without trusting the hubs.
+- [Approvals](approvals.md): decisions that sites verify, that outlive a lost ledger; and why no roster can be written off.
+- [Scoring a candidate](scoring-a-candidate.md): every hospital's part of it, with no second fence.
 - [Signing in](signing-in.md): OpenID Connect with no table of attempts and no cache; and where hospitals' names are kept.
 - [Hostile Parquet](hostile-parquet.md): a kilobyte could stop a hospital; and what else the fuzzers found.
 

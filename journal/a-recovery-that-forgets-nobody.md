@@ -1,5 +1,7 @@
 # A recovery that forgets nobody
 
+*Sites no longer take the membership or the model on a hub's signature: see [approvals](approvals.md).*
+
 ## The problem
 
 In 0.1 a recovery put back requests and the patients on each disk, and took that for everything. Runs on real processes showed four wrong answers:

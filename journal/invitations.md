@@ -2,6 +2,8 @@
 
 *How newcomers and removals outlive a lost ledger has changed, and the simulator now has both: see [a recovery that forgets nobody](a-recovery-that-forgets-nobody.md).*
 
+*One inviter's signature is no longer enough: see [approvals](approvals.md).*
+
 **The problem.** A newcomer makes its own keys. It needs the pseudonym key, which only sites have. Sites only dial out, so it
 cannot call its inviter. And an auditor with yesterday's `trust.json` must be able to check its signatures.
 

@@ -1,6 +1,6 @@
 // The live picture: the hospitals, the backlog, and how long erasures have taken. Shards and hubs are under a fold.
 
-import { count, duration, facts, fold, h, meter, plural, show, table, tile } from "./dom.js";
+import { count, duration, facts, fold, h, meter, moment, plural, show, table, tile } from "./dom.js";
 import { showChain } from "./chain.js";
 import { ask, hospitalName, keepFresh } from "./site.js";
 
@@ -8,6 +8,7 @@ const SHARD_STATES = { serving: "good", "rolled-back": "warn", retraining: "busy
 
 export function networkPage(signal, caller) {
   const [tiles, chart, hospitals, shards, machinery] = [h("div.tiles"), h("div"), h("ul.hospitals"), h("div.shards"), h("div.stack")];
+  const proposals = h("section.card.stack", { hidden: true, "aria-label": "Proposed changes" });
   const section = (title, kinds, content) => h("section.card", h("div.toolbar", h("h2", title), legend(kinds)), content);
   const states = (...names) => names.map((name) => [SHARD_STATES[name], name.replace("-", " ")]);
   keepFresh(signal, async () => {
@@ -18,10 +19,15 @@ export function networkPage(signal, caller) {
     show(chart, waits(network.waits));
     show(hospitals, network.sites.map((site) => hospital(site, caller)));
     show(machinery, hubsAndShards(network));
+    const { open } = await ask("/v1/proposals");
+    proposals.hidden = !open.length;
+    show(proposals, h("h2", "Proposed changes"), openProposals(open),
+      h("p.note", "An administrator reads one with ", h("code", "tamsin proposals show"), ", and agrees with ", h("code", "tamsin approve"), "."));
   });
   return [
     h("div.heading", h("h1", "Network"), h("p.note", "The hospitals that train the model together, live.")),
     tiles,
+    proposals,
     section("Hospitals", [["good", "in the model"], ["empty", "out of use"]], hospitals),
     section("How long requests have taken", [["good", "median"], ["pale", "longest"]], chart),
     fold("Technical details", section("This hospital's shards", states("serving", "rolled-back", "retraining"), shards), h("section.card", machinery)),
@@ -29,6 +35,14 @@ export function networkPage(signal, caller) {
 }
 
 const legend = (kinds) => h("ul.legend", kinds.map(([tone, name]) => h("li", h(`i.${tone}`), name)));
+
+const openProposals = (open) => table(["Change", "Agreed by", "Still needs", "Lapses", "Id"], open.map((proposal) => [
+  proposal.summary,
+  proposal.approved_by.map(hospitalName).join(", "),
+  plural(proposal.approvals_missing, "hospital"),
+  moment(proposal.expires_at),
+  h("code", { title: proposal.id }, proposal.id.slice(0, 12)),
+]));
 
 function summary({ sites, backlog, hubs, hubs_voting }) {
   const members = sites.filter((site) => site.state !== "removed");

@@ -297,6 +297,15 @@ impl Client {
         self.get("/v1/model").await
     }
 
+    /// The candidate's risk for each row of each stay, in order.
+    pub async fn try_candidate(&self, stays: &[Stay]) -> Result<CandidatePrediction, Error> {
+        let (path, body) = (
+            "/v1/model/candidate/predict",
+            self.columns.to_csv(stays).into(),
+        );
+        self.post_bytes(path, Format::Csv.media_type(), body).await
+    }
+
     /// Drops the candidate and its checkpoints.
     pub async fn abandon(&self) -> Result<Model, Error> {
         self.json(self.request(Method::DELETE, "/v1/model/candidate"))

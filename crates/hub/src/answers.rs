@@ -4,7 +4,9 @@
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
 use tamsin_protocol::hub::Hub;
-use tamsin_protocol::{Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State};
+use tamsin_protocol::{
+    Answer, CallId, Digest, Entry, Millis, Query, Reply, SiteId, State, encoded_bytes,
+};
 
 use crate::changeover::Reports;
 
@@ -34,13 +36,7 @@ impl Question {
 
     /// About how much memory it takes.
     pub(crate) fn bytes(&self) -> usize {
-        let pseudonyms =
-            if let Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms) = &self.query {
-                size_of_val(&pseudonyms[..])
-            } else {
-                0
-            };
-        size_of::<Self>() + pseudonyms
+        size_of::<Self>() + encoded_bytes(&self.query)
     }
 
     /// Whether there is no reason to hold it any longer.
@@ -88,6 +84,12 @@ impl Question {
                     reports.changeover(clock::now(), state),
                 )))
             }
+            Query::Sampling(sampling) => Ok(Some((reports.samples).answer(
+                clock::now(),
+                state,
+                self.site,
+                sampling,
+            ))),
             Query::Proposals => {
                 let open = state.open_proposals(clock::wall_ms());
                 Ok(Some(Answer::Proposals(open.cloned().collect())))

@@ -7,12 +7,17 @@ use std::collections::BTreeMap;
 
 use tamsin_protocol::{Millis, Progress, SiteId, State};
 
+use crate::samples::Samples;
+
 /// A report is forgotten after this long, since its site may have gone or lost its disk.
 const STALE_MS: Millis = 5_000;
 const TROUBLE_CHARS_MAX: usize = 500;
 
 #[derive(Default)]
-pub(crate) struct Reports(BTreeMap<SiteId, (Millis, Progress)>);
+pub(crate) struct Reports {
+    progress: BTreeMap<SiteId, (Millis, Progress)>,
+    pub(crate) samples: Samples,
+}
 
 impl Reports {
     pub(crate) fn hear(&mut self, now: Millis, site: SiteId, progress: &Progress) {
@@ -20,7 +25,7 @@ impl Reports {
             .trouble
             .as_ref()
             .map(|text| text.chars().take(TROUBLE_CHARS_MAX).collect());
-        self.0.insert(
+        self.progress.insert(
             site,
             (
                 now,
@@ -36,7 +41,7 @@ impl Reports {
         let plans = state.plans();
         let candidate = plans.candidate.as_ref().map(|plan| plan.spec.name());
         let progress = |site| {
-            let (heard_at, progress) = self.0.get(&site)?;
+            let (heard_at, progress) = self.progress.get(&site)?;
             (now < heard_at + STALE_MS && Some(progress.candidate) == candidate)
                 .then(|| progress.clone())
         };

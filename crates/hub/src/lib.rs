@@ -14,6 +14,7 @@ mod ledger_io;
 mod links;
 mod peer;
 mod prover;
+mod samples;
 mod snapshots;
 
 use std::sync::Arc;

@@ -211,7 +211,7 @@ fn name_members(secret: &Key, members: &[Part]) -> Digest {
 }
 
 /// Names a version by its contributions, in order of site.
-pub(crate) fn version_name(spec: Digest, contributions: impl Iterator<Item = Digest>) -> Digest {
+pub fn version_name(spec: Digest, contributions: impl Iterator<Item = Digest>) -> Digest {
     let names: Vec<u8> = contributions.flat_map(|name| name.0).collect();
     Digest::of("tamsin version 1", &[&spec.0, &names])
 }

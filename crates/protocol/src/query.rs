@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
+use crate::sealing::{Sample, Sampling};
 use crate::{
     Digest, ErasureStatus, LateLink, LogIndex, Manifest, Millis, Preview, Pseudonym, SiteId, Stage,
 };
@@ -44,6 +45,8 @@ pub enum Query {
     Changeover(Option<Progress>),
     /// The proposals that wait for approvals.
     Proposals,
+    /// Something about the parts of the candidate that a hospital is scoring.
+    Sampling(Sampling),
     /// Erasures, counted.
     Backlog,
     /// The whole federation.
@@ -108,6 +111,10 @@ pub enum Answer {
     Changeover(Vec<(SiteId, Option<Progress>)>),
     /// As the hub has them. The site checks them.
     Proposals(Vec<OpenProposal>),
+    /// To [`Sampling::Fetch`].
+    Sample(Option<Box<Sample>>),
+    /// To any other [`Sampling`].
+    Whether(bool),
     /// Erasures, counted.
     Backlog(Backlog),
     /// The whole federation.

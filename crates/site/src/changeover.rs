@@ -20,6 +20,9 @@ pub(crate) async fn report_progress(site: Site) {
             };
             // A report that is lost is followed by another.
             _ = site.ask(Query::Changeover(Some(progress))).await;
+            if status.candidate_ready {
+                _ = site.give_sample_if_wanted().await;
+            }
         }
     }
 }

@@ -5,6 +5,7 @@
 //! prediction touches only the last of these, and takes no lock.
 
 mod audit;
+mod candidate;
 mod changeover;
 mod combining;
 mod driver;
@@ -28,6 +29,7 @@ use std::sync::atomic::AtomicU8;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+pub use candidate::Trial;
 pub use combining::LeftOut;
 use driver::Driver;
 pub use error::{Error, StartError};

@@ -59,6 +59,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         ),
         lane!(&[Admin], 16 => recovery::consent, records::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch),
+        lane!(&[Admin], 2 => predict::try_candidate),
         lane!(&[Admin], 16 => proposals::approve, proposals::withdraw),
         lane!(&[Erase, Audit], 16 => proposals::list, proposals::proposal),
         lane!(&[Erase, Audit], 4 => export::export, trail::export),

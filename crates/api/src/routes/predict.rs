@@ -5,7 +5,7 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use rayon::prelude::*;
 use serde::Deserialize;
-use tamsin_client::shapes::{BatchPrediction, Driver, Prediction};
+use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction};
 use tamsin_records::{Labels, Row, parse_question};
 use utoipa::IntoParams;
 
@@ -103,4 +103,38 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         .into_response())
     })
     .await
+}
+
+/// Ask the candidate for a risk for every row of a table, in order to judge it
+///
+/// The site gathers every hospital's part of the candidate, combines them as it would after a
+/// switch, and keeps nothing. The answer owes nothing to a patient whose erasure was accepted
+/// before it was worked out.
+#[utoipa::path(
+    post, path = "/v1/model/candidate/predict", tag = "model",
+    request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
+    responses(
+        (status = 200, description = "The candidate's risks.", body = CandidatePrediction),
+        (status = 422, description = "There is no candidate, or the table is not valid."),
+    )
+)]
+pub async fn try_candidate(
+    State(app): State<App>,
+    request: Request,
+) -> Result<Json<CandidatePrediction>> {
+    let (mut batch, room) = table(request, app.columns.schema(Labels::Optional)).await?;
+    let systems = app.site.known_systems();
+    let trial = app.site.try_candidate(move |model| {
+        let _room = room;
+        let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
+        batch.unite(patients.collect())?;
+        let by_stay = batch.stays.iter().map(|stay| model.risks(&stay.rows));
+        Result::<_>::Ok(batch.in_row_order(by_stay.collect::<Vec<_>>()))
+    });
+    let trial = trial.await?;
+    Ok(Json(CandidatePrediction {
+        candidate_version: trial.version,
+        without: trial.without.iter().map(ToString::to_string).collect(),
+        risks: trial.value?,
+    }))
 }

@@ -107,3 +107,15 @@ pub struct Switch {
     #[serde(default)]
     pub force: bool,
 }
+
+/// What the candidate would predict. It is for judging the candidate, and not for care.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CandidatePrediction {
+    /// The `model_version` that would serve after a switch, if nothing were loaded or erased first.
+    #[schema(value_type = String)]
+    pub candidate_version: Digest,
+    /// The hospitals whose parts it lacks, because they are down or still training.
+    pub without: Vec<String>,
+    /// In row order.
+    pub risks: Vec<f64>,
+}

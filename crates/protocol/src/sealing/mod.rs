@@ -15,6 +15,7 @@
 mod identity;
 mod keyring;
 mod opener;
+mod sample;
 mod sealer;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ pub(crate) use keyring::KeyringTree;
 pub use keyring::{KeyCopy, Keyring};
 pub use opener::Members;
 pub(crate) use opener::{Opener, Unopened};
+pub use sample::{Sample, Sampling, Stamp};
 pub use sealer::Sealer;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;

@@ -13,6 +13,7 @@ mod interface;
 mod memory;
 mod recovery;
 mod requests;
+mod samples;
 mod serving;
 mod session;
 

@@ -313,7 +313,7 @@ impl Session {
         });
     }
 
-    fn last_erasure(&self) -> LogIndex {
+    pub(super) fn last_erasure(&self) -> LogIndex {
         self.batches
             .back()
             .map_or(0, |&(_, last_erasure)| last_erasure)

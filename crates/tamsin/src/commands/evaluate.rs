@@ -69,19 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let site = target.site().await?;
     let site = retry(PATIENCE, || site.with_further_columns()).await?;
-    let mut cohort = Cohort::default();
-    for path in &args.held_out {
-        let stays = read_file(path, site.columns().schema(Labels::Required))
-            .with_context(|| path.display().to_string())?
-            .stays;
-        cohort.add(
-            path.file_stem()
-                .unwrap_or(path.as_os_str())
-                .to_string_lossy()
-                .into(),
-            stays,
-        );
-    }
+    let cohort = read_cohort(&site, &args.held_out)?;
     let (version, risks) = ask(&site, cohort.stays()).await?;
     let mut models = vec![Scored {
         name: "served".into(),
@@ -127,8 +115,26 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Each file or folder is one hospital.
+pub fn read_cohort(site: &Client, paths: &[PathBuf]) -> Result<Cohort> {
+    let mut cohort = Cohort::default();
+    for path in paths {
+        let stays = read_file(path, site.columns().schema(Labels::Required))
+            .with_context(|| path.display().to_string())?
+            .stays;
+        cohort.add(
+            path.file_stem()
+                .unwrap_or(path.as_os_str())
+                .to_string_lossy()
+                .into(),
+            stays,
+        );
+    }
+    Ok(cohort)
+}
+
 /// The site's risk for every row, all by one version.
-async fn ask(site: &Client, stays: &[Stay]) -> Result<(Digest, Vec<f64>)> {
+pub async fn ask(site: &Client, stays: &[Stay]) -> Result<(Digest, Vec<f64>)> {
     let bar = progress::bar("stays scored", Some(stays.len() as u64));
     let (mut version, mut risks) = (None, Vec::new());
     for stays in stays.chunks(STAYS_A_REQUEST) {

@@ -1,6 +1,7 @@
 //! The subcommands. Each module has an `Args`, whose doc comment is the command's help, and a
 //! `fn run(Args) -> anyhow::Result<()>`. Those that need a runtime start their own, sized for their
-//! work. `training_plan` alone is no command: it has the flags that `init` and `model` share.
+//! work. `score` is a part of `model`, and `training_plan` has the flags that `init` and `model`
+//! share.
 
 mod approve;
 mod audit;
@@ -25,6 +26,7 @@ mod proposals;
 mod recover;
 mod remove;
 mod run;
+mod score;
 mod status;
 mod synth;
 mod systems;

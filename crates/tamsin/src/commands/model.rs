@@ -9,6 +9,7 @@ use tamsin_protocol::TrainingPlan;
 use tamsin_worker::Identity;
 
 use super::proposals::made;
+use super::score::{self, ScoreArgs};
 use super::training_plan::PlanArgs;
 use crate::exit::Exit;
 use crate::progress;
@@ -46,6 +47,16 @@ enum Action {
         #[command(flatten, next_help_heading = "Model")]
         plan: PlanArgs,
     },
+    /// Judge the candidate beside the model that serves, on this hospital's held-out patients
+    ///
+    /// The candidate is the whole federation's, as this hospital would serve it. Reports AUROC,
+    /// calibration and alerts for both. Nothing is stored.
+    Score {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        score: ScoreArgs,
+    },
     /// Serve the candidate and delete the old model's checkpoints
     Switch {
         #[command(flatten)]
@@ -65,12 +76,14 @@ enum Action {
 pub async fn run(args: Args) -> Result<()> {
     let (Action::Status(target)
     | Action::Propose { target, .. }
+    | Action::Score { target, .. }
     | Action::Switch { target, .. }
     | Action::Abandon(target)) = &args.action;
     let site = target.site().await?;
     let now = retry(PATIENCE, || site.model()).await?;
     let model = match args.action {
         Action::Status(_) => now,
+        Action::Score { score, .. } => return score::run(&site, &score, args.json).await,
         Action::Propose { plan, .. } => {
             let plan = plan.plan(Some(now.serving.plan.into()))?.into();
             made(retry(PATIENCE, || site.propose(&plan)).await?, args.json)?
@@ -127,7 +140,9 @@ fn print(model: &Model) {
         println!("  {:9}{}", straggler.site, straggler.reason);
     }
     if model.waiting_for.is_empty() {
-        println!("Every site is ready. Serve it with `tamsin model switch`.");
+        println!(
+            "Every site is ready. Judge it with `tamsin model score`, and serve it with `tamsin model switch`."
+        );
     }
 }
 

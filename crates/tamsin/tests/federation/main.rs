@@ -26,6 +26,7 @@ mod membership;
 mod office;
 mod recovery;
 mod resharding;
+mod scoring;
 mod secrecy;
 mod slow_clients;
 mod support;

@@ -9,9 +9,9 @@ use tamsin_store::Entry;
 
 use crate::error::Error;
 use crate::load::Intake;
-use crate::scheduler::Snapshot;
 use crate::scheduler::batch::ErasureBatch;
 use crate::scheduler::jobs::Finished;
+use crate::scheduler::{CandidateSample, Snapshot};
 use crate::status::{ChainEntry, Status};
 use crate::train::lineages::TrainingPlans;
 use crate::train::trainer::Change;
@@ -39,6 +39,8 @@ pub(crate) struct Requests {
     pub finished: Vec<Finished>,
     /// One for each caller who is waiting for a shard's chain.
     pub chains: Vec<(u32, SyncSender<Vec<ChainEntry>>)>,
+    /// Likewise for the candidate's contribution.
+    pub samples: Vec<SyncSender<Option<CandidateSample>>>,
     pub stop: bool,
 }
 

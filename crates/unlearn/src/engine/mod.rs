@@ -17,8 +17,8 @@ use crate::load::{Loader, Losses, Patient, StoredLoad};
 use crate::placement::Placement;
 use crate::report::Report;
 use crate::resources::Resources;
-use crate::scheduler::Scheduler;
 use crate::scheduler::batch::ErasureBatch;
+use crate::scheduler::{CandidateSample, Scheduler};
 use crate::settings::Settings;
 use crate::status::{ChainEntry, Status};
 use crate::train::lineages::TrainingPlans;
@@ -191,6 +191,16 @@ impl Engine {
         let (answer, answered) = mpsc::sync_channel(1);
         self.inbox
             .post_quietly(|requests| requests.chains.push((shard, answer)));
+        answered.recv().unwrap_or_default()
+    }
+
+    /// The candidate's learner, and a contribution to it that owes nothing to anyone whom
+    /// [`Self::erase`] has been given. Nothing while some of it is still to be trained. Waits a
+    /// moment for the answer.
+    pub fn candidate(&self) -> Option<CandidateSample> {
+        let (answer, answered) = mpsc::sync_channel(1);
+        self.inbox
+            .post_quietly(|requests| requests.samples.push(answer));
         answered.recv().unwrap_or_default()
     }
 

@@ -27,6 +27,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 commit,
                 finished,
                 chains,
+                samples,
                 stop,
             } = inbox.take(alarm);
             if stop {
@@ -57,6 +58,11 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
             chains
                 .into_iter()
                 .for_each(|(shard, answer)| _ = answer.send(scheduler.chain(shard)));
+            for answer in samples {
+                _ = answer.send(scheduler.candidate(origin.elapsed()));
+                // Reading the checkpoints may have found damage, and so made work.
+                inbox.post_quietly(|_| ());
+            }
             scheduler
                 .snapshot()
                 .into_iter()

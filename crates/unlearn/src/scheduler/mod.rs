@@ -14,7 +14,8 @@ use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use tamsin_protocol::{Holding, Keep, Pseudonym};
+use tamsin_learn::Learner;
+use tamsin_protocol::{Contribution, Holding, Keep, Pseudonym};
 use tamsin_store::{Disk, Entry, Scrub, Secret, Store};
 
 use self::batch::ErasureBatch;
@@ -46,6 +47,9 @@ pub struct Step {
     /// When to step again, if nothing happens before.
     pub alarm: Option<Timestamp>,
 }
+
+/// The candidate's learner, and this site's contribution to it.
+pub(crate) type CandidateSample = (Arc<dyn Learner>, Contribution);
 
 /// What the scheduler last said.
 #[derive(Default)]
@@ -219,6 +223,13 @@ impl Scheduler {
         let lineage = self.lineages.as_ref().map(Lineages::contributing);
         let lineage = lineage.filter(|lineage| shard < lineage.plan.layout.shards);
         lineage.map_or(Vec::new(), |lineage| lineage.trainer.chain(shard))
+    }
+
+    /// See [`Engine::candidate`](crate::Engine::candidate).
+    pub(crate) fn candidate(&mut self, now: Timestamp) -> Option<CandidateSample> {
+        let lineages = self.lineages.as_mut().filter(|_| self.queued.is_none())?;
+        let lineage = lineages.candidate_mut()?;
+        Some((lineage.plan.learner.clone(), lineage.sample(now)?))
     }
 
     /// What to publish, or `None` before training has begun.

@@ -268,6 +268,15 @@ impl Lineage {
         (self.plan).contribution(secret, self.contributed.clone(), parts)
     }
 
+    /// What a lineage that does not contribute would, if it is trained to the end and has forgotten
+    /// everyone that it was told to. It keeps nothing for a later erasure to find.
+    pub fn sample(&mut self, now: Timestamp) -> Option<Contribution> {
+        let is_ready = self.forgetting.is_empty() && self.shards().all(|it| self.serves_all_of(it));
+        let contribution = is_ready.then(|| self.contribute(now));
+        (self.aggregate, self.contributed) = Default::default();
+        contribution
+    }
+
     /// Of the checkpoints that the shards can serve now.
     pub fn labels(&self) -> impl Iterator<Item = Arc<Label>> {
         self.shards()

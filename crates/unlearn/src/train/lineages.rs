@@ -147,6 +147,11 @@ impl Lineages {
         candidate.is_some_and(|position| self.active[position].is_whole())
     }
 
+    pub fn candidate_mut(&mut self) -> Option<&mut Lineage> {
+        let position = self.position(self.plans.candidate.as_ref()?)?;
+        (position > 0).then(|| &mut self.active[position])
+    }
+
     pub fn is_idle(&self) -> bool {
         self.leaving.is_empty()
             && self.active.iter().all(Lineage::is_idle)

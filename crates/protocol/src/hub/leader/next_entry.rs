@@ -6,6 +6,7 @@ use super::LeaderState;
 use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::hub::quota::Priority;
 use crate::hub::session::Session;
+use crate::sealing::Sampling;
 use crate::{
     Call, Event, Incarnation, LinkChange, Millis, PatientLink, Pseudonym, Query, SiteId, State,
     Wanted,
@@ -177,6 +178,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::LateLinks
             | Query::Network
             | Query::Proposals
+            | Query::Sampling(Sampling::Fetch(_))
             | Query::Page { .. }
             | Query::Feed { .. }
             | Query::Received { .. }

@@ -1,0 +1,109 @@
+//! A hospital's part of the candidate, fetched so that another can score the whole of it.
+//!
+//! Samples are in no version and under no lease. Each says how far its site had come in the ledger,
+//! and once the scoring is done, a hub says whether any erasure has overtaken it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ed25519_dalek::VerifyingKey;
+use serde::{Deserialize, Serialize};
+
+use super::{Credentials, Keyring, KeyringTree, Opener, SealedContribution, Sealer};
+use crate::model::version_name;
+use crate::{Contribution, Digest, LogIndex, Part, SiteId, State, Version};
+
+/// How far a site had come when it began to make a sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The name of the candidate's model spec.
+    pub candidate: Digest,
+    pub(crate) epoch: u32,
+    /// The sample owes nothing to the site's pending erasures up to here.
+    pub(crate) applied: LogIndex,
+}
+
+impl Stamp {
+    /// Whether a sample of `site` with this stamp is of the candidate, and owes nothing to any
+    /// patient whose erasure the ledger has accepted.
+    pub fn is_clean(&self, state: &State, site: SiteId) -> bool {
+        let candidate = state.plans().candidate.as_ref();
+        candidate.is_some_and(|plan| plan.spec.name() == self.candidate)
+            && state.belongs(site)
+            && state.knows_roster(site)
+            && self.epoch == state.epoch()
+            && self.applied >= state.erasures().last_erasure(site)
+    }
+}
+
+/// The candidate's contribution, sealed like one that serves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    /// When it was made.
+    pub stamp: Stamp,
+    keyring: Arc<Keyring>,
+    contribution: SealedContribution,
+    members: Vec<Bytes>,
+}
+
+impl Sample {
+    /// It travels in one message, which leases wait behind.
+    pub const BYTES_MAX: usize = 8 << 20;
+
+    pub(crate) fn seal(
+        own: Credentials,
+        readers: BTreeMap<SiteId, VerifyingKey>,
+        stamp: Stamp,
+        contribution: &Contribution,
+    ) -> Self {
+        let mut sealer = Sealer::new(own, readers);
+        let contribution = sealer.seal(own, contribution);
+        let members = contribution.members.iter().map(|it| it.bytes().clone());
+        Self {
+            stamp,
+            keyring: sealer.keyring(),
+            members: members.collect(),
+            contribution,
+        }
+    }
+
+    /// The contribution's name and its shared members, if `site` signed it and it opens.
+    pub(crate) fn open(
+        mut self,
+        own: Credentials,
+        site: SiteId,
+        others: &BTreeMap<SiteId, VerifyingKey>,
+    ) -> Option<(Digest, Arc<[Part]>)> {
+        self.contribution.members = self.members.into_iter().map(Part::new).collect();
+        let (spec, name) = (self.stamp.candidate, self.contribution.manifest.name(site));
+        let cover = self.contribution.cover(site);
+        let alone = Version {
+            name: version_name(spec, [name].into_iter()),
+            spec,
+            parts: [cover]
+                .into_iter()
+                .chain(self.contribution.members)
+                .collect(),
+            ..Version::default()
+        };
+        let mut opener = Opener::default();
+        let copy = KeyringTree::new(self.keyring).copy_for(own.site);
+        opener.learn(own, vec![(site, copy)]);
+        let mut members = opener.open(own, &alone, others, [].iter()).ok()?;
+        Some((name, members.others.pop()?.1))
+    }
+}
+
+/// What sites ask of a hub about samples.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Sampling {
+    /// This site's sample, if the hub has a clean one. If not, that site is asked for one.
+    Fetch(SiteId),
+    /// Whether another site waits for the asker's sample.
+    IsWanted,
+    /// The asker's sample.
+    Give(Box<Sample>),
+    /// Whether all of these are still clean.
+    AreClean(Vec<(SiteId, Stamp)>),
+}
