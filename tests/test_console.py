@@ -419,6 +419,15 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
     expect(page.locator("#notice")).to_contain_text("This page may be out of date")
 
 
+def test_the_network_page_lists_what_hospitals_have_proposed(page, net):
+    plan = net.persist("site-2", "/v1/model")["serving"] | {"seed": 7}
+    assert net.call("site-2", "/v1/model/candidate", json=plan).status_code == 202
+    sign_in(page, net, token_of(net, "officer"))
+    press(page, "link", "Network")
+    for words in ["Train a candidate", "St Mary's", "1 hospital"]:
+        expect(region(page, "Proposed changes")).to_contain_text(words)
+
+
 def test_sign_in_follows_roles_and_revocation(page, federation):
     net = federation(1).start()
     make = lambda role: tamsin("token", "create", net.folder / "site-1", role, "--role", role).split()[0]
