@@ -11,9 +11,9 @@ use ed25519_dalek::Signature;
 use tamsin_ledger::{Error, Ledger, Outcome};
 use tamsin_node::{Node, clock};
 use tamsin_protocol::{
-    Attestation, Attested, Commitment, Digest, Entry, ErasureRequest, Event, Genesis, Holding,
-    LogIndex, Manifest, Pseudonym, Publication, ShardHead, SiteId, Slot, SlotChange, TrainingPlan,
-    Work,
+    Attestation, Attested, Claim, Commitment, Digest, Entry, ErasureRequest, Event, Genesis,
+    Holding, LogIndex, Manifest, Pseudonym, Publication, ShardHead, SiteId, Slot, SlotChange,
+    TrainingPlan, Work,
 };
 use tamsin_transparency::{Hash, Head};
 
@@ -191,6 +191,7 @@ fn life(genesis: &Genesis, patients: std::ops::Range<u64>, log_index: LogIndex) 
         endings.push(Event::Attest {
             site,
             attestation: Attestation {
+                claim: Claim::Retrained,
                 head,
                 purges,
                 root,

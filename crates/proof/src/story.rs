@@ -5,9 +5,9 @@ use serde_json::Value;
 use tamsin_founding::Trust;
 use tamsin_protocol::hub::{RosterSnapshot, SiteRoster};
 use tamsin_protocol::{
-    Attestation, Attested, Commitment, Departure, Digest, Entry, ErasureRequest, Event, Genesis,
-    Layout, Manifest, ModelSpec, Pseudonym, Publication, Retirement, RosterSignature, ShardHead,
-    SignedHead, Signer, SiteId, SlotChange, State, TrainingPlan, Wanted, Work,
+    Attestation, Attested, Claim, Commitment, Departure, Digest, Entry, ErasureRequest, Event,
+    Genesis, Layout, Manifest, ModelSpec, Pseudonym, Publication, Retirement, RosterSignature,
+    ShardHead, SignedHead, Signer, SiteId, SlotChange, State, TrainingPlan, Wanted, Work,
 };
 
 use crate::{Certificate, Content, Evidence, Explanation, Invalid, ProofTask, Prover, Signed};
@@ -199,10 +199,15 @@ impl Story {
 
     /// Has `site` attest all that it owes, in purges of three patients.
     pub fn attest(&mut self, site: SiteId) {
+        self.claim(site, Claim::Retrained);
+    }
+
+    /// The same for either claim. An early purge names other checkpoints than the retraining.
+    pub fn claim(&mut self, site: SiteId, claim: Claim) {
         let erasures = self.state.erasures();
         let all = erasures.all().iter().map(|&(pseudonym, _)| pseudonym);
         let owed: Vec<Pseudonym> = all
-            .filter(|&pseudonym| erasures.waiting_for(pseudonym).any(|by| by == site))
+            .filter(|&pseudonym| erasures.listing(site, pseudonym).awaits(claim))
             .collect();
         let purge = |(pseudonyms, number): (&[Pseudonym], u64)| {
             let heads = |base| {
@@ -213,7 +218,10 @@ impl Story {
                     })
                     .into()
             };
-            let (retired, replacements) = (heads(1 << 32), heads(2 << 32));
+            let (retired, replacements) = match claim {
+                Claim::Purged => (heads(3 << 32), Vec::new()),
+                Claim::Retrained => (heads(1 << 32), heads(2 << 32)),
+            };
             let retirement = Retirement {
                 spec: digest(0),
                 layout: LAYOUT,
@@ -227,7 +235,14 @@ impl Story {
             }
         };
         let purges = owed.chunks(3).zip(0..).map(purge).collect();
-        let attestation = Attestation::sign(purges, self.state.head(), site, ORIGIN, &signer(site));
+        let attestation = Attestation::sign(
+            claim,
+            purges,
+            self.state.head(),
+            site,
+            ORIGIN,
+            &signer(site),
+        );
         self.write([Event::Attest { site, attestation }]);
     }
 

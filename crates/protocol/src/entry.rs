@@ -186,7 +186,7 @@ pub enum Event {
         watermark: LogIndex,
         departures: Vec<Departure>,
     },
-    /// A holder has purged some patients.
+    /// A holder has purged some patients, or has retrained without them too.
     Attest {
         site: SiteId,
         attestation: Attestation,

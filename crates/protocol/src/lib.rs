@@ -53,6 +53,8 @@ pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{Receipt, ReceiptKey, ReceiptTag, Subject};
 pub use slot::{Coverage, Slot};
 pub use state::{Erasure, Erasures, Member, State};
-pub use statement::{Attestation, Attested, Commitment, RosterSignature, SignedHead, Signer, Work};
+pub use statement::{
+    Attestation, Attested, Claim, Commitment, RosterSignature, SignedHead, Signer, Work,
+};
 pub use status::{ErasureStatus, Finding, RosterStatus, Stage};
 pub use version::{Provenance, Version};

@@ -40,7 +40,7 @@ pub enum ToHub {
     Cosign(SignedHead),
     /// Answers [`ToSite::SignRoster`].
     RosterSignature(RosterSignature),
-    /// The site has purged these patients.
+    /// The site has purged these patients, or has retrained without them too.
     Attest(Attestation),
     /// Something that wants a [`Reply`].
     Call(CallId, Call),
@@ -191,7 +191,7 @@ pub enum ToSite {
     /// those of a hospital that was just removed, which may be switched off for good; or, ahead of
     /// a welcome, those that it may have missed or forgotten.
     Receipts(Vec<Receipt>),
-    /// The ledger has the site's attestation for these.
+    /// The ledger has the site's word that it has retrained without these.
     Attested(Vec<Pseudonym>),
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
     /// has yet to hear of this one has made no copy for it.

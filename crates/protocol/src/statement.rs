@@ -113,10 +113,22 @@ impl RosterSignature {
     }
 }
 
+/// How much a holder attests. The second claim includes the first, so a holder that can make both
+/// at once signs only the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Claim {
+    /// No file owes anything to the patients, and none will again.
+    Purged,
+    /// Nor does anything in memory, and the shards that saw them have been retrained.
+    Retrained,
+}
+
 /// A holder's word that patients are gone. One signature covers a Merkle tree with a leaf for each
 /// patient, so a storm costs one signature and a certificate shows nothing of the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attestation {
+    /// What the site says of every patient in it.
+    pub claim: Claim,
     /// The newest head that the site had checked, which ties its word to one history.
     pub head: Head,
     /// What was done.
@@ -204,6 +216,7 @@ impl Attestation {
 
     /// Signs for all of `purges` at once.
     pub fn sign(
+        claim: Claim,
         purges: Vec<Attested>,
         head: Head,
         site: SiteId,
@@ -212,10 +225,11 @@ impl Attestation {
     ) -> Self {
         let root = Self::tree(&purges).root();
         Self {
+            claim,
             head,
             purges,
             root,
-            signature: signer.sign(&Self::statement(root, head, site, origin)),
+            signature: signer.sign(&Self::statement(claim, root, head, site, origin)),
         }
     }
 
@@ -224,7 +238,7 @@ impl Attestation {
         Self::tree(&self.purges).root() == self.root
             && key
                 .verify_strict(
-                    &Self::statement(self.root, self.head, site, origin),
+                    &Self::statement(self.claim, self.root, self.head, site, origin),
                     &self.signature,
                 )
                 .is_ok()
@@ -257,7 +271,7 @@ impl Attestation {
     }
 
     /// The bytes that the site signs.
-    pub fn statement(root: Hash, head: Head, site: SiteId, origin: &str) -> Vec<u8> {
-        encode(&("tamsin attestation 1", origin, site, head, root))
+    pub fn statement(claim: Claim, root: Hash, head: Head, site: SiteId, origin: &str) -> Vec<u8> {
+        encode(&("tamsin attestation 2", origin, site, claim, head, root))
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Pseudonym, Seal, SiteId};
+use crate::{Claim, Pseudonym, Seal, SiteId};
 
 /// How far an erasure has come. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub struct ErasureStatus {
     pub outcome: Option<Finding>,
     /// How many identifiers it covers.
     pub identifiers: u32,
-    /// The sites that may hold the patient, and have not attested.
+    /// The sites that may hold the patient, and have not attested their retraining.
     pub waiting_for: Vec<SiteId>,
     /// Those of them that have been removed from the federation.
     pub removed: Vec<SiteId>,
@@ -46,7 +46,7 @@ pub struct ErasureStatus {
     pub accepted_ms: u64,
     /// When it was fenced.
     pub fenced_ms: Option<u64>,
-    /// When the last holder attested.
+    /// When the last holder attested that it had purged.
     pub purged_ms: Option<u64>,
     /// When it was complete.
     pub completed_ms: Option<u64>,
@@ -59,6 +59,19 @@ pub enum RosterStatus {
     Held(Option<Seal>),
     /// The patient is erased, and the site has yet to attest.
     Owed,
-    /// The site has attested. If it has the patient, its disk is an old copy.
+    /// The site has attested its purge, and not yet its retraining. If it has the patient, its
+    /// disk is an old copy.
+    Purged,
+    /// The site has attested both. If it has the patient, its disk is an old copy.
     Attested,
+}
+
+impl RosterStatus {
+    /// Whether `claim` would be news to the ledger, and is owed to it.
+    pub fn awaits(self, claim: Claim) -> bool {
+        matches!(
+            (self, claim),
+            (Self::Owed, _) | (Self::Purged, Claim::Retrained)
+        )
+    }
 }

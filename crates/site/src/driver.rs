@@ -166,8 +166,8 @@ impl Driver {
                 batch,
                 contribution,
             }) => self.rules.contributed(batch, contribution),
-            Input::Report(Report::CaughtUp) => self.rules.caught_up(),
-            Input::Report(Report::Purged(purges)) => self.rules.purged(purges),
+            Input::Report(Report::Purged(purges)) => self.rules.purged(clock::now(), purges),
+            Input::Report(Report::Retrained(purges)) => self.rules.retrained(purges),
             Input::Report(Report::Damaged(pseudonyms)) => self.rules.damaged(pseudonyms),
             Input::Released(log_index) => self.rules.released(log_index),
             Input::Layout(layout) => {

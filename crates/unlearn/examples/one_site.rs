@@ -86,7 +86,7 @@ fn measure(case: &str) -> Result<()> {
     // written.
     site.engine
         .erase(u64::MAX, rest[STORM_PATIENTS..][..1].to_vec());
-    while !matches!(site.reports.recv()?, Report::Purged(_)) {}
+    while !matches!(site.reports.recv()?, Report::Retrained(_)) {}
     drop(site);
     let began = Instant::now();
     Site::open(&settings)?.start(&plan);
@@ -173,8 +173,8 @@ impl Site {
                 Report::Contribution { batch, .. } if batch == self.batch => {
                     _ = contributed.get_or_insert(began.elapsed())
                 }
-                Report::Contribution { .. } | Report::CaughtUp | Report::Damaged(_) => {}
-                Report::Purged(purges) => {
+                Report::Contribution { .. } | Report::Purged(_) | Report::Damaged(_) => {}
+                Report::Retrained(purges) => {
                     purged += purges
                         .iter()
                         .map(|purge| purge.pseudonyms.len())

@@ -12,12 +12,12 @@
 //!    them.
 //! 3. `erasure/` records the erasure as *pending*, and names the checkpoints that it retires: those
 //!    whose label, in `checkpoint/`, lists the patient.
-//! 4. `train/` lets go of those checkpoints and makes new ones, either by replaying the shard from
-//!    its last clean slice or by subtracting the patient where the learner can do so exactly.
-//! 5. `scheduler/` reports a contribution that is made of clean checkpoints only, at a time that
-//!    its pacing chooses.
-//! 6. `erasure/` overwrites the records and deletes the retired files, durably. The erasure is then
-//!    *purged*: [`Report::Purged`] is what the site attests, and what the certificate shows.
+//! 4. `erasure/` overwrites the records and deletes the retired files, durably, and `checkpoint/`
+//!    writes none that saw the patient from then on. That is [`Report::Purged`].
+//! 5. Meanwhile `train/` makes new checkpoints, either by replaying the shard from its last clean
+//!    slice or by subtracting the patient where the learner can do so exactly.
+//! 6. `scheduler/` reports a contribution that is made of clean checkpoints only, at a time that
+//!    its pacing chooses, and then [`Report::Retrained`]. The site attests both reports.
 //!
 //! Records come in by `load`. Two modules stand apart from a running engine: `audit` retrains from
 //! a site's files, and `forecast` predicts what erasures will cost a slow model.

@@ -15,13 +15,15 @@ pub enum Report {
         /// The contribution, which may be the same as the last.
         contribution: Arc<Contribution>,
     },
-    /// Comes once. The patients of the first batch of erasures are durably gone from all files, so
-    /// a backup that the process began with has been purged. Replaying without them may take much
-    /// longer.
-    CaughtUp,
-    /// These patients are durably gone from all files, and the lineage that contributes has been
-    /// retrained without them.
+    /// These patients are durably gone from all files, and nothing that saw them will be written
+    /// again. It names the checkpoints retired so far, and no replacements.
+    ///
+    /// The first such report covers the whole first batch, even an empty one. So a backup that the
+    /// process began with has then been purged.
     Purged(Vec<Purge>),
+    /// These patients were purged, nothing in memory has seen them either, and the lineage that
+    /// contributes has been retrained without them.
+    Retrained(Vec<Purge>),
     /// No copy of these patients' records is intact, so they are held no longer.
     Damaged(Vec<Pseudonym>),
 }

@@ -61,6 +61,8 @@ pub struct State {
     pub sync_fails: bool,
     /// Syncs of the record files wait.
     records_stall: bool,
+    /// Writes of checkpoints wait.
+    checkpoints_stall: bool,
     /// The most checkpoint files that there have been at once.
     pub most_checkpoints: usize,
 }
@@ -154,6 +156,7 @@ impl MemoryDisk {
             offline: false,
             sync_fails: false,
             records_stall: false,
+            checkpoints_stall: false,
             ..self.0.lock().clone()
         };
         Arc::new(Self(
@@ -226,6 +229,12 @@ impl MemoryDisk {
     /// Holds up every sync of a record file, or lets them go on.
     pub fn stall_records(&self, stall: bool) {
         self.0.lock().records_stall = stall;
+        self.1.notify_all();
+    }
+
+    /// Holds up every write of a checkpoint, or lets them go on.
+    pub fn stall_checkpoints(&self, stall: bool) {
+        self.0.lock().checkpoints_stall = stall;
         self.1.notify_all();
     }
 
@@ -320,6 +329,9 @@ impl Disk for MemoryDisk {
     }
 
     fn write(&self, path: &Path, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        self.1.wait_while(&mut self.0.lock(), |state| {
+            state.checkpoints_stall && path.starts_with("/data/checkpoints")
+        });
         let (mut state, offset) = (self.0.lock(), offset as usize);
         state.heal(path, offset..offset + bytes.len());
         state.reach(path, offset..offset + bytes.len())?;

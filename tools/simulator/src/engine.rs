@@ -177,6 +177,7 @@ impl Engine {
             disk.files.0.set_free_bytes(None);
         }
         disk.scan();
+        env.oracle.violation = (env.oracle.violation.take()).or(self.inspector.watch(disk).err());
         let now = Timestamp::from_millis(env.clock(self.process.node));
         if self.alarm.is_none_or(|alarm| now < alarm) {
             return Vec::new();

@@ -21,13 +21,14 @@ pub(crate) struct Inspector {
     is_audited: bool,
     /// The checkpoints that each pending erasure has to retire.
     due: BTreeMap<Pseudonym, BTreeSet<Digest>>,
-    /// Being erased, and not yet reported purged.
+    /// Being erased, and not yet reported retrained.
     pub pending: Patients,
+    purged: Patients,
 }
 
 impl Inspector {
     pub fn new(settings: Settings) -> Self {
-        let (made, own, contribution, is_audited, due, pending) = Default::default();
+        let (made, own, contribution, is_audited, due, pending, purged) = Default::default();
         Self {
             settings,
             made,
@@ -36,6 +37,7 @@ impl Inspector {
             is_audited,
             due,
             pending,
+            purged,
         }
     }
 
@@ -94,8 +96,18 @@ impl Inspector {
                 Ok(())
             }
             Report::Purged(purges) => purges.iter().try_for_each(|purge| self.judge(purge, disk)),
-            Report::CaughtUp | Report::Damaged(_) => Ok(()),
+            Report::Retrained(purges) => purges.iter().try_for_each(|purge| {
+                self.pending -= purge.pseudonyms.iter().copied().collect();
+                self.judge(purge, disk)
+            }),
+            Report::Damaged(_) => Ok(()),
         }
+    }
+
+    /// No file may ever again have a trace of a patient who was reported purged.
+    pub fn watch(&self, disk: &Disk) -> Result<(), Violation> {
+        let kept = disk.traces() & self.purged;
+        (kept.is_empty().then_some(())).ok_or(Violation::PurgedEarly(self.settings.site, kept))
     }
 
     /// An engine at rest must have contributed what training from nothing gives.
@@ -124,10 +136,8 @@ impl Inspector {
             self.settings.site,
             Patients::from_iter(purge.pseudonyms.iter().copied()),
         );
-        self.pending -= patients;
-        if !(disk.traces() & patients).is_empty() {
-            return Err(Violation::PurgedEarly(site, disk.traces() & patients));
-        }
+        self.purged |= patients;
+        self.watch(disk)?;
         let heads = purge
             .retirements
             .iter()

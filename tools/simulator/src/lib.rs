@@ -69,6 +69,8 @@ pub struct Counts {
     pub intrusions: u64,
     /// Identifiers that were erased because another of their person was.
     pub linked: u64,
+    /// Erasures that were purged everywhere before they were complete.
+    pub early_purges: u64,
     /// Erasures completed.
     pub erasures: u64,
 }
@@ -86,6 +88,7 @@ impl std::ops::AddAssign for Counts {
         self.contests += other.contests;
         self.intrusions += other.intrusions;
         self.linked += other.linked;
+        self.early_purges += other.early_purges;
         self.erasures += other.erasures;
     }
 }

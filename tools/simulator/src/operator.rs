@@ -5,7 +5,7 @@ use ed25519_dalek::SigningKey;
 use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{
-    Attestation, Attested, Call, ConfigChange, ErasureRequest, Hello, Incarnation, Millis,
+    Attestation, Attested, Call, Claim, ConfigChange, ErasureRequest, Hello, Incarnation, Millis,
     Pseudonym, ReceiptKey, SiteId, State, Ticket, ToHub, Work,
 };
 
@@ -152,7 +152,9 @@ impl World<'_> {
             pseudonyms: strangers.collect(),
             work: Work::Listed(Vec::new()),
         }];
+        let claim = [Claim::Purged, Claim::Retrained][self.env.counts.intrusions as usize % 2];
         let attestation = Attestation::sign(
+            claim,
             purges,
             ledger.head(),
             site_id(site),

@@ -1,7 +1,7 @@
 //! The promises, and the truth to hold them against.
 //!
-//! An erasure counts as fenced or complete from the instant that the ledger says so, since a client
-//! could be told from then on.
+//! An erasure counts as fenced, purged or complete from the instant that the ledger says so, since
+//! a client could be told from then on.
 
 use tamsin_protocol::governance::{Change, Record, Unsound};
 use tamsin_protocol::{
@@ -18,7 +18,7 @@ use crate::{Counts, Patients, Scenario};
 pub enum Violation {
     #[error("{0} can answer from a model of {1:?}, who are fenced")]
     ServesFenced(SiteId, Patients),
-    #[error("{0} has records or checkpoints of {1:?}, whose erasure is complete")]
+    #[error("{0} has records or checkpoints of {1:?}, who are said to be purged")]
     KeepsErased(SiteId, Patients),
     #[error("{0} serves or contributes before purging {1:?}, who came back with a backup")]
     UnpurgedBackup(SiteId, Patients),
@@ -28,7 +28,9 @@ pub enum Violation {
     NotDurable(Patients),
     #[error("a client was told more than is true, or less than was told before, about {0:?}")]
     WrongStatus(Patients),
-    #[error("the erasure of {0:?} was complete and is open again, though the ledger lost nothing")]
+    #[error(
+        "the erasure of {0:?} was purged or complete and is so no longer, though the ledger lost nothing"
+    )]
     Reopened(Patients),
     #[error("{0} stopped serving, though only a minority of hubs was lost")]
     Refuses(SiteId),
@@ -67,34 +69,38 @@ pub enum Violation {
 pub(crate) struct Told {
     pub accepted: Patients,
     pub fenced: Patients,
+    pub purged: Patients,
     pub complete: Patients,
 }
 
 impl Told {
-    fn of(stages: impl Iterator<Item = (Pseudonym, Stage)> + Clone) -> Self {
-        let reached = |least| {
-            stages
+    fn of<'a>(statuses: impl Iterator<Item = &'a ErasureStatus> + Clone) -> Self {
+        let those = |is_so: fn(&&ErasureStatus) -> bool| {
+            statuses
                 .clone()
-                .filter(|&(_, stage)| stage >= least)
-                .map(|(pseudonym, _)| pseudonym)
+                .filter(is_so)
+                .map(|it| it.pseudonym)
                 .collect()
         };
         Self {
-            accepted: reached(Stage::Accepted),
-            fenced: reached(Stage::Fenced),
-            complete: reached(Stage::Complete),
+            accepted: those(|_| true),
+            fenced: those(|status| status.stage >= Stage::Fenced),
+            purged: those(|status| status.purged_ms.is_some()),
+            complete: those(|status| status.stage == Stage::Complete),
         }
     }
 
     fn add(&mut self, other: Self) {
         self.accepted |= other.accepted;
         self.fenced |= other.fenced;
+        self.purged |= other.purged;
         self.complete |= other.complete;
     }
 
     pub fn keep(&mut self, patients: Patients) {
         self.accepted &= patients;
         self.fenced &= patients;
+        self.purged &= patients;
         self.complete &= patients;
     }
 
@@ -102,6 +108,7 @@ impl Told {
     fn beyond(self, other: Self) -> Patients {
         (self.accepted - other.accepted)
             | (self.fenced - other.fenced)
+            | (self.purged - other.purged)
             | (self.complete - other.complete)
     }
 }
@@ -109,12 +116,16 @@ impl Told {
 pub(crate) struct Oracle {
     /// The fold of the ledger as it is now.
     pub ledger: State,
+    /// What it says of each erasure.
+    in_ledger: Told,
     /// What the ledger has said that must still hold.
     pub promised: Told,
     /// What it has said in any history.
     pub ever: Told,
     /// What clients have been told.
     pub told: Told,
+    /// Erasures that have stopped showing as purged at some time, because a roster was doubted.
+    withheld: Patients,
     /// Requests that were acknowledged, and so must complete.
     pub acknowledged: Patients,
     /// By site: loads that were acknowledged.
@@ -129,7 +140,7 @@ pub(crate) struct Oracle {
     /// By site: patients whose enrolment the ledger has lost with no copy at hand, and has yet to
     /// be told of again.
     pub forgotten: Vec<Patients>,
-    /// By site: those of them whose erasure has ever completed meanwhile.
+    /// By site: those of them whose erasure has ever counted as purged meanwhile.
     pub missed: Vec<Patients>,
     /// By site: whether it was removed, in any history.
     pub removed: Vec<bool>,
@@ -152,9 +163,11 @@ impl Oracle {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             ledger: State::new(&scenario.genesis()),
+            in_ledger: Told::default(),
             promised: Told::default(),
             ever: Told::default(),
             told: Told::default(),
+            withheld: Patients::default(),
             acknowledged: Patients::default(),
             confirmed: vec![Patients::default(); scenario.sites],
             accountable: vec![Patients::default(); scenario.sites],
@@ -175,19 +188,33 @@ impl Oracle {
     }
 
     pub fn in_ledger(&self) -> Told {
-        let erasures = self.ledger.erasures();
-        let pseudonyms = erasures.all().iter().map(|&(pseudonym, _)| pseudonym);
-        Told::of(pseudonyms.filter_map(|id| Some((id, erasures.stage(id)?))))
+        self.in_ledger
+    }
+
+    fn apply(&mut self, entry: &Entry) {
+        self.ledger.apply(entry);
+        let erasures = self.ledger.erasures().all().iter();
+        let statuses = Vec::from_iter(erasures.filter_map(|&(id, _)| self.ledger.status(id)));
+        self.in_ledger = Told::of(statuses.iter());
+        let is_wrong = |status: &&ErasureStatus| match (status.purged_ms, status.completed_ms) {
+            (Some(purged), completed) => {
+                !status.unknown.is_empty() || completed.is_some_and(|completed| completed < purged)
+            }
+            (None, completed) => completed.is_some(),
+        };
+        let wrong = statuses.iter().filter(is_wrong).map(|it| it.pseudonym);
+        self.forbid(wrong.collect(), Violation::WrongStatus);
     }
 
     /// The ledger has gone back to these entries.
     pub fn roll_back(&mut self, genesis: &Genesis, entries: &[Entry]) {
         self.persons.roll_back();
         (self.ledger, self.rolled_back, self.heard) = (State::new(genesis), true, false);
+        self.in_ledger = Told::default();
         for entry in entries {
             let fenced = self.in_ledger().fenced;
             (entry.events.iter()).for_each(|event| self.persons.follow(event, fenced));
-            self.ledger.apply(entry);
+            self.apply(entry);
         }
     }
 
@@ -207,16 +234,41 @@ impl Oracle {
                 counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
             }
         }
-        self.ledger.apply(entry);
+        self.apply(entry);
         let after = self.in_ledger();
         self.require(self.persons.check_together(after));
         self.forbid(before.fenced - after.fenced, Violation::WrongStatus);
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
-        let reopened = before.complete - after.complete;
+        let (reopened, doubted) = (
+            before.complete - after.complete,
+            before.purged - after.purged,
+        );
         if !self.rolled_back {
-            self.forbid(reopened, Violation::Reopened);
+            // A hub that starts on an empty disk doubts the rosters of the sites that it cannot
+            // hear. `purged_at` is then withheld, and what it said must stay true.
+            let is_withheld = !self.ledger.erasures().unknown_rosters().is_empty();
+            self.withheld |= doubted;
+            self.forbid(
+                if is_withheld {
+                    reopened
+                } else {
+                    reopened | doubted
+                },
+                Violation::Reopened,
+            );
+        } else {
+            self.promised.purged -= doubted;
         }
         self.promised.complete -= reopened;
+        for (missed, &forgotten) in self.missed.iter_mut().zip(&self.forgotten) {
+            *missed |=
+                forgotten & ((after.purged - before.purged) | (after.complete - before.complete));
+        }
+        counts.early_purges += u64::from(
+            ((after.purged - before.purged) - after.complete)
+                .0
+                .count_ones(),
+        );
         self.promised.add(after);
         self.ever.add(after);
         (after.complete - before.complete)
@@ -310,7 +362,6 @@ impl Oracle {
     /// A certificate names the sites that attested.
     fn check_holders(&mut self, pseudonym: Pseudonym) {
         for site in 0..self.confirmed.len() {
-            self.missed[site] |= self.forgotten[site] & [pseudonym].into_iter().collect();
             if !self
                 .ledger
                 .erasures()
@@ -349,8 +400,9 @@ impl Oracle {
         statuses: impl Iterator<Item = &'a ErasureStatus> + Clone,
         mut before: Told,
     ) {
-        let answer = Told::of(statuses.map(|status| (status.pseudonym, status.stage)));
+        let answer = Told::of(statuses);
         before.keep(pseudonyms.iter().copied().collect());
+        before.purged -= self.withheld;
         self.forbid(answer.beyond(self.ever), Violation::WrongStatus);
         // A recovered request takes its steps again.
         if !self.rolled_back {
@@ -364,7 +416,7 @@ impl Oracle {
         // Not before now: a job that was under way may yet write a checkpoint, which the purge then
         // deletes.
         self.restored[site] &= disk.traces();
-        let lingering = disk.traces() & self.promised.complete & self.in_ledger().complete;
+        let lingering = disk.traces() & self.promised.purged & self.in_ledger().purged;
         self.forbid(lingering - self.forgotten[site], |patients| {
             Violation::UnpurgedBackup(site_id(site), patients)
         });
@@ -375,8 +427,8 @@ impl Oracle {
         self.forbid(exposed & self.promised.fenced, |patients| {
             Violation::ServesFenced(site_id(site), patients)
         });
-        let kept =
-            (disk.traces() & self.promised.complete) - self.restored[site] - self.forgotten[site];
+        let gone = self.promised.purged | self.promised.complete;
+        let kept = (disk.traces() & gone) - self.restored[site] - self.forgotten[site];
         self.forbid(kept, |patients| {
             Violation::KeepsErased(site_id(site), patients)
         });

@@ -57,11 +57,11 @@ impl World<'_> {
         let oracle = &mut self.env.oracle;
         oracle.owed_configuration =
             witness.and_then(|site| self.disks[site].recovery_log.configuration().cloned());
-        // What completed early, and was opened again in the entries now lost, is complete once
-        // more.
-        let complete = oracle.in_ledger().complete;
+        // What counted as purged too early, and was opened again in the entries now lost, does so
+        // once more.
+        let purged = oracle.in_ledger().purged;
         (0..self.sites.len())
-            .for_each(|site| oracle.forgotten[site] |= oracle.missed[site] & complete);
+            .for_each(|site| oracle.forgotten[site] |= oracle.missed[site] & purged);
         if witness.is_none() {
             oracle.promised = oracle.in_ledger();
             for site in (0..self.sites.len())
@@ -133,7 +133,9 @@ impl World<'_> {
     pub(crate) fn release_lost_promises(&mut self) {
         let oracle = &mut self.env.oracle;
         let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
-        let (mut at_hand, complete) = (remembered, oracle.in_ledger().complete);
+        let mut at_hand = remembered;
+        let (promised, kept) = (oracle.promised, oracle.in_ledger());
+        let lost = (promised.purged - kept.purged) | (promised.complete - kept.complete);
         let recovering = oracle.witness.is_some() || ledger.is_halted();
         let is_known = |id: SiteId| {
             let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
@@ -174,7 +176,7 @@ impl World<'_> {
                 .iter()
                 .chain([disk])
                 .fold(oracle.confirmed[site], |all, disk| all | disk.traces());
-            let relearned = listed - (oracle.promised.complete - complete);
+            let relearned = listed - lost;
             oracle.forgotten[site] =
                 (oracle.forgotten[site] - relearned) | (written - saved - listed);
         }

@@ -177,7 +177,7 @@ impl SiteProcess {
             Input::Work(job) => self.engine.work(env, disk, job),
             Input::Scrub => self.engine.scrub(),
             Input::Reshard => self.engine.follow(env, disk, None),
-            Input::Reported => self.hear(1),
+            Input::Reported => self.hear(env, 1),
             Input::Released(log_index) => {
                 let old = self
                     .installed
@@ -416,7 +416,7 @@ impl SiteProcess {
         ));
         if let Some(holdings) = holdings {
             // The daemon's reports and client requests share one queue.
-            self.hear(self.reports.len());
+            self.hear(env, self.reports.len());
             self.submit(env, ClientRequest::Confirm(holdings));
         }
     }
@@ -433,15 +433,16 @@ impl SiteProcess {
     }
 
     /// Hands the engine's oldest `count` reports to the rules.
-    fn hear(&mut self, count: usize) {
+    fn hear(&mut self, env: &Env, count: usize) {
+        let now = env.clock(self.process.node);
         for report in self.reports.drain(..count.min(self.reports.len())) {
             match report {
                 Report::Contribution {
                     batch,
                     contribution,
                 } => self.site.contributed(batch, contribution),
-                Report::Purged(purges) => self.site.purged(purges),
-                Report::CaughtUp => self.site.caught_up(),
+                Report::Purged(purges) => self.site.purged(now, purges),
+                Report::Retrained(purges) => self.site.retrained(purges),
                 Report::Damaged(pseudonyms) => self.site.damaged(pseudonyms),
             }
         }

@@ -43,7 +43,10 @@ fn ten_thousand_seeds_keep_every_promise() {
         "{counts:?}"
     );
     assert!(
-        counts.excuses > 500 && counts.admissions > 500 && counts.intrusions > 1_000,
+        counts.early_purges > 10_000
+            && counts.excuses > 500
+            && counts.admissions > 500
+            && counts.intrusions > 1_000,
         "{counts:?}"
     );
     assert!(counts.joint_decisions > 1_000, "{counts:?}");

@@ -6,11 +6,12 @@ use std::sync::{Mutex, PoisonError};
 use serde::Serialize;
 use tamsin_founding::Trust;
 use tamsin_protocol::{
-    Attestation, Digest, ErasureRequest, Fact, Header, LogIndex, Pseudonym, SiteId, Work,
+    Attestation, Claim, Digest, ErasureRequest, Fact, Header, LogIndex, Pseudonym, Retirement,
+    SiteId, Work,
 };
 use tamsin_transparency::{verify_consistency, verify_inclusion};
 
-use super::{Clearing, Evidence, Holder, Included, Person, Place, Word};
+use super::{Attested, Clearing, Evidence, Holder, Included, Person, Place, Word};
 use crate::Invalid;
 use crate::document::key;
 use crate::encoding::encode;
@@ -36,6 +37,15 @@ fn once(inputs: impl Serialize, check: impl FnOnce() -> bool) -> bool {
     }
     passed.extend(holds.then_some(inputs));
     holds
+}
+
+/// What a holder signed: a list, or else its digest.
+fn work(retirements: &[Retirement], unlisted: Option<Digest>) -> Result<Work, Invalid> {
+    require(
+        unlisted.is_none() || retirements.is_empty(),
+        Invalid::Uncovered,
+    )?;
+    Ok(unlisted.map_or_else(|| Work::Listed(retirements.to_vec()), Work::Abridged))
 }
 
 impl Evidence {
@@ -193,37 +203,17 @@ impl Evidence {
         requested: LogIndex,
         trust: &Trust,
     ) -> Result<(), Invalid> {
-        let Holder {
-            site,
-            identifier,
-            ref retirements,
-            unlisted,
-            ref attestation,
-            ref slot,
-        } = *holder;
-        require(
-            unlisted.is_none() || retirements.is_empty(),
-            Invalid::Uncovered,
-        )?;
-        let work = unlisted.map_or_else(|| Work::Listed(retirements.clone()), Work::Abridged);
-        let root = attestation
-            .branch
-            .root(Attestation::leaf(identifier, work.digest()));
-        let (statement, signature) = (
-            Attestation::statement(root, attestation.head, site, &trust.origin),
-            attestation.signature,
-        );
-        let signed = key(trust, site)?.verify_strict(&statement, &signature);
-        require(signed.is_ok(), Invalid::Signature(site, "its attestation"))?;
-        self.find(
-            "an attestation",
-            &Fact::Attestation {
-                site,
-                root,
-                signature,
-            },
-            &attestation.place,
-        )?;
+        let (site, slot, retrained) = (holder.site, &holder.slot, &holder.attestation);
+        let last = work(&holder.retirements, holder.unlisted)?;
+        self.check_attestation(holder, Claim::Retrained, &last, retrained, trust)?;
+        if let Some(purge) = &holder.purge {
+            let first = work(&purge.retirements, purge.unlisted)?;
+            self.check_attestation(holder, Claim::Purged, &first, &purge.attestation, trust)?;
+            require(
+                purge.attestation.place.log_index() <= retrained.place.log_index(),
+                Invalid::Unproven("every holder had purged before it had retrained"),
+            )?;
+        }
 
         let (clean_through, contribution) = (slot.clean_through, slot.contribution);
         self.find(
@@ -239,6 +229,29 @@ impl Evidence {
             clean_through >= requested,
             Invalid::Unproven("every holder's contribution was replaced after the request"),
         )
+    }
+
+    fn check_attestation(
+        &self,
+        &Holder {
+            site, identifier, ..
+        }: &Holder,
+        claim: Claim,
+        work: &Work,
+        attestation: &Attested,
+        trust: &Trust,
+    ) -> Result<(), Invalid> {
+        let root = (attestation.branch).root(Attestation::leaf(identifier, work.digest()));
+        let statement = Attestation::statement(claim, root, attestation.head, site, &trust.origin);
+        let signature = attestation.signature;
+        let signed = key(trust, site)?.verify_strict(&statement, &signature);
+        require(signed.is_ok(), Invalid::Signature(site, "its attestation"))?;
+        let fact = Fact::Attestation {
+            site,
+            root,
+            signature,
+        };
+        self.find("an attestation", &fact, &attestation.place)
     }
 
     fn check_clearing(&self, clearing: &Clearing, trust: &Trust) -> Result<(), Invalid> {

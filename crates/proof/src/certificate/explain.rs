@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tamsin_protocol::{Finding, SiteId};
+use tamsin_protocol::{Finding, Retirement, SiteId};
 
 use super::{Certificate, Clearing, Holder, Summary, Word};
 use crate::Explanation;
@@ -194,27 +194,26 @@ impl Holder {
             true => format!("the records under {}", self.identifier),
             false => "the patient's records".into(),
         };
-        let (site, time) = (self.site, timestamp(self.attestation.place.time_ms()));
-        if self.unlisted.is_some() {
-            return format!(
-                "By {time}, {site} had signed that it had deleted {records} and the \
-                 checkpoints that saw them. The ledger had room only for a digest of their list."
-            );
+        let (site, all) = (self.site, self.all_retirements());
+        let count = |heads: fn(&Retirement) -> usize| all.iter().map(heads).sum::<usize>();
+        let retired = counted(count(|it| it.retired.len()), "checkpoint");
+        let replacements = count(|it| it.replacements.len());
+        let [purged_at, retrained_at] =
+            [self.purge_place(), &self.attestation.place].map(|place| timestamp(place.time_ms()));
+        let deleted = format!("By {purged_at}, {site} had signed that it had deleted {records}");
+        let retrained = format!(
+            "and the checkpoints that saw them, and by {retrained_at} that it had retrained."
+        );
+        let unlisted = "The ledger had room only for a digest of their list.";
+        match (&self.purge, self.unlisted) {
+            (None, None) => format!(
+                "{deleted} and {retired} that saw them, and put {replacements} in their place."
+            ),
+            (None, Some(_)) => format!("{deleted} and the checkpoints that saw them. {unlisted}"),
+            (Some(_), None) => format!(
+                "{deleted} {retrained} It retired {retired}, and put {replacements} in their place."
+            ),
+            (Some(_), Some(_)) => format!("{deleted} {retrained} {unlisted}"),
         }
-        let retired = self
-            .retirements
-            .iter()
-            .map(|retirement| retirement.retired.len())
-            .sum();
-        let replacements: usize = self
-            .retirements
-            .iter()
-            .map(|retirement| retirement.replacements.len())
-            .sum();
-        format!(
-            "By {time}, {site} had signed that it had deleted {records} and {} that \
-             saw them, and put {replacements} in their place.",
-            counted(retired, "checkpoint")
-        )
     }
 }

@@ -1,11 +1,13 @@
 //! Cuts one erasure's evidence from the ledger.
 
 use tamsin_protocol::hub::RosterSnapshot;
-use tamsin_protocol::{Attestation, Fact, Header, LogIndex, Pseudonym, SiteId, State, Work};
+use tamsin_protocol::{
+    Attestation, Claim, Digest, Fact, Header, LogIndex, Pseudonym, Retirement, SiteId, State, Work,
+};
 
 use super::{
-    Attested, CleanSlot, Clearing, ErasureRequest, Evidence, Holder, Included, Person, Place,
-    RosterExcerpt, Word,
+    Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included, Person,
+    Place, RosterExcerpt, Word,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
 
@@ -31,6 +33,8 @@ struct Accepted {
 struct Holding {
     site: SiteId,
     identifier: Pseudonym,
+    /// Where it attested its purge, if that was before it `attested` its retraining.
+    purged: Option<Stub>,
     attested: Stub,
     /// The site's clean slot.
     included: Stub,
@@ -59,6 +63,7 @@ impl ErasureEntries {
                 holdings.push(Holding {
                     site,
                     identifier,
+                    purged: erasures.early_purge(site, identifier).map(stub),
                     attested,
                     included,
                 });
@@ -185,19 +190,18 @@ impl Accepted {
 }
 
 impl Holding {
-    fn holder(
+    /// The attestation of `claim` in `entry`, with the patient's list of checkpoints or its digest.
+    fn attestation(
         &self,
-        archive: &mut Archive,
+        claim: Claim,
+        entry: &Opened,
         roster_snapshot: &RosterSnapshot,
-    ) -> Result<Holder, Unprovable> {
+    ) -> Result<(Attested, Vec<Retirement>, Option<Digest>), Unprovable> {
         let Self {
-            site,
-            identifier,
-            attested,
-            included,
+            site, identifier, ..
         } = *self;
-        let opened = archive.open(attested)?;
-        let mut attestations = opened.attestations.iter().filter(|(by, ..)| *by == site);
+        let mut attestations =
+            (entry.attestations.iter()).filter(|(by, it, _)| (*by, it.claim) == (site, claim));
         let found = attestations.find_map(|(_, attestation, tree)| {
             let purge = attestation
                 .purges
@@ -217,20 +221,48 @@ impl Holding {
             },
             purge,
             branch,
-        ) = found.ok_or(Unprovable::Mismatch(attested.log_index))?;
+        ) = found.ok_or(Unprovable::Mismatch(entry.header.log_index))?;
         let wanted = Fact::Attestation {
             site,
             root,
             signature,
         };
-        let ((), place) = opened.find(roster_snapshot, |fact| (*fact == wanted).then_some(()))?;
+        let ((), place) = entry.find(roster_snapshot, |fact| (*fact == wanted).then_some(()))?;
         let attestation = Attested {
             branch,
             head,
             signature,
             place,
         };
+        Ok(match &purge.work {
+            Work::Listed(retirements) => (attestation, retirements.clone(), None),
+            Work::Abridged(digest) => (attestation, Vec::new(), Some(*digest)),
+        })
+    }
 
+    fn holder(
+        &self,
+        archive: &mut Archive,
+        roster_snapshot: &RosterSnapshot,
+    ) -> Result<Holder, Unprovable> {
+        let Self {
+            site,
+            identifier,
+            purged,
+            attested,
+            included,
+        } = *self;
+        let mut gather =
+            |claim, entry| self.attestation(claim, &*archive.open(entry)?, roster_snapshot);
+        let purge = purged
+            .map(|entry| gather(Claim::Purged, entry))
+            .transpose()?;
+        let purge = purge.map(|(attestation, retirements, unlisted)| EarlyPurge {
+            retirements,
+            unlisted,
+            attestation,
+        });
+        let (attestation, retirements, unlisted) = gather(Claim::Retrained, attested)?;
         let ((clean_through, contribution), place) =
             archive
                 .open(included)?
@@ -247,16 +279,13 @@ impl Holding {
             contribution,
             place,
         };
-        let (retirements, unlisted) = match &purge.work {
-            Work::Listed(retirements) => (retirements.clone(), None),
-            Work::Abridged(digest) => (Vec::new(), Some(*digest)),
-        };
         Ok(Holder {
             site,
             identifier,
             retirements,
             unlisted,
             attestation,
+            purge,
             slot,
         })
     }

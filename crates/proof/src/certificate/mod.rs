@@ -164,8 +164,20 @@ pub struct Holder {
     pub retirements: Vec<Retirement>,
     /// The digest of that list, in its place, if the ledger had no room for it.
     unlisted: Option<Digest>,
+    /// Its word that it had purged and retrained.
     attestation: Attested,
+    /// Absent if it signed only once.
+    purge: Option<EarlyPurge>,
     slot: CleanSlot,
+}
+
+/// A holder's word, before it had retrained, that its files owed nothing to the patient.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct EarlyPurge {
+    /// The checkpoints that it had deleted by then.
+    retirements: Vec<Retirement>,
+    unlisted: Option<Digest>,
+    attestation: Attested,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -207,6 +219,42 @@ impl Place {
     }
 }
 
+impl Holder {
+    /// The first is where it said that it had purged, and the last that it had retrained.
+    fn attestations(&self) -> impl Iterator<Item = &Attested> {
+        let early = self.purge.iter().map(|purge| &purge.attestation);
+        early.chain([&self.attestation])
+    }
+
+    fn purge_place(&self) -> &Place {
+        &(self
+            .purge
+            .as_ref()
+            .map_or(&self.attestation, |purge| &purge.attestation))
+        .place
+    }
+
+    /// All that either of its attestations lists. A hospital that lost its disk between the two
+    /// no longer knew what it had deleted before.
+    pub fn all_retirements(&self) -> Vec<Retirement> {
+        let mut all = self.retirements.clone();
+        for early in self.purge.iter().flat_map(|purge| &purge.retirements) {
+            let subject = |it: &Retirement| (it.spec, it.layout, it.shard);
+            let Some(same) = all.iter_mut().find(|it| subject(it) == subject(early)) else {
+                all.push(early.clone());
+                continue;
+            };
+            // Records that taught the learner nothing give the same checkpoints again.
+            let gone = (early.retired.iter()).filter(|head| !same.replacements.contains(head));
+            same.retired.extend(gone);
+            same.retired
+                .sort_by_key(|head| (head.slices, head.checkpoint));
+            same.retired.dedup();
+        }
+        all
+    }
+}
+
 impl Word {
     fn root(&self) -> Hash {
         match self {
@@ -239,7 +287,7 @@ impl Evidence {
         let attestations = self
             .holders
             .iter()
-            .map(|holder| (holder.site, holder.attestation.head));
+            .flat_map(|holder| holder.attestations().map(|it| (holder.site, it.head)));
         departures
             .map(|departure| (departure.site, departure.cosigned.head))
             .chain(attestations)
@@ -259,8 +307,8 @@ impl Evidence {
         // An identifier that nobody held is fenced by its request.
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
         let fenced_ms = time_ms(&mut fence.chain(requests().map(|request| &request.place)));
-        let purged_ms = time_ms(&mut self.holders.iter().map(|holder| &holder.attestation.place));
-        let completed_ms = completion.time_ms.max(fenced_ms);
+        let purged_ms = time_ms(&mut self.holders.iter().map(Holder::purge_place));
+        let completed_ms = completion.time_ms.max(fenced_ms).max(purged_ms);
         let holders: BTreeSet<SiteId> = self.holders.iter().map(|holder| holder.site).collect();
         let is_recovered = |request: &ErasureRequest| {
             request.restored || request.place.entry.header.epoch != completion.epoch
@@ -275,7 +323,7 @@ impl Evidence {
             identifiers: requests().count() as u32,
             accepted_at: timestamp(accepted_ms),
             fenced_at: timestamp(fenced_ms),
-            purged_at: timestamp(purged_ms.min(completed_ms)),
+            purged_at: timestamp(purged_ms),
             completed_at: timestamp(completed_ms),
             holders: names(holders),
             recovered: requests().any(is_recovered),

@@ -90,10 +90,8 @@ fn checkpoints(holders: &[Holder]) -> Markup {
     let mut retirements: Vec<_> = holders
         .iter()
         .flat_map(|holder| {
-            holder
-                .retirements
-                .iter()
-                .map(|retirement| (holder.site, retirement))
+            let retirements = holder.all_retirements().into_iter();
+            retirements.map(|retirement| (holder.site, retirement))
         })
         .collect();
     // Two identifiers that one hospital purged together share their list.

@@ -1,7 +1,7 @@
 //! What a certificate shows, and that a forged one is refused.
 
 use serde_json::{from_value, to_value, to_vec};
-use tamsin_protocol::Event;
+use tamsin_protocol::{Claim, Event};
 use tamsin_transparency::Roster;
 
 use super::*;
@@ -95,6 +95,52 @@ fn there_is_no_evidence_until_the_last_holder_attests() {
     assert!(ErasureEntries::new(&story.state, patient(SHARED)).is_none());
 }
 
+/// Both holders attest their purge before the fence, and their retraining after it.
+fn signed_twice() -> Story {
+    let mut story = cleared();
+    story.claim(SITES[0], Claim::Purged);
+    story.claim(SITES[2], Claim::Purged);
+    story.fence([0, 1, 2].map(|index| story.departure(SITES[index])));
+    assert!(ErasureEntries::new(&story.state, patient(SHARED)).is_none());
+    completed(story)
+}
+
+#[test]
+fn a_certificate_proves_an_early_purge_and_lists_what_either_attestation_retired() {
+    let story = signed_twice();
+    let evidence = story.evidence(SHARED, &story.roster_snapshot(&SITES[..3]));
+    let status = story.state.status(patient(SHARED)).unwrap();
+    assert_eq!(
+        evidence.summary().purged_at,
+        timestamp(status.purged_ms.unwrap())
+    );
+    let text = judge(evidence.clone()).unwrap().to_string();
+    let expected = "By 2027-01-15T08:00:10.000Z, site-3 had signed that it had deleted the \
+                    patient's records and the checkpoints that saw them, and by \
+                    2027-01-15T08:00:13.000Z that it had retrained. It retired 4 checkpoints, and \
+                    put 2 in their place.";
+    assert!(text.contains(expected), "{text}");
+    // Leaving an early purge out only makes `purged_at` later, and that is true as well.
+    refuses_every_change_but(evidence, |change| {
+        change.contains("/purge nulled") || change.contains("/purge dropped")
+    });
+}
+
+#[test]
+fn a_purge_does_not_pass_for_a_retraining() {
+    let story = signed_twice();
+    let mut evidence = story.evidence(SHARED, &story.roster_snapshot(&SITES[..3]));
+    for holder in &mut evidence.holders {
+        let purge = holder.purge.take().unwrap();
+        (holder.retirements, holder.attestation) = (purge.retirements, purge.attestation);
+    }
+    let refusal = Invalid::Signature(SITES[0], "its attestation");
+    assert_eq!(
+        judge(evidence).unwrap_err().to_string(),
+        refusal.to_string()
+    );
+}
+
 #[test]
 fn any_change_to_the_file_is_refused() {
     let mutants = mutants(&to_value(issue(Certificate::from(evidence()))).unwrap());
@@ -109,6 +155,10 @@ fn any_change_to_the_file_is_refused() {
 
 /// The outer signature would hide a field that nothing else covers, so here the issuer is in on it.
 pub fn refuses_every_change(evidence: Evidence) {
+    refuses_every_change_but(evidence, |_| false);
+}
+
+fn refuses_every_change_but(evidence: Evidence, is_harmless: fn(&str) -> bool) {
     let honest = Certificate::from(evidence);
     // So that its signatures are remembered, and a mutant could hide behind them.
     issue(honest.clone()).verify(&trust()).unwrap();
@@ -117,7 +167,7 @@ pub fn refuses_every_change(evidence: Evidence) {
         // What does not survive parsing cannot be signed.
         let Some(forged) = from_value::<Certificate>(mutant)
             .ok()
-            .filter(|forged| *forged != honest)
+            .filter(|forged| *forged != honest && !is_harmless(&change))
         else {
             continue;
         };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use super::output::LinkId;
 use crate::sealing::KeyringTree;
 use crate::{
-    Attestation, Call, CallId, Hello, Incarnation, LogIndex, Millis, Pseudonym, RosterStatus,
-    State, encoded_bytes,
+    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, Millis, Pseudonym, State,
+    encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -28,7 +28,7 @@ pub(super) struct Session {
     /// What opens its next offers.
     pub(super) keyring: Option<Arc<KeyringTree>>,
     /// The patients of its attestations that are not in the ledger yet.
-    pub(super) attesting: BTreeSet<Pseudonym>,
+    pub(super) attesting: BTreeSet<(Claim, Pseudonym)>,
     /// The size of the last head sent; zero before the welcome.
     pub(super) told: LogIndex,
 }
@@ -55,13 +55,14 @@ impl Session {
     /// Whether the site owes all that it attests, and attests it for the first time.
     pub(super) fn may_attest(&mut self, state: &State, attestation: &Attestation) -> bool {
         let (site, purges) = (self.incarnation.site, &attestation.purges);
-        let is_owed = |pseudonym| state.erasures().listing(site, pseudonym) == RosterStatus::Owed;
+        let claim = attestation.claim;
+        let is_owed = |pseudonym| state.erasures().listing(site, pseudonym).awaits(claim);
         state.contains(&attestation.head)
             && (1..=Attestation::BYTES_MAX).contains(&purges.iter().map(encoded_bytes).sum())
             && purges.iter().all(|purge| !purge.pseudonyms.is_empty())
             && attestation
                 .pseudonyms()
-                .all(|pseudonym| is_owed(pseudonym) && self.attesting.insert(pseudonym))
+                .all(|pseudonym| is_owed(pseudonym) && self.attesting.insert((claim, pseudonym)))
     }
 }
 

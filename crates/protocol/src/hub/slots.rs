@@ -7,8 +7,8 @@ use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
 use crate::{
-    Attestation, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange, State,
-    encoded_bytes,
+    Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange,
+    State, encoded_bytes,
 };
 
 /// Versions that clear no erasure are at least this far apart.
@@ -144,7 +144,12 @@ impl Slots {
     }
 
     pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) {
-        self.progress(site).attestations.push(attestation);
+        let progress = self.progress(site);
+        match attestation.claim {
+            // It says nothing of any version.
+            Claim::Purged => progress.released.push(attestation),
+            Claim::Retrained => progress.attestations.push(attestation),
+        }
     }
 
     /// A new session attests all that its welcome says is owed, so nothing may be left over from

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tamsin_transparency::{Hash, Roster};
 
 use super::interface::Disk;
-use crate::{Holding, Pseudonym, RosterStatus, Seal, SiteId};
+use crate::{Claim, Holding, Pseudonym, RosterStatus, Seal, SiteId};
 
 /// Built afresh from each welcome, because the disk may have been swapped since the last. It is
 /// kept until the next, since records can also be lost while no hub is in reach.
@@ -14,10 +14,9 @@ pub(super) struct Holdings {
     roster: Roster,
     /// Pseudonyms that the ledger has told this site are erased.
     erased: BTreeSet<Pseudonym>,
-    /// Pending erasures whose attestation is not in the ledger yet.
-    owed: BTreeSet<Pseudonym>,
-    /// Those of them whose attestation is on its way.
-    attesting: BTreeSet<Pseudonym>,
+    /// Pending erasures whose retraining is not attested in the ledger yet, each with the most
+    /// that is attested there or on its way.
+    owed: BTreeMap<Pseudonym, Option<Claim>>,
     confirmed: BTreeMap<Pseudonym, Holding>,
     /// Patients of whom the disk may have less than was confirmed. Only the disk can clear one,
     /// because news of loads and of damage arrives in any order.
@@ -53,13 +52,12 @@ impl Holdings {
                 .map(|(pseudonym, _)| pseudonym.0)
                 .collect::<Vec<_>>(),
         );
-        let (erased, owed, attesting, confirmed, doubted, forfeited) = Default::default();
+        let (erased, owed, confirmed, doubted, forfeited) = Default::default();
         let mut this = Self {
             secret,
             roster,
             erased,
             owed,
-            attesting,
             confirmed,
             doubted,
             forfeited,
@@ -79,9 +77,10 @@ impl Holdings {
                 continue;
             }
             this.erased.insert(pseudonym);
-            this.owed
-                .extend((listing == RosterStatus::Owed).then_some(pseudonym));
-            let list = if listing == RosterStatus::Owed || held.is_some() {
+            let is_owed = listing.awaits(Claim::Retrained);
+            let claimed = (listing == RosterStatus::Purged).then_some(Claim::Purged);
+            this.owed.extend(is_owed.then_some((pseudonym, claimed)));
+            let list = if is_owed || held.is_some() {
                 &mut catch_up.to_erase
             } else {
                 &mut catch_up.attested
@@ -154,23 +153,24 @@ impl Holdings {
 
     pub(super) fn owe(&mut self, pseudonym: Pseudonym) {
         self.erased.insert(pseudonym);
-        self.owed.insert(pseudonym);
+        self.owed.entry(pseudonym).or_default();
         self.confirmed.remove(&pseudonym);
     }
 
     pub(super) fn is_owed(&self, pseudonym: Pseudonym) -> bool {
-        self.owed.contains(&pseudonym)
+        self.owed.contains_key(&pseudonym)
     }
 
-    /// Returns whether this session has yet to attest for `pseudonym`. The hub takes a second time
-    /// for a lie.
-    pub(super) fn attest(&mut self, pseudonym: Pseudonym) -> bool {
-        self.attesting.insert(pseudonym)
+    /// Returns whether `claim` is owed for `pseudonym`, and has yet to be made. The hub takes a
+    /// second time for a lie.
+    pub(super) fn attest(&mut self, claim: Claim, pseudonym: Pseudonym) -> bool {
+        let claimed = self.owed.get_mut(&pseudonym);
+        let claimed = claimed.filter(|claimed| **claimed < Some(claim));
+        claimed.map(|claimed| *claimed = Some(claim)).is_some()
     }
 
     pub(super) fn discharge(&mut self, pseudonym: Pseudonym) {
         self.owed.remove(&pseudonym);
-        self.attesting.remove(&pseudonym);
     }
 
     pub(super) fn owes_nothing(&self) -> bool {

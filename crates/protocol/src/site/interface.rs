@@ -107,7 +107,7 @@ pub enum Output {
     /// Trains by these plans.
     Follow(TrainingPlans),
     /// Erases patients. Each batch is answered by [`Site::contributed`], and each pseudonym by
-    /// [`Site::purged`]. The first is also answered by [`Site::caught_up`].
+    /// [`Site::purged`] and then by [`Site::retrained`].
     Erase {
         batch: u64,
         pseudonyms: Vec<Pseudonym>,

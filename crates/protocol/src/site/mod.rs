@@ -174,17 +174,22 @@ impl Site {
         }
     }
 
-    /// No file has records of the first batch's patients any more, nor a checkpoint that saw them.
-    /// Until then the disk may be an old copy, so the site neither serves nor contributes.
-    pub fn caught_up(&mut self) {
+    /// No file has these patients' records any more, nor a checkpoint that saw them.
+    ///
+    /// The first call covers the first batch. Until then the disk may be an old copy, so the site
+    /// neither serves nor contributes.
+    pub fn purged(&mut self, now: Millis, purges: Vec<Purge>) {
         self.core.caught_up = true;
+        // Without a session this is dropped, as the next one asks again.
+        if let Link::Open(session) = &mut self.link {
+            session.purged(now, purges);
+        }
     }
 
-    /// Patients are gone from the disk. Without a session this is dropped, as the next one asks
-    /// again.
-    pub fn purged(&mut self, purges: Vec<Purge>) {
+    /// These patients were purged, and the shards that saw them have been retrained.
+    pub fn retrained(&mut self, purges: Vec<Purge>) {
         if let Link::Open(session) = &mut self.link {
-            session.purged(purges);
+            session.retrained(purges);
         }
     }
 
@@ -224,7 +229,7 @@ impl Site {
             Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => {
                 return self.hang_up();
             }
-            Link::Open(session) => match session.advance(core, disk) {
+            Link::Open(session) => match session.advance(core, now, disk) {
                 Ok(may_serve) => may_serve.then_some(session),
                 Err(trouble) => return self.end_session(trouble),
             },

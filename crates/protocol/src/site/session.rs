@@ -13,9 +13,13 @@ use super::recovery::take_some;
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::Unopened;
 use crate::{
-    Attestation, Call, CallId, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge, Receipt,
-    Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Version, Welcome,
+    Attestation, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge,
+    Receipt, Reply, RosterSignature, SignedHead, ToHub, ToSite, TrainingPlans, Version, Welcome,
 };
+
+/// How long a purge waits for its retraining, so that one signature can cover both. A learner that
+/// subtracts needs a few milliseconds.
+const ONE_SIGNATURE_MS: Millis = 250;
 
 /// The one enrolment in flight. There is only one, because each commits to the roster after the
 /// last.
@@ -45,7 +49,9 @@ pub(super) struct Session {
     /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
-    unsent_purges: Vec<Purge>,
+    /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
+    unsent_purges: VecDeque<(Millis, Vec<Purge>)>,
+    unsent_retrained: Vec<Purge>,
     /// The batch and name of the latest contribution.
     latest: Option<(u64, Digest)>,
     /// The newest version, until the site has been able to open it.
@@ -86,7 +92,8 @@ impl Session {
             lease_ms: lease_ms.min(core.settings.lease_ms),
             batches: VecDeque::new(),
             unsent_offer: None,
-            unsent_purges: Vec::new(),
+            unsent_purges: VecDeque::new(),
+            unsent_retrained: Vec::new(),
             latest: None,
             unopened: None,
             included: None,
@@ -206,13 +213,18 @@ impl Session {
     }
 
     /// Returns whether the site may ask for a lease.
-    pub(super) fn advance(&mut self, core: &mut Core, disk: &dyn Disk) -> Verdict<bool> {
+    pub(super) fn advance(
+        &mut self,
+        core: &mut Core,
+        now: Millis,
+        disk: &dyn Disk,
+    ) -> Verdict<bool> {
         self.send_enrolment(core);
         self.send_requests(core);
         self.look_for_losses(core, disk);
         if core.caught_up {
             self.send_offer(core);
-            self.send_attestations(core);
+            self.send_attestations(core, now);
         }
         self.open_version(core)?;
         // A removed hospital attests in any history, but endorses only one that continues its own.
@@ -344,23 +356,41 @@ impl Session {
         }
     }
 
-    pub(super) fn purged(&mut self, purges: Vec<Purge>) {
-        self.unsent_purges.extend(purges);
+    pub(super) fn purged(&mut self, now: Millis, purges: Vec<Purge>) {
+        (self.unsent_purges).push_back((now + ONE_SIGNATURE_MS, purges));
     }
 
-    fn send_attestations(&mut self, core: &mut Core) {
-        let mut purges = std::mem::take(&mut self.unsent_purges);
+    pub(super) fn retrained(&mut self, purges: Vec<Purge>) {
+        self.unsent_retrained.extend(purges);
+    }
+
+    fn send_attestations(&mut self, core: &mut Core, now: Millis) {
+        let retrained = std::mem::take(&mut self.unsent_retrained);
+        let patients = retrained.iter().flat_map(|purge| &purge.pseudonyms);
+        let unowed = Vec::from_iter(patients.copied().filter(|&it| !core.holdings.is_owed(it)));
+        core.outputs
+            .extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
+        self.attest(core, Claim::Retrained, retrained);
+
+        let due = self.unsent_purges.partition_point(|&(at, _)| at <= now);
+        let purges = self
+            .unsent_purges
+            .drain(..due)
+            .flat_map(|(_, it)| it)
+            .collect();
+        self.attest(core, Claim::Purged, purges);
+    }
+
+    /// Signs for those of the patients of whom `claim` is news.
+    fn attest(&self, core: &mut Core, claim: Claim, mut purges: Vec<Purge>) {
         for Purge { pseudonyms, .. } in &mut purges {
-            let unowed: Vec<Pseudonym> = pseudonyms
-                .extract_if(.., |pseudonym| !core.holdings.is_owed(*pseudonym))
-                .collect();
-            core.outputs
-                .extend((!unowed.is_empty()).then_some(Output::Attested(unowed)));
-            pseudonyms.retain(|&pseudonym| core.holdings.attest(pseudonym));
+            pseudonyms.retain(|&pseudonym| core.holdings.attest(claim, pseudonym));
         }
+        purges.retain(|purge| !purge.pseudonyms.is_empty());
         for batch in Attestation::batches(purges) {
             let settings = &core.settings;
             let attestation = Attestation::sign(
+                claim,
                 batch,
                 self.head(),
                 settings.incarnation.site,

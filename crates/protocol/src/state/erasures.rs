@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
 use super::persons::Persons;
-use crate::{ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, Stage};
+use crate::{
+    Attestation, Claim, ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, Stage,
+};
 
 /// The erasure of one identifier, with the log index at which it took each step; zero for a step
 /// not yet taken.
@@ -62,10 +64,12 @@ pub struct Erasures {
     /// Those that a restored link has reached after they were fenced. That stays true of the
     /// identifiers that they had, so only their completion waits for the new ones.
     grown_since_fenced: BTreeSet<usize>,
-    /// Who may hold whom, and what they last confirmed. Only an attestation removes a holder.
+    /// Who may hold whom, and what they last confirmed. A holder stays until it has retrained.
     holders: Map<(Pseudonym, SiteId), Option<Seal>>,
-    /// Where each holder attested. The erasure's index takes far less room than its pseudonym.
+    /// Where each holder attested that. The erasure's index takes far less room than its pseudonym.
     attestations: Map<(u32, SiteId), LogIndex>,
+    /// Where a holder attested its purge, if it did so before it had retrained.
+    purges: Map<(u32, SiteId), LogIndex>,
     pending: BTreeMap<SiteId, PendingErasures>,
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
     /// completes.
@@ -245,20 +249,21 @@ impl Erasures {
         self.complete_if_done(log_index, fenced);
     }
 
-    pub(super) fn attest(
-        &mut self,
-        log_index: LogIndex,
-        site: SiteId,
-        pseudonyms: impl Iterator<Item = Pseudonym>,
-    ) {
+    pub(super) fn attest(&mut self, log_index: LogIndex, site: SiteId, attestation: &Attestation) {
         let mut attested = Vec::new();
-        for pseudonym in pseudonyms {
-            if self.listing(site, pseudonym) == RosterStatus::Owed {
-                let index = self.index_of(pseudonym);
-                self.holders.remove((pseudonym, site));
-                self.attestations.insert((index as u32, site), log_index);
-                self.pending.entry(site).or_default().owed.remove(&index);
-                attested.push(index);
+        for pseudonym in attestation.pseudonyms() {
+            if !self.listing(site, pseudonym).awaits(attestation.claim) {
+                continue;
+            }
+            let index = self.index_of(pseudonym);
+            match attestation.claim {
+                Claim::Purged => _ = self.purges.insert((index as u32, site), log_index),
+                Claim::Retrained => {
+                    self.holders.remove((pseudonym, site));
+                    self.attestations.insert((index as u32, site), log_index);
+                    self.pending.entry(site).or_default().owed.remove(&index);
+                    attested.push(index);
+                }
             }
         }
         self.complete_if_done(log_index, attested);
@@ -288,9 +293,9 @@ impl Erasures {
     fn is_done(&self, index: usize) -> bool {
         let (pseudonym, erasure) = self.all[index];
         let fenced = erasure.fenced != 0 && !self.tainted_slots.contains_key(&index);
-        let purged =
+        let retrained =
             self.unknown_rosters.is_empty() && self.waiting_for(pseudonym).next().is_none();
-        fenced && purged && !self.persons.unresolved().contains(&index)
+        fenced && retrained && !self.persons.unresolved().contains(&index)
     }
 
     fn index_of(&self, pseudonym: Pseudonym) -> usize {
@@ -453,7 +458,19 @@ impl Erasures {
             .flat_map(|index| by_site(&self.attestations, index))
     }
 
-    /// The sites that have enrolled `pseudonym` and not attested.
+    /// Where `site` attested its purge of `pseudonym`, if it did so before it had retrained.
+    pub fn early_purge(&self, site: SiteId, pseudonym: Pseudonym) -> Option<LogIndex> {
+        self.purges.get((self.indexes.get(pseudonym)?, site))
+    }
+
+    /// For each holder of `pseudonym`, where it first attested anything, if it has.
+    pub(super) fn purges(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Option<LogIndex>> {
+        let waiting = self.waiting_for(pseudonym).map(|site| (site, None));
+        let retrained = (self.attestations(pseudonym)).map(|(site, at)| (site, Some(at)));
+        (waiting.chain(retrained)).map(move |(site, at)| self.early_purge(site, pseudonym).or(at))
+    }
+
+    /// The sites that have enrolled `pseudonym` and not attested their retraining.
     pub fn waiting_for(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
         by_site(&self.holders, pseudonym).map(|(site, _)| site)
     }
@@ -461,6 +478,7 @@ impl Erasures {
     /// Where `pseudonym` stands at `site`.
     pub fn listing(&self, site: SiteId, pseudonym: Pseudonym) -> RosterStatus {
         match self.holders.get((pseudonym, site)) {
+            Some(_) if self.early_purge(site, pseudonym).is_some() => RosterStatus::Purged,
             Some(_) if self.is_assigned(pseudonym) => RosterStatus::Owed,
             Some(seal) => RosterStatus::Held(seal),
             None if self.has_attested(site, pseudonym) => RosterStatus::Attested,

@@ -193,8 +193,7 @@ impl State {
                 self.erasures.fence(log_index, *watermark);
             }
             Event::Attest { site, attestation } => {
-                self.erasures
-                    .attest(log_index, *site, attestation.pseudonyms());
+                self.erasures.attest(log_index, *site, attestation);
             }
             Event::Reconfigure { site, change } => self.reconfigure(*site, change),
             Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),

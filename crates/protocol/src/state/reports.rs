@@ -26,23 +26,26 @@ impl State {
         let time_ms = |log_index| Some(self.time_ms(log_index)?.max(erasure.accepted_ms));
         let fenced = person.clone().map(|(_, member)| member.fenced).max();
         let fenced_ms = fenced.filter(|_| stage >= Stage::Fenced).and_then(time_ms);
-        let attestations = (person.clone()).flat_map(|&(member, _)| erasures.attestations(member));
-        let attested = attestations.map(|(_, log_index)| log_index).max();
-        let is_purged = waiting_for.is_empty() && erasures.is_resolved(pseudonym);
-        let purged_ms = time_ms(attested.unwrap_or(erasure.accepted)).filter(|_| is_purged);
-        let completed_ms = time_ms(erasure.completed).and_then(|ms| fenced_ms.max(Some(ms)));
+        let purges = (person.clone()).flat_map(|&(member, _)| erasures.purges(member));
+        let purges: Option<Vec<_>> = purges.collect();
+        let purges = purges.filter(|_| unknown.is_empty() && erasures.is_resolved(pseudonym));
+        let last_purge = purges.map(|purges| purges.into_iter().max());
+        let purged_ms = last_purge.and_then(|last| time_ms(last.unwrap_or(erasure.accepted)));
+        let completed_ms =
+            time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
+        let finding = (last_purge.flatten()).map_or(Finding::NotFound, |_| Finding::Erased);
         let removed = waiting_for.iter().filter(|&&site| !self.belongs(site));
         Some(ErasureStatus {
             pseudonym,
             stage,
-            outcome: (!is_open).then_some(attested.map_or(Finding::NotFound, |_| Finding::Erased)),
+            outcome: (!is_open).then_some(finding),
             identifiers: person.count() as u32,
             removed: removed.copied().collect(),
             unknown,
             waiting_for,
             accepted_ms: erasure.accepted_ms,
             fenced_ms,
-            purged_ms: purged_ms.map(|ms| ms.min(completed_ms.unwrap_or(ms))),
+            purged_ms,
             completed_ms,
         })
     }

@@ -5,7 +5,7 @@ use tamsin_protocol::*;
 
 use crate::script::*;
 
-fn welcomed_site() -> Site {
+pub fn welcomed_site() -> Site {
     let mut script = Script::founded(2);
     script.said.clear();
     script.hello(HOLDER, 0, None);
@@ -35,7 +35,7 @@ fn a_site_takes_no_lease_that_it_has_not_asked_for() {
     let takes_lease = |is_caught_up, asked_at| {
         let mut site = welcomed_site();
         if is_caught_up {
-            site.caught_up();
+            site.purged(0, Vec::new());
         }
         site.advance(100, &Empty);
         let grant = ToSite::Grant {
@@ -55,7 +55,7 @@ fn a_site_takes_no_lease_that_it_has_not_asked_for() {
 fn a_renewal_prolongs_a_running_lease_and_revives_none() {
     let renewed = |arrives_at, watermark| {
         let mut site = welcomed_site();
-        site.caught_up();
+        site.purged(0, Vec::new());
         site.advance(100, &Empty);
         let grant = ToSite::Grant {
             asked_at: 100,

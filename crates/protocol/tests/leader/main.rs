@@ -8,6 +8,7 @@ mod large_persons;
 mod limits;
 mod links;
 mod lying_hub;
+mod purges;
 mod recovery;
 mod relay;
 mod script;

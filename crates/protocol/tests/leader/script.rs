@@ -368,6 +368,7 @@ impl Script {
     pub fn attestation(&self, site: u16, purges: Vec<Attested>) -> ToHub {
         let SignedHead { head, signature } = self.head(site);
         ToHub::Attest(Attestation {
+            claim: Claim::Retrained,
             head,
             root: Attestation::tree(&purges).root(),
             purges,

@@ -12,8 +12,8 @@ use tamsin_node::{Node, SiteConfig};
 use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::sealing::Sealer;
 use tamsin_protocol::{
-    Attestation, Attested, Call, Contribution, Digest, Hello, Incarnation, Part, Parts, Pseudonym,
-    ShardHead, Signer, SiteId, ToHub, ToSite, Work,
+    Attestation, Attested, Call, Claim, Contribution, Digest, Hello, Incarnation, Part, Parts,
+    Pseudonym, ShardHead, Signer, SiteId, ToHub, ToSite, Work,
 };
 use tamsin_records::{Format, Labels, PatientId};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
@@ -194,6 +194,7 @@ async fn a_removed_hospital_that_attests_what_it_does_not_owe_is_cut_off_and_wri
     rogue
         .outbox
         .send(ToHub::Attest(Attestation::sign(
+            Claim::Retrained,
             purges,
             head,
             config.id,

@@ -1,5 +1,7 @@
 //! What a checkpoint says of itself.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Digest, Layout, Pseudonym, Retirement, ShardHead};
 
@@ -17,6 +19,15 @@ pub(crate) struct Label {
 }
 
 impl Label {
+    /// Whether the checkpoint has seen any of the `erased`.
+    pub fn is_tainted(&self, erased: &BTreeSet<Pseudonym>) -> bool {
+        // A shard's pseudonyms are neighbours, so few of the erased lie between its ends.
+        let ends = self.seen.get_min().zip(self.seen.get_max());
+        ends.is_some_and(|(first, last)| {
+            (erased.range(first..=last)).any(|pseudonym| self.seen.contains(pseudonym))
+        })
+    }
+
     /// A retirement of this checkpoint alone.
     pub fn retirement(&self) -> Retirement {
         let Self {

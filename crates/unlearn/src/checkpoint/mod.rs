@@ -5,6 +5,9 @@
 //! and the file becomes trash when the last of them lets go; so nothing that is needed can be
 //! collected. Files are never synced, since a lost one is recomputed. Their deletion is, before any
 //! purge is reported.
+//!
+//! An erasure does not wait for the handles. A checkpoint that saw the patient and is still needed
+//! moves into memory, and no other that saw them is ever written.
 
 pub(crate) mod file;
 pub(crate) mod label;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead};
@@ -21,12 +21,23 @@ pub(crate) struct CheckpointFile {
     /// An erasure names a checkpoint for as long as its label lives, so also while its file waits
     /// to be deleted.
     label: Option<Arc<Label>>,
+    /// Only a tainted file can be trash while this lives.
+    handle: Weak<FileHandle>,
 }
 
-/// Keeps a file from being collected.
+impl CheckpointFile {
+    fn is_tainted(&self, erased: &BTreeSet<Pseudonym>) -> bool {
+        self.label.iter().any(|label| label.is_tainted(erased))
+    }
+}
+
+/// Keeps a checkpoint from being collected.
 pub(crate) struct FileHandle {
     checkpoint_store: Arc<CheckpointStore>,
     file: CheckpointFile,
+    /// The file's bytes, once an erasure has taken them off the disk. It is locked while the file
+    /// is written or read.
+    evacuated: Mutex<Option<Vec<u8>>>,
 }
 
 impl FileHandle {
@@ -36,20 +47,31 @@ impl FileHandle {
 
     /// The learner's state, if it can be read and still has this digest.
     pub fn read_state(&self, digest: Digest) -> Option<Vec<u8>> {
-        let CheckpointStore { disk, secret, .. } = &*self.checkpoint_store;
-        let mut state = disk
-            .read(&self.file.path, 0, self.file.length_bytes as usize)
-            .ok()??;
+        let evacuated = self.evacuated.lock();
+        let mut state = evacuated.clone().or_else(|| self.read_file())?;
+        drop(evacuated);
         state.truncate(file::state_in(&state).len());
-        (digest_of(secret, &state) == digest).then_some(state)
+        (digest_of(&self.checkpoint_store.secret, &state) == digest).then_some(state)
+    }
+
+    /// Waits for the file to be written, if that is under way, and makes it safe to delete. Bytes
+    /// that cannot be read are lost like those of any damaged checkpoint.
+    fn evacuate(&self) {
+        let mut evacuated = self.evacuated.lock();
+        *evacuated = evacuated.take().or_else(|| self.read_file());
+    }
+
+    fn read_file(&self) -> Option<Vec<u8>> {
+        let (disk, file) = (&self.checkpoint_store.disk, &self.file);
+        disk.read(&file.path, 0, file.length_bytes as usize).ok()?
     }
 }
 
 impl Drop for FileHandle {
     fn drop(&mut self) {
         let mut inventory = self.checkpoint_store.inventory.lock();
-        inventory.in_use.remove(&self.file.path);
-        inventory.trash.push(self.file.clone());
+        let file = inventory.in_use.remove(&self.file.path);
+        inventory.trash.extend(file);
     }
 }
 
@@ -62,22 +84,6 @@ pub(crate) struct Recovered {
 }
 
 impl Recovered {
-    /// The files that saw any of these patients.
-    pub fn tainted_by(&self, erased: &[Pseudonym]) -> Vec<PathBuf> {
-        let erased: BTreeSet<&Pseudonym> = erased.iter().collect();
-        let is_tainted = |label: &Arc<Label>| {
-            label
-                .seen
-                .iter()
-                .any(|pseudonym| erased.contains(pseudonym))
-        };
-        self.by_name
-            .values()
-            .filter(|stored| stored.file.label.iter().any(is_tainted))
-            .map(|stored| stored.file.path.clone())
-            .collect()
-    }
-
     pub fn claim(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
         let stored = self.by_name.remove(&ancestry.name)?;
         Some(Checkpoint {
@@ -92,14 +98,29 @@ impl Recovered {
 struct Inventory {
     files: u64,
     bytes: u64,
-    /// The files that have a [`FileHandle`]. When it is dropped, its file moves to the trash.
-    in_use: BTreeSet<PathBuf>,
+    /// A file moves from here to the trash when its [`FileHandle`] is dropped, or it is tainted.
+    in_use: BTreeMap<PathBuf, CheckpointFile>,
     trash: Vec<CheckpointFile>,
+    /// No file in use has seen any of these patients.
+    erased: BTreeSet<Pseudonym>,
     /// Deleted, but not durably.
     unsynced: bool,
     next_serial: u64,
     /// Of the checkpoints that were made or found since the scheduler last asked.
     new_labels: Vec<Arc<Label>>,
+}
+
+impl Inventory {
+    /// Takes a file into use, unless it is tainted.
+    fn admit(&mut self, file: &CheckpointFile) -> bool {
+        let is_clean = !file.is_tainted(&self.erased);
+        if is_clean {
+            self.in_use.insert(file.path.clone(), file.clone());
+            self.files += 1;
+            self.bytes += file.length_bytes;
+        }
+        is_clean
+    }
 }
 
 /// The folder of checkpoints. A file is named by its checkpoint's name and digest.
@@ -139,12 +160,9 @@ impl CheckpointStore {
                 length_bytes,
             )?
             .map(Arc::new);
-            let stored = checkpoint_store.track(CheckpointFile {
-                path,
-                length_bytes,
-                label: label.clone(),
-            });
+            let stored = checkpoint_store.handle(path, length_bytes, label.clone());
             let mut inventory = checkpoint_store.inventory.lock();
+            inventory.admit(&stored.file);
             inventory.new_labels.extend(label.clone());
             let parsed = file::parse_file_name(&file_name);
             let after = parsed.map_or(0, |(.., serial)| serial.saturating_add(1));
@@ -201,8 +219,11 @@ impl CheckpointStore {
         std::mem::take(&mut self.inventory.lock().new_labels)
     }
 
-    /// The same checkpoint, in a file.
-    pub fn store(self: &Arc<Self>, checkpoint: &Checkpoint) -> Result<Checkpoint, crate::Error> {
+    /// The same checkpoint, in a file; or nothing if it has seen a patient who is erased.
+    pub fn store(
+        self: &Arc<Self>,
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<Checkpoint>, crate::Error> {
         let state = checkpoint.state()?;
         // Names recur, and the file of an earlier checkpoint of this name may be waiting in the
         // trash.
@@ -218,32 +239,52 @@ impl CheckpointStore {
             .folder
             .join(file::file_name(ancestry.name, checkpoint.digest(), serial));
         let bytes = file::encode(&self.secret, &state, &label);
-        let stored = self.track(CheckpointFile {
-            path,
-            length_bytes: bytes.len() as u64,
-            label: Some(label.clone()),
-        });
+        let stored = self.handle(path, bytes.len() as u64, Some(label.clone()));
+        // Either an erasure comes first and nothing is written, or it finds the file in use, and
+        // its purge waits for this lock.
+        let writing = stored.evacuated.lock();
+        if !self.inventory.lock().admit(&stored.file) {
+            return Ok(None);
+        }
         // Someone short of room may have deleted the whole folder, and the next try would fail as
         // well.
         self.disk
             .write(&stored.file.path, 0, &bytes)
             .inspect_err(|_| _ = self.disk.create_folder(&self.folder))?;
-        Ok(Checkpoint {
+        drop(writing);
+        Ok(Some(Checkpoint {
             ancestry,
             label,
             body: Body::Disk(stored),
+        }))
+    }
+
+    fn handle(
+        self: &Arc<Self>,
+        path: PathBuf,
+        length_bytes: u64,
+        label: Option<Arc<Label>>,
+    ) -> Arc<FileHandle> {
+        Arc::new_cyclic(|handle| FileHandle {
+            checkpoint_store: self.clone(),
+            file: CheckpointFile {
+                path,
+                length_bytes,
+                label,
+                handle: handle.clone(),
+            },
+            evacuated: Mutex::default(),
         })
     }
 
-    fn track(self: &Arc<Self>, file: CheckpointFile) -> Arc<FileHandle> {
-        let mut inventory = self.inventory.lock();
-        inventory.in_use.insert(file.path.clone());
-        inventory.files += 1;
-        inventory.bytes += file.length_bytes;
-        Arc::new(FileHandle {
-            checkpoint_store: self.clone(),
-            file,
-        })
+    /// Makes trash of every file that saw any of these patients, whoever still holds it, and lets
+    /// no such file be written again.
+    pub fn erase(&self, pseudonyms: &[Pseudonym]) {
+        let new = BTreeSet::from_iter(pseudonyms.iter().copied());
+        let inventory = &mut *self.inventory.lock();
+        let tainted = (inventory.in_use).extract_if(.., |_, file| file.is_tainted(&new));
+        inventory.trash.extend(tainted.map(|(_, file)| file));
+        inventory.erased.extend(new);
     }
 
     /// How many files and bytes there are, trash included.
@@ -252,17 +293,11 @@ impl CheckpointStore {
         (inventory.files, inventory.bytes)
     }
 
-    /// If not, all of these files are in the trash or deleted.
-    pub fn is_any_in_use(&self, paths: &[PathBuf]) -> bool {
-        let inventory = self.inventory.lock();
-        paths.iter().any(|path| inventory.in_use.contains(path))
-    }
-
     pub fn has_trash(&self) -> bool {
         !self.inventory.lock().trash.is_empty()
     }
 
-    /// The files that nothing needs any more, for [`Self::delete`].
+    /// The files that are tainted or that nothing needs any more, for [`Self::delete`].
     pub fn take_trash(&self) -> Vec<CheckpointFile> {
         std::mem::take(&mut self.inventory.lock().trash)
     }
@@ -276,9 +311,12 @@ impl CheckpointStore {
     pub fn delete(&self, mut files: Vec<CheckpointFile>) -> Result<(), Error> {
         while let Some(file) = files.last() {
             assert!(
-                !self.inventory.lock().in_use.contains(&file.path),
+                !self.inventory.lock().in_use.contains_key(&file.path),
                 "invariant 9: a checkpoint is deleted only when nothing needs it"
             );
+            if let Some(handle) = file.handle.upgrade() {
+                handle.evacuate();
+            }
             let removed = self.disk.remove(&file.path);
             let mut inventory = self.inventory.lock();
             inventory.unsynced = true;

@@ -91,8 +91,9 @@ impl Engine {
     /// Begins to erase these patients, and returns at once. From now on, loads suppress them.
     ///
     /// `batch` numbers the calls, and must grow from one to the next. Each call is answered by a
-    /// [`Report::Contribution`] with that number or a later one, and after it each pseudonym by a
-    /// [`Report::Purged`]. The pseudonyms may be none, repeated or not held.
+    /// [`Report::Contribution`] with that number or a later one. Each pseudonym is answered by a
+    /// [`Report::Purged`], which waits for no learner, and after both by a [`Report::Retrained`].
+    /// The pseudonyms may be none, repeated or not held.
     pub fn erase(&self, batch: u64, pseudonyms: Vec<Pseudonym>) {
         self.resources.suppress(&pseudonyms);
         self.inbox.post(|requests| {

@@ -1,7 +1,7 @@
 //! The erasures that the site has yet to see attested, and how far each has come.
 //!
 //! A pending erasure is retrained in the lineage that contributes and forgotten in all others, then
-//! covered by a contribution, then purged from the disk, and only then reported.
+//! covered by a contribution. It is reported retrained once the next purge job has ended.
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
@@ -29,7 +29,7 @@ pub(crate) struct PendingErasure {
 /// How far one patient's erasure has come. It is kept until the ledger has the attestation.
 enum Progress {
     Pending,
-    Purged(Arc<PendingErasure>),
+    Reported(Arc<PendingErasure>),
 }
 
 #[derive(Default)]
@@ -54,13 +54,13 @@ impl PendingErasures {
         }
     }
 
-    /// Of the distinct `pseudonyms` of a batch, those that need a new pending erasure. A purge
-    /// that was reported and is asked for again is reported again.
+    /// Of the distinct `pseudonyms` of a batch, those that need a new pending erasure. One that
+    /// was reported retrained and is asked for again is reported again.
     pub fn keep_new(&mut self, mut pseudonyms: Vec<Pseudonym>) -> Vec<Pseudonym> {
         pseudonyms.retain(|pseudonym| match self.progress.get(pseudonym) {
             None => true,
             Some(Progress::Pending) => false,
-            Some(Progress::Purged(erasure)) => {
+            Some(Progress::Reported(erasure)) => {
                 let erasure = PendingErasure::clone(erasure);
                 self.set_progress(&erasure, || Progress::Pending);
                 self.retrained.push(erasure);
@@ -156,10 +156,10 @@ impl PendingErasures {
         self.contributed.extend(take(&mut self.retrained));
     }
 
-    /// The purges to report for a pending erasure that is now off the disk.
-    pub fn mark_purged(&mut self, erasure: PendingErasure) -> Vec<Purge> {
+    /// What to report for a pending erasure that has nothing left to wait for.
+    pub fn mark_retrained(&mut self, erasure: PendingErasure) -> Vec<Purge> {
         let erasure = Arc::new(erasure);
-        self.set_progress(&erasure, || Progress::Purged(erasure.clone()));
+        self.set_progress(&erasure, || Progress::Reported(erasure.clone()));
         self.tracker.purges(
             &erasure.pseudonyms,
             erasure.retraining.as_ref().map(|(_, work)| work),

@@ -1,15 +1,15 @@
 //! Getting things off the disk: erased records, unneeded checkpoints, and wasted space.
 //!
-//! One purge job runs at a time. It takes the pending erasures that are ready when it begins,
-//! together with all the frames and files that have been discarded until then. Those erasures are
-//! reported purged only if the whole job succeeds.
+//! One purge job runs at a time. It takes all the frames and files that have been discarded when it
+//! begins, and so purges every patient who was erased until then. It also notes what the erasures
+//! that have been retrained have retired since. Neither is reported unless the whole job succeeds.
 
+use std::collections::BTreeSet;
 use std::mem::take;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_protocol::Purge;
+use tamsin_protocol::{Pseudonym, Purge};
 use tamsin_store::{Error, Extent};
 
 use super::pending::{PendingErasure, PendingErasures};
@@ -32,9 +32,9 @@ struct PurgeJob {
     trash: Vec<CheckpointFile>,
     erasures: Vec<PendingErasure>,
     erased: Vec<Extent>,
-    catches_up: bool,
-    wipes_records: bool,
-    syncs_deletions: bool,
+    patients: Option<BTreeSet<Pseudonym>>,
+    /// Whether it has anything to report. If not, it only collects, and syncs nothing.
+    purges: bool,
     upkeep: bool,
 }
 
@@ -71,17 +71,15 @@ impl PurgeJob {
     }
 
     fn wipe_and_sync(self, mut result: Result<(), Error>) -> PurgeOutcome {
-        // Even if the deletion failed: the store must learn of these frames, to try them again.
-        if self.wipes_records {
+        if self.purges {
+            // Even if the deletion failed: the store must learn of these frames, to try them again.
             result = self.resources.store.purge(self.erased).and(result);
-        }
-        if self.syncs_deletions {
             result = result.and_then(|()| self.resources.checkpoint_store.sync());
         }
         PurgeOutcome {
             retirement_log: self.retirement_log,
             erasures: self.erasures,
-            catches_up: self.catches_up,
+            patients: self.patients,
             result,
             upkeep: self.upkeep.then(|| self.resources.store.upkeep()),
         }
@@ -92,7 +90,7 @@ impl PurgeJob {
 pub(crate) struct PurgeOutcome {
     retirement_log: RetirementLog,
     erasures: Vec<PendingErasure>,
-    catches_up: bool,
+    patients: Option<BTreeSet<Pseudonym>>,
     result: Result<(), Error>,
     upkeep: Option<Result<(), Error>>,
 }
@@ -105,9 +103,8 @@ pub(crate) struct Purger {
     took_trash: bool,
     /// The frames of erased patients.
     pub erased: Vec<Extent>,
-    /// The files of an earlier process that saw a patient of the first batch. `Some` from that
-    /// batch until they are durably deleted and [`Report::CaughtUp`] is sent.
-    pub catching_up: Option<Vec<PathBuf>>,
+    /// The patients of the batches that wait for a job. It is `Some` even for an empty batch.
+    patients: Option<BTreeSet<Pseudonym>>,
     backoff: Option<Backoff>,
     /// Upkeep needs free space and purges do not, so its failures do not hold them up.
     upkeep_backoff: Option<Backoff>,
@@ -116,18 +113,24 @@ pub(crate) struct Purger {
 
 impl Purger {
     pub fn new(resources: Arc<Resources>, retirement_log: RetirementLog) -> Self {
-        let (took_trash, erased, catching_up, backoff, upkeep_backoff, last_upkeep) =
+        let (took_trash, erased, patients, backoff, upkeep_backoff, last_upkeep) =
             Default::default();
         Self {
             resources,
             retirement_log: Some(retirement_log),
             took_trash,
             erased,
-            catching_up,
+            patients,
             backoff,
             upkeep_backoff,
             last_upkeep,
         }
+    }
+
+    /// Has the next job purge these patients, whose frames are in [`Self::erased`].
+    pub fn purge(&mut self, pseudonyms: &[Pseudonym]) {
+        self.resources.checkpoint_store.erase(pseudonyms);
+        self.patients.get_or_insert_default().extend(pseudonyms);
     }
 
     /// The next purge job, if one is needed and may begin.
@@ -141,14 +144,8 @@ impl Purger {
                 .as_ref()
                 .is_none_or(|backoff| backoff.retry_at <= now)
         };
-        let catches_up = self
-            .catching_up
-            .as_ref()
-            .is_some_and(|tainted| !self.resources.checkpoint_store.is_any_in_use(tainted));
-        let purges = catches_up
-            || !self.erased.is_empty()
-            || !erasures.contributed.is_empty()
-            || self.backoff.is_some();
+        let purges =
+            self.patients.is_some() || !erasures.contributed.is_empty() || self.backoff.is_some();
         let upkeep = (self.resources.store.needs_upkeep() || self.upkeep_backoff.is_some())
             && may_retry(&self.upkeep_backoff)
             && (erasures.is_empty() || self.last_upkeep + UPKEEP_GAP <= now);
@@ -158,8 +155,6 @@ impl Purger {
             return None;
         }
         let retirement_log = self.retirement_log.take()?;
-        // Tainted checkpoints go for good at once, though their replay may take days.
-        let syncs_deletions = purges || !erasures.is_empty();
         let trash = self.resources.checkpoint_store.take_trash();
         // After the trash was taken, so that none of it goes unnoted.
         erasures
@@ -173,9 +168,8 @@ impl Purger {
             trash,
             erasures: take(&mut erasures.contributed),
             erased: take(&mut self.erased),
-            catches_up,
-            wipes_records: purges,
-            syncs_deletions,
+            patients: self.patients.take(),
+            purges,
             upkeep,
         };
         Some(StagedJob::new("tamsin-purge", false, move || job.run()))
@@ -191,7 +185,7 @@ impl Purger {
         let PurgeOutcome {
             retirement_log,
             mut erasures,
-            catches_up,
+            patients,
             result,
             upkeep,
         } = outcome;
@@ -207,25 +201,23 @@ impl Purger {
             .map(|error| Backoff::after(self.backoff.take(), &error, now));
         if self.backoff.is_some() {
             pending.contributed.append(&mut erasures);
+            if let Some(patients) = patients {
+                self.patients.get_or_insert_default().extend(patients);
+            }
             return Vec::new();
         }
         let index = self.resources.store.index.read();
-        let mut patients = erasures.iter().flat_map(|erasure| &erasure.pseudonyms);
         assert!(
-            patients.all(|pseudonym| !index.entries.contains_key(pseudonym)),
+            (patients.iter().flatten()).all(|pseudonym| !index.entries.contains_key(pseudonym)),
             "invariant 10: the store holds nothing of a patient who is reported purged"
         );
-        let caught_up = self
-            .catching_up
-            .take_if(|_| catches_up)
-            .map(|_| Report::CaughtUp);
-        let purges: Vec<_> = erasures
+        let purged = patients.map(|it| pending.tracker.purges(&Vec::from_iter(it), None));
+        let retrained: Vec<_> = erasures
             .into_iter()
-            .flat_map(|erasure| pending.mark_purged(erasure))
+            .flat_map(|erasure| pending.mark_retrained(erasure))
             .collect();
-        caught_up
-            .into_iter()
-            .chain((!purges.is_empty()).then_some(Report::Purged(purges)))
+        (purged.map(Report::Purged).into_iter())
+            .chain((!retrained.is_empty()).then_some(Report::Retrained(retrained)))
             .collect()
     }
 

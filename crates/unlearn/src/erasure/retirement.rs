@@ -104,8 +104,8 @@ impl RetirementTracker {
         std::mem::take(&mut self.unwritten)
     }
 
-    /// What to attest for patients, given in order, who shared the retraining of one shard. They
-    /// share a purge only where every word of it is true of each.
+    /// What to attest for patients, given in order, and for the `retraining` of one shard that they
+    /// have shared, if any. They share a purge only where every word of it is true of each.
     pub fn purges(&self, pseudonyms: &[Pseudonym], retraining: Option<&Retirement>) -> Vec<Purge> {
         let retirements = |pseudonym| {
             let mut all = Vec::from_iter(retraining.cloned());

@@ -173,13 +173,14 @@ impl Scheduler {
             return take(&mut self.next);
         };
         self.take_in(&mut lineages, now);
+        let is_overdue = self.pacing.is_batch_overdue(now, self.queued.is_some());
         // Before new erasures taint the shards again.
-        if self.pacing.owes_batch() {
+        if self.pacing.owes_batch() || is_overdue {
             self.contribute_if_due(lineages.contributing_mut(), now);
         }
         // New erasures wait for the subtraction under way, or a steady stream of them would never
         // leave a clean moment at which to contribute.
-        if lineages.contributing().outlook() != Outlook::Subtracting
+        if (lineages.contributing().outlook() != Outlook::Subtracting || is_overdue)
             && let Some(queued) = self.queued.take()
         {
             self.take_batch(&mut lineages, queued, now);
@@ -263,8 +264,7 @@ impl Scheduler {
     /// Takes up the checkpoints on disk, once there are training plans and a first batch of
     /// erasures.
     fn resume(&mut self) -> Option<Lineages> {
-        let (queued, plans) = (self.queued.as_ref()?, self.plans.take()?);
-        self.purger.catching_up = Some(self.recovered.tainted_by(&queued.pseudonyms));
+        let plans = self.plans.take_if(|_| self.queued.is_some())?;
         Some(Lineages::new(
             self.resources.clone(),
             self.keep,
@@ -310,7 +310,8 @@ impl Scheduler {
         self.erasures.clear_forgotten(lineages);
     }
 
-    /// Takes a batch's patients out of the store's index and out of every lineage.
+    /// Takes a batch's patients out of the store's index and out of every lineage, and has them
+    /// purged.
     fn take_batch(&mut self, lineages: &mut Lineages, mut batch: ErasureBatch, now: Timestamp) {
         let store = &self.resources.store;
         let wants_records = lineages
@@ -319,6 +320,7 @@ impl Scheduler {
             .any(|lineage| lineage.trainer.wants_old_records());
         batch.pseudonyms.sort_unstable();
         batch.pseudonyms.dedup();
+        self.purger.purge(&batch.pseudonyms);
         let remove = |pseudonym| {
             // Records that cannot be read cannot be subtracted, and the shard is then trained
             // afresh.

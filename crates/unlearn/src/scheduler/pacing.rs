@@ -8,6 +8,9 @@ use crate::train::trainer::Outlook;
 
 /// If replay will take less than this, the rolled-back prefix is not worth a version of its own.
 const SHORT_REPLAY: Duration = Duration::from_millis(200);
+/// How long new erasures wait for the subtraction of earlier ones. After that the site contributes
+/// without the shards that are still at it, since no purge may wait for a learner.
+const SUBTRACTION_PATIENCE: Duration = Duration::from_secs(1);
 /// Between contributions that complete erasures, while more are being replayed.
 const PURGE_GAP: Duration = Duration::from_millis(100);
 /// Between contributions that no erasure waits for.
@@ -30,6 +33,8 @@ pub(crate) struct Situation {
 pub(crate) struct Pacing {
     /// When the oldest batch of erasures that has no contribution yet was taken.
     batch_since: Option<Timestamp>,
+    /// Since when the next batch has waited to be taken.
+    queued_since: Option<Timestamp>,
     news_since: Option<Timestamp>,
     last: Option<Timestamp>,
     last_for_news: Option<Timestamp>,
@@ -38,6 +43,12 @@ pub(crate) struct Pacing {
 impl Pacing {
     pub fn take_batch(&mut self, now: Timestamp) {
         self.batch_since.get_or_insert(now);
+        self.queued_since = None;
+    }
+
+    /// Whether a batch `is_queued`, and must wait no longer.
+    pub fn is_batch_overdue(&mut self, now: Timestamp, is_queued: bool) -> bool {
+        is_queued && *self.queued_since.get_or_insert(now) + SUBTRACTION_PATIENCE <= now
     }
 
     pub fn owes_batch(&self) -> bool {
@@ -49,7 +60,7 @@ impl Pacing {
         self.news_since = situation.has_news.then(|| self.news_since.unwrap_or(now));
         let after = |last: Option<Timestamp>, gap| last.map_or(now, |last| last + gap);
         match (situation.outlook, self.batch_since) {
-            (Outlook::Subtracting, _) => None,
+            (Outlook::Subtracting, _) => Some(self.queued_since? + SUBTRACTION_PATIENCE),
             (Outlook::Replaying(left), Some(since)) if left < SHORT_REPLAY => {
                 Some(since + SHORT_REPLAY)
             }

@@ -92,7 +92,7 @@ fn a_candidate_is_erased_from_too_and_contributes_only_when_told() {
         rig.until("the serving lineage is retrained", || {
             share(&rig.contribution().manifest) == 1.0
         });
-        let early = rig.is_purged(0) || rig.engine.status().candidate_ready;
+        let early = rig.is_retrained(0) || rig.engine.status().candidate_ready;
         toy.stop_at(&[]);
         assert!(!early);
 
@@ -134,7 +134,7 @@ fn a_purge_waits_for_the_running_slice_of_a_dismissed_candidate() {
     rig.until("the new head is written", || {
         rig.engine.status().checkpoints == 2
     });
-    let early = rig.is_purged(0);
+    let early = rig.is_retrained(0);
     toy.stop_at(&[]);
     assert!(!early);
     assert_eq!(rig.settle(), setup.twin_of(1..40));

@@ -40,7 +40,7 @@ fn story(setup: &Setup, disk: &Arc<MemoryDisk>, told: &mut Told) -> Option<Rig> 
         told.erased.push(erased);
         rig.erase(&[erased]);
         rig.until("the patient is purged", || {
-            rig.is_purged(erased) || is_dead()
+            rig.is_retrained(erased) || is_dead()
         });
     }
     rig.until("all is done", || rig.engine.status().idle || is_dead());
@@ -149,7 +149,7 @@ fn nothing_is_confirmed_or_attested_while_syncs_fail() {
         rig.erase(&[0, 20]);
         rig.contribution();
         rig.until("there is trouble", || rig.engine.status().trouble.is_some());
-        assert!(!rig.is_purged(0) && !rig.is_purged(20));
+        assert!(!rig.is_retrained(0) && !rig.is_retrained(20));
 
         rig.disk.state().sync_fails = false;
         assert_eq!(rig.settle(), setup.twin_of(1..20));
@@ -188,27 +188,22 @@ fn a_backup_is_purged_without_waiting_for_the_replay() {
     rig.until("it has caught up", || {
         rig.log.lock().caught_up && setup.toy.has_stopped_at(slow)
     });
-    assert!(!rig.is_purged(erased));
+    assert!(!rig.is_retrained(erased));
 }
 
 #[test]
-fn a_backup_has_not_caught_up_while_a_checkpoint_waits_for_its_subtraction() {
+fn a_backup_catches_up_without_its_learner_and_still_subtracts() {
     let setup = Setup::subtracted(1, 1);
     let backup = Rig::holding(&setup, 0..20).disk.after_kill();
     setup.toy.stop_at(&[3]);
     let rig = Rig::on(&setup, backup, &[3]);
-    let has_records = || {
-        let files = rig.disk.paths("/data/records");
-        files
-            .iter()
-            .any(|file| marked(&rig.disk.read_all(file).unwrap()).any(|person| person == 3))
-    };
-    rig.until("only the checkpoint is left", || {
-        setup.toy.has_stopped_at(3) && !has_records()
+    rig.until("it has caught up", || {
+        setup.toy.has_stopped_at(3) && rig.log.lock().caught_up
     });
-    assert!(!rig.log.lock().caught_up);
+    assert!(!rig.people_on_disk().contains(&3) && !rig.is_retrained(3));
     setup.toy.stop_at(&[]);
     rig.settle();
+    assert_eq!(rig.engine.status().rows_trained, super::toy::rows(3));
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod churn;
 mod damage;
 mod exactness;
 mod faults;
+mod purge;
 mod records;
 mod replay;
 mod retirement;

@@ -38,7 +38,7 @@ fn the_clean_prefix_is_contributed_while_the_rest_is_replayed() {
     rig.until("the records are gone", || {
         !rig.people_on_disk().contains(&people[2][0])
     });
-    assert!(!rig.is_purged(people[2][0]));
+    assert!(!rig.is_retrained(people[2][0]));
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn a_run_finishes_for_the_first_erasure_though_it_has_read_the_second() {
     // Only the next run comes to this patient.
     stop_replay_at(&setup, &rig, people[0][1], || ());
     rig.purge_of(first);
-    assert!(!rig.is_purged(second));
+    assert!(!rig.is_retrained(second));
     assert_eq!(rig.contribution().manifest.shards[0].slices, 0);
 
     setup.toy.stop_at(&[]);
@@ -222,7 +222,7 @@ fn a_kill_in_mid_retrain_loses_neither_exactness_nor_the_retired_digests() {
             !rig.people_on_disk().contains(&person)
         });
         let disks = [rig.disk.after_kill(), rig.disk.after_power_loss(1)];
-        assert!(!rig.is_purged(person));
+        assert!(!rig.is_retrained(person));
         drop(rig);
         for disk in disks {
             let rig = Rig::on(&setup, disk, &[person]);
@@ -254,7 +254,7 @@ fn a_failing_learner_keeps_the_erasure_open_and_says_why() {
                 .trouble
                 .is_some_and(|it| it.contains("toy is broken"))
         });
-        assert!(!rig.is_purged(0) && !rig.engine.status().idle);
+        assert!(!rig.is_retrained(0) && !rig.engine.status().idle);
 
         setup.toy.broken.store(false, Ordering::SeqCst);
         assert_eq!(rig.settle(), setup.twin_of(1..40));

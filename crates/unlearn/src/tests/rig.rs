@@ -121,6 +121,8 @@ pub struct Log {
     first_batch: BTreeMap<Person, u64>,
     people: BTreeMap<Pseudonym, Person>,
     pub contributions: Vec<(u64, Arc<Contribution>)>,
+    /// Who was reported purged, and what was reported once each was retrained.
+    pub purged: BTreeSet<Person>,
     pub purges: BTreeMap<Person, Purge>,
     pub damaged: Vec<Pseudonym>,
     pub caught_up: bool,
@@ -149,18 +151,20 @@ impl Log {
                 );
                 self.contributions.push((batch, contribution));
             }
-            Report::CaughtUp => {
+            Report::Purged(purges) => {
+                let patients = purges.iter().flat_map(|purge| &purge.pseudonyms);
+                self.purged
+                    .extend(patients.map(|pseudonym| self.people[pseudonym]));
                 let on_disk = disk.contents();
-                let kept = on_disk
-                    .iter()
-                    .flat_map(|file| marked(file))
-                    .find(|person| self.first_batch.get(person) == Some(&1));
+                let kept = on_disk.iter().flat_map(|file| marked(file)).find(|person| {
+                    self.purged.contains(person) || self.first_batch.get(person) == Some(&1)
+                });
                 self.broken_promises
-                    .extend(kept.map(|person| format!("caught up with {person} on the disk")));
+                    .extend(kept.map(|person| format!("{person} was reported purged too early")));
                 self.caught_up = true;
             }
             Report::Damaged(pseudonyms) => self.damaged.extend(pseudonyms),
-            Report::Purged(purges) => {
+            Report::Retrained(purges) => {
                 let on_disk: BTreeSet<Person> = disk
                     .contents()
                     .iter()
@@ -176,7 +180,7 @@ impl Log {
                     let person = self.people[pseudonym];
                     if on_disk.contains(&person) || contributed < self.first_batch[&person] {
                         self.broken_promises
-                            .push(format!("{person} was reported purged too early"));
+                            .push(format!("{person} was reported retrained too early"));
                     }
                     self.purges.insert(person, purge.clone());
                 }
@@ -252,12 +256,12 @@ impl Rig {
             .erase(batch, people.iter().copied().map(pseudonym).collect());
     }
 
-    pub fn is_purged(&self, person: Person) -> bool {
+    pub fn is_retrained(&self, person: Person) -> bool {
         self.log.lock().purges.contains_key(&person)
     }
 
     pub fn purge_of(&self, person: Person) -> Purge {
-        self.until("the purge is reported", || self.is_purged(person));
+        self.until("the retraining is reported", || self.is_retrained(person));
         self.log.lock().purges[&person].clone()
     }
 

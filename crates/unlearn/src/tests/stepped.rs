@@ -26,6 +26,8 @@ pub struct Stepped {
     pub scheduler: Scheduler,
     pub jobs: Vec<Job>,
     pub contribution: Option<Arc<Contribution>>,
+    /// Who was reported purged, and what was reported once each was retrained.
+    pub purged: BTreeSet<Person>,
     pub purges: BTreeMap<Person, Purge>,
     pub erased: BTreeSet<Person>,
     /// Whom each checkpoint saw that there has ever been.
@@ -51,6 +53,7 @@ impl Stepped {
             disk,
             jobs: Vec::new(),
             contribution: None,
+            purged: BTreeSet::new(),
             purges: BTreeMap::new(),
             erased: BTreeSet::new(),
             saw: BTreeMap::new(),
@@ -84,7 +87,7 @@ impl Stepped {
         self.disk = disk.unwrap_or_else(|| self.disk.after_kill());
         self.disk.number_from(self.batch << 16);
         self.scheduler = Scheduler::open(self.disk.clone(), &self.setup.settings).unwrap();
-        (self.jobs, self.contribution, self.purges) = Default::default();
+        (self.jobs, self.contribution, self.purged, self.purges) = Default::default();
         self.scheduler
             .follow(self.plans.0.clone(), self.plans.1.clone());
         let erased = std::mem::take(&mut self.erased);
@@ -227,33 +230,38 @@ impl Stepped {
         for report in step.reports {
             match report {
                 Report::Contribution { contribution, .. } => self.contribution = Some(contribution),
-                Report::Purged(purges) => purges.iter().for_each(|purge| self.judge(purge)),
-                Report::CaughtUp | Report::Damaged(_) => {}
+                Report::Purged(purges) => {
+                    for purge in purges {
+                        self.purged.extend(self.judge(&purge));
+                    }
+                }
+                Report::Retrained(purges) => {
+                    for purge in purges {
+                        for person in self.judge(&purge) {
+                            assert!(self.purged.contains(&person), "{person} was never purged");
+                            self.purges.insert(person, purge.clone());
+                        }
+                    }
+                }
+                Report::Damaged(_) => {}
             }
         }
+        let contents = self.disk.contents();
+        let mut on_disk = contents.iter().flat_map(|file| marked(file));
+        let kept = on_disk.find(|person| self.purged.contains(person));
+        assert_eq!(kept, None, "a file has someone who was reported purged");
     }
 
-    fn judge(&mut self, purge: &Purge) {
-        let on_disk: BTreeSet<Person> = self
-            .disk
-            .contents()
-            .iter()
-            .flat_map(|file| marked(file))
-            .collect();
+    /// Returns whom `purge` is about.
+    fn judge(&self, purge: &Purge) -> Vec<Person> {
         let retired = purge
             .retirements
             .iter()
             .flat_map(|retirement| &retirement.retired);
         let retired: BTreeSet<Digest> = retired.map(|head| head.checkpoint).collect();
-        for &person in self
-            .erased
-            .iter()
-            .filter(|&&person| purge.pseudonyms.contains(&pseudonym(person)))
-        {
-            assert!(
-                !on_disk.contains(&person),
-                "{person} was reported purged too early"
-            );
+        let is_named = |person: &Person| purge.pseudonyms.contains(&pseudonym(*person));
+        let people = Vec::from_iter(self.erased.iter().copied().filter(is_named));
+        for &person in &people {
             assert!(
                 retired
                     .iter()
@@ -264,7 +272,7 @@ impl Stepped {
                 self.due[&person].is_subset(&retired),
                 "{person} retires too few"
             );
-            self.purges.insert(person, purge.clone());
         }
+        people
     }
 }

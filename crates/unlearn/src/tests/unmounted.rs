@@ -55,7 +55,7 @@ impl Site {
     fn has_purged(&self) -> bool {
         self.reports
             .try_iter()
-            .any(|report| matches!(report, Report::Purged(_)))
+            .any(|report| matches!(report, Report::Purged(purges) if !purges.is_empty()))
     }
 }
 

@@ -191,7 +191,7 @@ impl Lineage {
                         resources.checkpoint_store.store(&checkpoint)
                     };
                     Made {
-                        stored: is_wanted.then(write),
+                        stored: is_wanted.then(write).and_then(Result::transpose),
                         checkpoint,
                     }
                 };

@@ -62,7 +62,8 @@ pub(crate) struct Task {
 /// What a task made.
 pub(crate) struct Made {
     pub checkpoint: Checkpoint,
-    /// The same in a file, if that was tried. No erasure depends on it, since the disk may be full.
+    /// The same in a file, unless it was not wanted there or is tainted. No erasure depends on it,
+    /// since the disk may be full.
     pub stored: Option<Result<Checkpoint, Error>>,
 }
 

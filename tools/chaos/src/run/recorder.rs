@@ -392,6 +392,11 @@ fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
     struct Holder {
         site: Site,
         retirements: Vec<Retirement>,
+        purge: Option<Purge>,
+    }
+    #[derive(Deserialize)]
+    struct Purge {
+        retirements: Vec<Retirement>,
     }
     #[derive(Deserialize)]
     struct Retirement {
@@ -403,7 +408,9 @@ fn read_certificate(file: &[u8]) -> serde_json::Result<Certified> {
     }
     let document: serde_json::Value = serde_json::from_slice(file)?;
     let Evidence { id, holders } = Evidence::deserialize(&document["content"]["evidence"])?;
-    let retirements = holders.iter().flat_map(|holder| &holder.retirements);
+    let purges = holders.iter().flat_map(|holder| &holder.purge);
+    let retirements = (holders.iter().flat_map(|holder| &holder.retirements))
+        .chain(purges.flat_map(|purge| &purge.retirements));
     let retired = retirements
         .flat_map(|it| &it.retired)
         .map(|it| it.checkpoint)

@@ -293,12 +293,13 @@ impl Hospital {
                     }];
                     let (spec, parts) = (plan(0).spec.name(), Parts::default());
                     let contribution = Contribution::new(&[0; 32], spec, 1, shards, parts);
-                    self.rules.caught_up();
-                    self.rules.contributed(batch, Arc::new(contribution));
-                    self.rules.purged(vec![Purge {
+                    let purges = vec![Purge {
                         pseudonyms,
                         retirements: Vec::new(),
-                    }]);
+                    }];
+                    self.rules.purged(self.now, purges.clone());
+                    self.rules.contributed(batch, Arc::new(contribution));
+                    self.rules.retrained(purges);
                 }
                 _ => {}
             }

@@ -12,7 +12,7 @@ use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Denial, ErasureStatus, Event, LinkState, Linked, PatientLink, Pseudonym, Reply,
+    Claim, Denial, ErasureStatus, Event, LinkState, Linked, PatientLink, Pseudonym, Reply,
     SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
 };
 
@@ -150,17 +150,16 @@ impl LeaderState {
                     .for_each(|site| self.slots.admit(now, site));
             }
             Event::Attest { site, attestation } => {
+                let (claim, pseudonyms) = (attestation.claim, attestation.pseudonyms());
                 if let Some(session) = self.sessions.get_mut(site) {
-                    attestation
-                        .pseudonyms()
-                        .for_each(|pseudonym| _ = session.attesting.remove(&pseudonym));
+                    for pseudonym in attestation.pseudonyms() {
+                        session.attesting.remove(&(claim, pseudonym));
+                    }
                 }
-                self.tell(
-                    state,
-                    outputs,
-                    *site,
-                    ToSite::Attested(attestation.pseudonyms().collect()),
-                );
+                if claim == Claim::Retrained {
+                    let message = ToSite::Attested(pseudonyms.collect());
+                    self.tell(state, outputs, *site, message);
+                }
             }
             Event::Enact(ballot) if let Change::Remove(site) = &ballot.proposal.change => {
                 let receipts: Vec<ToSite> = self.receipts(state.subjects_from(*site)).collect();

@@ -97,8 +97,8 @@ fn of_certificate(file: &Path, config: &SiteConfig) -> Result<Choice> {
         .filter(|holder| holder.site == config.id);
     let retired = own
         .clone()
-        .flat_map(|holder| &holder.retirements)
-        .flat_map(|retirement| &retirement.retired);
+        .flat_map(|holder| holder.all_retirements())
+        .flat_map(|retirement| retirement.retired);
     Ok(Choice::Erasure {
         id: evidence.id,
         held: own.map(|holder| holder.identifier).collect(),
