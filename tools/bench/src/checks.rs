@@ -158,6 +158,7 @@ mod tests {
             due: at(10),
             accepted: at(11),
             fenced: Some(at(20)),
+            purged: None,
             complete: None,
         };
         for (slices, first, last, broken) in [

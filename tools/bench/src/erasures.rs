@@ -24,6 +24,7 @@ pub(super) struct Timeline {
     pub due: Instant,
     pub accepted: Instant,
     pub fenced: Option<Instant>,
+    pub purged: Option<Instant>,
     pub complete: Option<Instant>,
 }
 
@@ -34,6 +35,7 @@ impl Timeline {
             self.fenced.get_or_insert(now);
         }
         if state == State::Complete {
+            self.purged.get_or_insert(now);
             self.complete.get_or_insert(now);
         }
         state >= State::Fenced || self.fenced.is_none()
@@ -101,6 +103,7 @@ impl<'a> Erasures<'a> {
                     due,
                     accepted,
                     fenced: None,
+                    purged: None,
                     complete: None,
                 };
                 timeline.see(receipt.state, accepted);
@@ -154,9 +157,13 @@ impl<'a> Erasures<'a> {
             let erasures = retry(self.patience, || site.lookup(&ids)).await?;
             let (now, mut timelines) = (Instant::now(), self.timelines.borrow_mut());
             for (&(index, _), erasure) in some.iter().zip(erasures) {
-                let forward = erasure
-                    .zip(timelines[index].as_mut())
-                    .is_some_and(|(erasure, timeline)| timeline.see(erasure.state, now));
+                let forward =
+                    erasure
+                        .zip(timelines[index].as_mut())
+                        .is_some_and(|(erasure, timeline)| {
+                            timeline.purged = timeline.purged.or(erasure.purged_at.map(|_| now));
+                            timeline.see(erasure.state, now)
+                        });
                 self.violations.unless(forward, Promise::StatesMoveForward);
             }
         }

@@ -125,6 +125,7 @@ impl ScenarioRun<'_> {
             seconds: (ended - began).as_secs_f64(),
             acknowledged_ms: waits(&timelines, |timeline| Some(timeline.accepted)),
             fenced_ms: waits(&timelines, |timeline| timeline.fenced),
+            purged_ms: waits(free.iter().copied(), |timeline| timeline.purged),
             wait_ms: waits(free, |timeline| timeline.complete),
             held_up: held_up.len(),
             held_up_wait_ms: waits(held_up, |timeline| timeline.complete),

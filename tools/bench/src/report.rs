@@ -102,7 +102,8 @@ pub(super) struct Outcome {
     pub seconds: f64,
     pub acknowledged_ms: Option<Spread>,
     pub fenced_ms: Option<Spread>,
-    /// Leaves out those that were held up by a hospital that was down.
+    /// This and the next leave out those that were held up by a hospital that was down.
+    pub purged_ms: Option<Spread>,
     pub wait_ms: Option<Spread>,
     pub held_up: usize,
     pub held_up_wait_ms: Option<Spread>,

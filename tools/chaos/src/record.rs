@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::{Contribution, LoadReply, Placement, Receipt, State, Status, Version};
 use tamsin_protocol::{Digest, Pseudonym};
 
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 
 /// Microseconds since 1970, counted from the run's start on one clock that never jumps.
 pub type Micros = u64;
@@ -162,6 +162,17 @@ pub struct Damaged {
     pub refusal: Option<String>,
 }
 
+/// Where a site said that an erasure stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// Its state.
+    pub state: State,
+    /// In milliseconds on a hub's clock, so they compare only with each other.
+    pub purged_at: Option<u64>,
+    /// Likewise.
+    pub completed_at: Option<u64>,
+}
+
 /// A request and its reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -173,7 +184,7 @@ pub enum Exchange {
     /// Patients to erase, and the state to wait for.
     Erase(Vec<Patient>, State, Reply<Vec<Receipt>>),
     /// The states of erasures, by either route. `None` is an unknown id.
-    Lookup(Vec<Pseudonym>, Reply<Vec<Option<State>>>),
+    Lookup(Vec<Pseudonym>, Reply<Vec<Option<Standing>>>),
     /// The sites that an erasure waits for.
     WaitingFor(Pseudonym, Reply<Vec<Site>>),
     /// An erasure's state, and what it found.

@@ -257,7 +257,7 @@ impl Erasures {
             }
             let index = self.index_of(pseudonym);
             match attestation.claim {
-                Claim::Purged => _ = self.purges.insert((index as u32, site), log_index),
+                Claim::Purged => self.purges.insert((index as u32, site), log_index),
                 Claim::Retrained => {
                     self.holders.remove((pseudonym, site));
                     self.attestations.insert((index as u32, site), log_index);

@@ -1,14 +1,17 @@
-//! Complete means gone: no byte of any node's folder or log tells of the patient.
+//! Purged means gone: no byte of any node's folder or log tells of the patient.
 
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use memchr::memmem;
+use tamsin_client::shapes::State;
+use tamsin_proof::{Certificate, Signed};
 use tamsin_records::{PatientId, Stay};
-use tamsin_testbed::{Cluster, Spec, complete, erase, load, load_population};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, load_population};
 
-use crate::support::{MLP, Region, SMALL_LAYOUT, SUBTRACTING, checkpoints};
+use crate::support::{MLP, Region, SMALL_LAYOUT, SUBTRACTING, checkpoints, tamsin};
+use crate::workers::Flaky;
 
 const ID: &str = "MRN-7731-unmistakable";
 const ENCOUNTER: &str = "VISIT-5519-unmistakable";
@@ -30,16 +33,66 @@ async fn replaying_leaves_no_trace() -> Result<()> {
     check(MLP).await
 }
 
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn a_patient_is_purged_while_the_learner_stands_still() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let (region, traces) = marked_region(flaky.spec(2)).await?;
+    let (site, patient) = (region.site(1), PatientId::new(ID).unwrap());
+    fs::write(flaky.file("fault"), "stall")?;
+    let id = erase(site, &[patient]).await?[0];
+    let is_purged = || async { site.erasure(id).await?.purged_at.context("not purged") };
+    let purged_at = eventually("the purge", PATIENCE, is_purged).await?;
+    assert_no_traces(&region, &traces);
+    assert_ne!(site.erasure(id).await?.state, State::Complete);
+    assert_eq!(site.certificate(id).await.unwrap_err().status(), Some(409));
+
+    // Only its first signature then remembers what the site has deleted.
+    region.kill("site-2");
+    region.wipe("site-2")?;
+    fs::remove_file(flaky.file("fault"))?;
+    region.start_all().await?;
+    let erasure = complete(site, &[id]).await?.remove(0);
+    assert_eq!(erasure.purged_at, Some(purged_at));
+    assert!(Some(purged_at) < erasure.completed_at);
+    assert_no_traces(&region, &traces);
+
+    let file = site.certificate(id).await?;
+    let certificate = Signed::<Certificate>::parse(&file)?.content;
+    assert_eq!(certificate.summary.purged_at, purged_at.to_string());
+    assert_eq!(certificate.evidence.holders.len(), 2);
+    for holder in &certificate.evidence.holders {
+        assert!(!holder.all_retirements()[0].retired.is_empty());
+    }
+    fs::write(region.dir().join("certificate.json"), file)?;
+    tamsin(region.dir(), "verify certificate.json --trust trust.json").succeeds();
+    Ok(())
+}
+
 async fn check(training: [&str; 2]) -> Result<()> {
+    let (region, traces) = marked_region(Spec::new(2).with(training)).await?;
+    let patient = PatientId::new(ID).unwrap();
+    // Sending everyone again gives the erasure something to share the disk with.
+    let (ids, resent) = tokio::join!(
+        erase(region.site(1), std::slice::from_ref(&patient)),
+        load_population(region.sites(), &region.population, |_| ())
+    );
+    complete(region.site(1), &resent.and(ids)?).await?;
+    region.kill_all();
+    assert_no_traces(&region, &traces);
+    Ok(())
+}
+
+fn assert_no_traces(region: &Region, traces: &[Vec<u8>]) {
+    for trace in traces {
+        assert_eq!(holders(region, trace), Vec::<PathBuf>::new());
+    }
+}
+
+/// Two hospitals that hold the patient, and bytes that only their records and checkpoints have.
+async fn marked_region(spec: Spec) -> Result<(Region, Vec<Vec<u8>>)> {
     let env = vec![("TAMSIN_LOG".into(), "tamsin=trace".into())];
-    let region = Region::init(
-        Spec {
-            env,
-            ..Spec::new(2)
-        }
-        .with(SMALL_LAYOUT)
-        .with(training),
-    )?;
+    let region = Region::init(Spec { env, ..spec }.with(SMALL_LAYOUT))?;
     region.edit("site-2", "site.toml", |text| {
         format!("mirror = \"second-disk\"\n{text}")
     })?;
@@ -99,18 +152,7 @@ async fn check(training: [&str; 2]) -> Result<()> {
         fs::remove_file(planted)?;
         traces.push(id.into());
     }
-
-    // Sending everyone again gives the erasure something to share the disk with.
-    let (ids, resent) = tokio::join!(
-        erase(region.site(1), std::slice::from_ref(&patient)),
-        load_population(region.sites(), &region.population, |_| ())
-    );
-    complete(region.site(1), &resent.and(ids)?).await?;
-    region.kill_all();
-    for trace in traces {
-        assert_eq!(holders(&region, &trace), Vec::<PathBuf>::new());
-    }
-    Ok(())
+    Ok((region, traces))
 }
 
 /// The files that have `needle` in their contents or their name.

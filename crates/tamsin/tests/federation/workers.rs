@@ -14,16 +14,16 @@ use crate::support::{LARGER_LAYOUT, Region, SMALL_LAYOUT, fenced};
 const SOURCE: &str = include_str!("learners/flaky.py");
 
 /// A copy of the flaky learner that a test can change, and the file that tells it how to fail.
-struct Flaky(TempDir);
+pub struct Flaky(TempDir);
 
 impl Flaky {
-    fn new() -> Result<Self> {
+    pub fn new() -> Result<Self> {
         let flaky = Self(tempfile::tempdir()?);
         fs::write(flaky.file("flaky.py"), SOURCE)?;
         Ok(flaky)
     }
 
-    fn file(&self, name: &str) -> PathBuf {
+    pub fn file(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
@@ -44,7 +44,7 @@ impl Flaky {
         commands.any(|command| command.split('\0').any(|word| script == Path::new(word)))
     }
 
-    fn spec(&self, sites: usize) -> Spec {
+    pub fn spec(&self, sites: usize) -> Spec {
         Spec::new(sites).with(["--worker", &self.command()])
     }
 }

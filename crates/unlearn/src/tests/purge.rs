@@ -11,13 +11,18 @@ use super::toy::{Person, marked};
 
 const PURGE: &str = "tamsin-purge";
 
-/// Runs only purge jobs, as if every learner hung, until `person` is purged.
+/// Takes a step as if every learner hung. False if there is none to take.
+fn purge_or_wait(site: &mut Stepped) -> bool {
+    match site.jobs.iter().position(|job| job.name == PURGE) {
+        Some(job) => site.advance(job),
+        None => return site.wait(),
+    }
+    true
+}
+
 fn purge(site: &mut Stepped, person: Person) {
     while !site.purged.contains(&person) {
-        match site.jobs.iter().position(|job| job.name == PURGE) {
-            Some(job) => site.advance(job),
-            None => assert!(site.wait(), "the purge waits for a learner"),
-        }
+        assert!(purge_or_wait(site), "the purge waits for a learner");
     }
 }
 
@@ -67,14 +72,10 @@ fn a_run_goes_on_in_memory_from_a_checkpoint_that_was_purged_before_it_could_rea
     purge(&mut site, late);
     site.erase([early]);
     purge(&mut site, early);
-    site.run_until(|site| site.purges.contains_key(&late));
-    // It was not begun again, and the next run has yet to get as far.
-    assert!(!site.purges.contains_key(&early));
     site.settle();
-    assert_eq!(
-        site.scheduler.snapshot().unwrap().status.shards[0].replays,
-        2
-    );
+    // Had the first run been begun again, both erasures would have had the second one's head.
+    let head = |person| site.purges[&person].retirements[0].replacements.last();
+    assert_ne!(head(late), head(early));
 }
 
 #[test]
@@ -130,9 +131,7 @@ fn a_shard_that_is_never_clean_writes_nothing_and_keeps_no_erasure_waiting_past_
             let training = site.jobs.iter().position(|job| job.name != PURGE);
             site.advance(training.unwrap());
         }
-        while let Some(job) = site.jobs.iter().position(|job| job.name == PURGE) {
-            site.advance(job);
-        }
+        while purge_or_wait(&mut site) {}
         let due = &victims[..(round + 1).saturating_sub(2 * SLICES as usize)];
         assert!(due.iter().all(|victim| site.purges.contains_key(victim)));
     }

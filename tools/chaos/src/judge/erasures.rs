@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use tamsin_client::shapes::State;
 
 use super::history::{History, Sighting};
+use super::knowledge::Milestone;
 use super::{Promise, Verdict};
 use crate::record::*;
 
@@ -13,6 +14,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
     ids_match_patients(history, verdict);
     nothing_completes_without_a_holder(history, verdict);
     a_site_left_out_holds_everyone(history, verdict);
+    purges_are_dated(history, verdict);
     certificates_hold(history, verdict);
     if history.has_an_end() {
         everything_completes(history, verdict);
@@ -73,6 +75,7 @@ fn ids_match_patients(history: &History, verdict: &mut Verdict) {
 fn nothing_completes_without_a_holder(history: &History, verdict: &mut Verdict) {
     for (&patient, &requested) in &history.requested {
         let complete = history.reached(patient, State::Complete);
+        let done = complete.min(history.reached(patient, Milestone::Purged));
         for outage in history
             .outages
             .iter()
@@ -82,10 +85,8 @@ fn nothing_completes_without_a_holder(history: &History, verdict: &mut Verdict) 
                 .holders_of_person(patient)
                 .filter(|holder| outage.down.contains(holder))
             {
-                verdict.check(Promise::NeverEarly, complete > outage.span.1, || {
-                    format!(
-                        "{patient:?} was complete at {complete} without site-{holder}: {outage:?}"
-                    )
+                verdict.check(Promise::NeverEarly, done > outage.span.1, || {
+                    format!("{patient:?} was purged by {done} without site-{holder}: {outage:?}")
                 });
             }
         }
@@ -119,6 +120,13 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
                 });
             }
         }
+        for (site, span, id, standing) in &history.standings {
+            if must_wait(id, *span) {
+                verdict.check(Promise::NeverEarly, standing.purged_at.is_none(), || {
+                    format!("site-{site} had {id} purged in {span:?}, after {rollback:?}")
+                });
+            }
+        }
         for (site, span, exchange) in &history.calls {
             let Exchange::WaitingFor(id, Reply::Ok(sites)) = exchange else {
                 continue;
@@ -132,6 +140,22 @@ fn a_site_left_out_holds_everyone(history: &History, verdict: &mut Verdict) {
                 });
             }
         }
+    }
+}
+
+/// A complete erasure was purged no later. The time is the same at every site, and changes only if
+/// the ledger is lost.
+fn purges_are_dated(history: &History, verdict: &mut Verdict) {
+    let mut dates = HashMap::new();
+    for &(site, span, id, standing) in &history.standings {
+        let is_in_order = standing.state != State::Complete
+            || (standing.purged_at.is_some() && standing.purged_at <= standing.completed_at);
+        let is_undisturbed = (history.knowledge.rollbacks.iter()).all(|it| span.1 < it.at);
+        let date = standing.purged_at.filter(|_| is_undisturbed);
+        let first = date.map(|date| *dates.entry(id).or_insert(date));
+        verdict.check(Promise::PurgedAt, is_in_order && date == first, || {
+            format!("site-{site} said {standing:?} of {id} in {span:?}; at first it was {first:?}")
+        });
     }
 }
 

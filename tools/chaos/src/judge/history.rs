@@ -6,7 +6,7 @@ use std::hash::Hash;
 use tamsin_client::shapes::State;
 use tamsin_protocol::Pseudonym;
 
-use super::knowledge::Knowledge;
+use super::knowledge::{Knowledge, Milestone};
 use super::people::People;
 use crate::record::*;
 
@@ -36,6 +36,8 @@ pub(super) struct History<'a> {
     pub people: People,
     pub ids: HashMap<Patient, Pseudonym>,
     pub sightings: Vec<Sighting>,
+    /// Those of them that also told the times.
+    pub standings: Vec<(Site, Span, Pseudonym, Standing)>,
     /// The sites that confirmed records of each patient, and since when.
     pub holders: HashMap<Patient, HashMap<Site, Micros>>,
     /// The sites that were sent records of each patient. A load that was never confirmed may still
@@ -133,15 +135,21 @@ impl<'a> History<'a> {
                     });
                 }
             }
-            Exchange::Lookup(ids, Reply::Ok(states)) => {
-                ids.iter().zip(states).for_each(|(&id, &state)| {
+            Exchange::Lookup(ids, Reply::Ok(standings)) => {
+                for (&id, &standing) in ids.iter().zip(standings) {
+                    let state = standing.map(|it| it.state);
                     self.see(Sighting {
                         site,
                         span,
                         id,
                         state,
-                    })
-                });
+                    });
+                    self.standings
+                        .extend(standing.map(|it| (site, span, id, it)));
+                    if standing.is_some_and(|it| it.purged_at.is_some()) {
+                        self.knowledge.learn(id, Milestone::Purged, span);
+                    }
+                }
             }
             Exchange::Certificate(id, Reply::Ok(_)) => {
                 self.see(Sighting {
@@ -170,14 +178,14 @@ impl<'a> History<'a> {
     }
 
     /// When a client first knew that the patient's erasure had reached `state`.
-    pub(super) fn reached(&self, patient: Patient, state: State) -> Micros {
+    pub(super) fn reached(&self, patient: Patient, state: impl Into<Milestone>) -> Micros {
         self.ids
             .get(&patient)
             .map_or(NEVER, |&id| self.knowledge.first(id, state))
     }
 
     /// Whether what `state` promises must be true of the patient throughout `span`.
-    pub(super) fn binds(&self, patient: Patient, state: State, span: Span) -> bool {
+    pub(super) fn binds(&self, patient: Patient, state: impl Into<Milestone>, span: Span) -> bool {
         self.ids
             .get(&patient)
             .is_some_and(|&id| self.knowledge.binds(id, state, span))

@@ -8,6 +8,20 @@ use tamsin_protocol::Pseudonym;
 
 use crate::record::*;
 
+/// What a reply can tell of an erasure. A purge is not a state: it may come before the fence or
+/// after it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Milestone {
+    State(State),
+    Purged,
+}
+
+impl From<State> for Milestone {
+    fn from(state: State) -> Self {
+        Self::State(state)
+    }
+}
+
 /// The first replies that told of each state.
 #[derive(Default)]
 pub(super) struct Knowledge<'a> {
@@ -15,7 +29,7 @@ pub(super) struct Knowledge<'a> {
     pub rollbacks: Vec<&'a Rollback>,
     /// When a reply first showed the erasure in the state or beyond it, for each number of earlier
     /// rollbacks.
-    reached: HashMap<(Pseudonym, State), Vec<Micros>>,
+    reached: HashMap<(Pseudonym, Milestone), Vec<Micros>>,
     /// The sites that are known to keep a copy of each request, and since when.
     keepers: HashMap<Pseudonym, Vec<(Site, Micros)>>,
 }
@@ -33,10 +47,10 @@ impl<'a> Knowledge<'a> {
         self.keepers.entry(id).or_default().push((site, since));
     }
 
-    pub(super) fn learn(&mut self, id: Pseudonym, state: State, span: Span) {
+    pub(super) fn learn(&mut self, id: Pseudonym, state: impl Into<Milestone>, span: Span) {
         let times = self
             .reached
-            .entry((id, state))
+            .entry((id, state.into()))
             .or_insert_with(|| vec![NEVER; self.rollbacks.len() + 1]);
         let time = &mut times[self
             .rollbacks
@@ -45,9 +59,9 @@ impl<'a> Knowledge<'a> {
     }
 
     /// When a client first knew that the erasure had reached `state`.
-    pub(super) fn first(&self, id: Pseudonym, state: State) -> Micros {
+    pub(super) fn first(&self, id: Pseudonym, state: impl Into<Milestone>) -> Micros {
         self.reached
-            .get(&(id, state))
+            .get(&(id, state.into()))
             .into_iter()
             .flatten()
             .copied()
@@ -58,7 +72,8 @@ impl<'a> Knowledge<'a> {
     /// Whether what `state` promises must be true throughout `span`. A rollback excuses nothing,
     /// unless the recovery left out the only site with a copy of the request. That site brings the
     /// request back, to start afresh.
-    pub(super) fn binds(&self, id: Pseudonym, state: State, span: Span) -> bool {
+    pub(super) fn binds(&self, id: Pseudonym, state: impl Into<Milestone>, span: Span) -> bool {
+        let state = state.into();
         self.is_known(id, state, span, |rollback| {
             let Some((absent, back)) = rollback.without else {
                 return false;
@@ -69,7 +84,8 @@ impl<'a> Knowledge<'a> {
                 .into_iter()
                 .flatten()
                 .filter(|(_, at)| *at < rollback.at);
-            keepers.all(|(site, _)| *site == absent) && (state > State::Accepted || span.0 < back.1)
+            keepers.all(|(site, _)| *site == absent)
+                && (state != State::Accepted.into() || span.0 < back.1)
         })
     }
 
@@ -89,7 +105,7 @@ impl<'a> Knowledge<'a> {
     pub(super) fn must_show(&self, id: Pseudonym, state: State, span: Span) -> bool {
         match state {
             State::Accepted => self.binds(id, state, span),
-            _ => self.is_known(id, state, span, |_| true),
+            _ => self.is_known(id, state.into(), span, |_| true),
         }
     }
 
@@ -97,7 +113,7 @@ impl<'a> Knowledge<'a> {
     fn is_known(
         &self,
         id: Pseudonym,
-        state: State,
+        state: Milestone,
         span: Span,
         undoes: impl Fn(&Rollback) -> bool,
     ) -> bool {

@@ -45,10 +45,12 @@ pub enum Promise {
     OneFunction,
     /// Every version served can be traced to its checkpoints.
     Traceable,
-    /// Nothing completes while a holder is down.
+    /// Nothing is purged or complete while a holder is down.
     NeverEarly,
-    /// After `complete`, no site holds the patient.
+    /// After `purged_at` or `complete`, no site holds the patient.
     Gone,
+    /// `purged_at` is one time, and no later than `completed_at`.
+    PurgedAt,
     /// An erased patient's records are never stored again.
     Suppressed,
     /// Confirmed records are kept, or the site says that they are missing.

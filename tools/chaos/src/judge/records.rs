@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use tamsin_client::shapes::State;
 
 use super::history::History;
+use super::knowledge::Milestone;
 use super::{Promise, Verdict};
 use crate::record::*;
 
@@ -47,7 +48,9 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             }
             Exchange::Placements(patients, Reply::Ok(held)) => {
                 for (&patient, held) in patients.iter().zip(held) {
-                    if history.binds(patient, State::Complete, span) {
+                    if history.binds(patient, Milestone::Purged, span)
+                        || history.binds(patient, State::Complete, span)
+                    {
                         verdict.check(Promise::Gone, !held, || {
                             format!("site-{site} had {patient:?} in {span:?}")
                         });

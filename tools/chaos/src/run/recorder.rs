@@ -223,13 +223,18 @@ impl Recorder {
                 },
                 _ => client.lookup(ids).await?,
             };
-            Ok(erasures
-                .into_iter()
-                .map(|erasure| Some(erasure?.state))
-                .collect())
+            let standings = erasures.into_iter().map(|erasure| {
+                erasure.map(|erasure| Standing {
+                    state: erasure.state,
+                    purged_at: erasure.purged_at.map(|time| time.0),
+                    completed_at: erasure.completed_at.map(|time| time.0),
+                })
+            });
+            Ok(standings.collect::<Vec<_>>())
         };
-        self.call(site, request, |reply| Exchange::Lookup(ids.to_vec(), reply))
-            .await
+        let exchange = |reply| Exchange::Lookup(ids.to_vec(), reply);
+        let standings = self.call(site, request, exchange).await?;
+        Some(standings.into_iter().map(|it| Some(it?.state)).collect())
     }
 
     pub(super) async fn waiting_for(&self, site: Site, id: Pseudonym) {

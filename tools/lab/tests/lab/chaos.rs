@@ -42,6 +42,7 @@ fn keeps_every_promise(faults: &str, flags: &str) -> Value {
         "fenced",
         "one-function",
         "gone",
+        "purged-at",
         "certified",
         "whole-person",
         "late-link",

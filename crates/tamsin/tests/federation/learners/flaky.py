@@ -35,6 +35,9 @@ class Flaky(tamsin.Learner):
             case "hang" if b"\0run\0" in Path(f"/proc/{os.getppid()}/cmdline").read_bytes():
                 fault.with_suffix(".hanging").touch()
                 time.sleep(3600)
+            case "stall":
+                while fault.exists():
+                    time.sleep(0.05)
             case "nan":
                 weights[0] = np.nan
             case "raise":

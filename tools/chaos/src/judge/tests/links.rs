@@ -43,7 +43,11 @@ fn placed(sent: u64, is_held: bool) -> Value {
 }
 
 fn state(sent: u64, id: &str, state: &str) -> Value {
-    call(2, sent, json!({"lookup": [[id], {"ok": [state]}]}))
+    call(
+        2,
+        sent,
+        json!({"lookup": [[id], {"ok": [standing(Some(state))]}]}),
+    )
 }
 
 fn outcome(sent: u64, state: &str, outcome: Option<&str>) -> Value {

@@ -41,7 +41,22 @@ fn erase(sent: u64, patient: Value, id: &str) -> Value {
 }
 
 fn lookup(sent: u64, state: Option<&str>) -> Value {
-    call(2, sent, json!({"lookup": [[ID], {"ok": [state]}]}))
+    call(
+        2,
+        sent,
+        json!({"lookup": [[ID], {"ok": [standing(state)]}]}),
+    )
+}
+
+fn standing(state: Option<&str>) -> Option<Value> {
+    let time = |ms: u64| (state == Some("complete")).then_some(ms);
+    Some(json!({"state": state?, "purged_at": time(5), "completed_at": time(6)}))
+}
+
+fn dated(sent: u64, state: &str, purged_at: Option<u64>) -> Value {
+    let mut standing = standing(Some(state)).expect("it has a state");
+    standing["purged_at"] = purged_at.into();
+    call(2, sent, json!({"lookup": [[ID], {"ok": [standing]}]}))
 }
 
 fn load(sent: u64, delivery: Value, [stored, unchanged, suppressed]: [u64; 3]) -> Value {
@@ -170,6 +185,23 @@ fn a_request_that_is_forgotten_or_goes_back() {
     check(&[], &[lookup(35, Some("accepted"))], &[Promise::Forward]);
     check(&[], &[lookup(65, Some("fenced"))], &[Promise::Forward]);
     check(&[], &[lookup(20, None), lookup(31, Some("accepted"))], &[]);
+}
+
+#[test]
+fn a_purge_that_is_early_false_or_misdated() {
+    let purged = |sent| dated(sent, "fenced", Some(5));
+    let held = call(1, 50, json!({"placements": [[patient()], {"ok": [true]}]}));
+    check(&[], &[purged(45)], &[]);
+    check(&[], &[purged(35)], &[Promise::NeverEarly]);
+    check(&[], std::slice::from_ref(&held), &[]);
+    check(&[], &[purged(45), held], &[Promise::Gone]);
+    check(&[], &[dated(45, "fenced", Some(4))], &[Promise::PurgedAt]);
+    check(&[], &[dated(62, "complete", None)], &[Promise::PurgedAt]);
+    let late = [
+        operations::rollback(0, None),
+        dated(80, "complete", Some(7)),
+    ];
+    check(&[], &late, &[Promise::PurgedAt]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::*;
 
 /// The hubs come back at 72 from a backup that was made at `backup`, and are recovered by 74. A
 /// site that is left out is started at 90, and recovered by 92.
-fn rollback(backup: u64, without: Option<usize>) -> Value {
+pub(super) fn rollback(backup: u64, without: Option<usize>) -> Value {
     let without = without.map(|site| json!([site, [90, 92]]));
     json!({"rollback": {"backup": [backup, backup], "at": 72, "recovered": 74, "without": without}})
 }
