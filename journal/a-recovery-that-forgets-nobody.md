@@ -66,6 +66,9 @@ Requests are now kept as receipts that a hub has signed, and the simulator no lo
 
 ## Wrong guesses
 
+- A removal used to carry the root of the hospital's roster, and a recovery that found the same root took the roster for whole. But a history
+  that had lost the removal can let the hospital enrol more, and be lost in turn. One seed in 10,000 then completed an erasure without it. The root
+  is gone: only a hospital's own word makes its roster known.
 - I thought that passing a removed hospital's requests to the members made receipts unnecessary, and let the oracle assume it. A second reader took that assumption out, and
   seed 3503 then lost an acknowledged request with every disk sound: the removal was saved before the requests were.
 - I first meant to ignore whatever a removed hospital shows. That loses a witness, and needs a second rule for a removal that is itself lost. Epochs made its evidence harmless instead.

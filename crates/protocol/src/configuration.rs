@@ -4,11 +4,9 @@
 //! entries takes back what any site can show, and it does not matter who shows it, or who shows it
 //! first. The hub's signature is for other hubs. A site believes only the [`Record`]s.
 
-use std::collections::BTreeMap;
-
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Hash, Head};
+use tamsin_transparency::Head;
 
 use crate::encoding::encode;
 use crate::governance::Record;
@@ -24,9 +22,6 @@ pub struct Configuration {
     pub records: Vec<Record>,
     /// The training plans that those records name.
     pub plans: TrainingPlans,
-    /// The roots of removed hospitals' rosters, which can grow no more, by identity. There is none
-    /// for a roster of which the ledger lacked a part.
-    pub closed_rosters: BTreeMap<[u8; 32], Hash>,
     /// The identifier systems.
     pub systems: Declarations,
 }

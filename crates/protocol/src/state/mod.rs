@@ -199,7 +199,7 @@ impl State {
             Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),
             Event::Enact(ballot) => self.enact(ballot),
             Event::Halt { epoch } => self.halt(log_index, *epoch),
-            Event::Reinstate(configuration) => self.reinstate(log_index, configuration),
+            Event::Reinstate(configuration) => self.reinstate(configuration),
             Event::Doubt { site } => self.erasures.doubt_roster(*site),
             Event::Vouch { site } => self.vouch(log_index, *site),
             Event::Excuse { site } => self.excuse(*site),

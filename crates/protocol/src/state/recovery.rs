@@ -51,21 +51,16 @@ impl State {
 
     /// Admissions, removals and declarations only add up, and the later choice of model wins, so
     /// the order in which configurations are shown does not matter.
-    pub(super) fn reinstate(&mut self, log_index: LogIndex, shown: &Configuration) {
+    pub(super) fn reinstate(&mut self, shown: &Configuration) {
         let known = self.members.len();
         (self.governance, self.plans) = self.joined_with(shown);
         self.mirror_membership();
         let sites: Vec<SiteId> = self.members().map(|(site, _)| site).collect();
         sites[known..].iter().for_each(|&it| self.await_vouch(it));
-        for site in sites {
-            let member = self.member_mut(site);
-            let closed = shown.closed_rosters.get(member.key.as_bytes());
-            match (member.removed, closed == Some(&member.roster.root())) {
-                (true, true) => self.vouch(log_index, site),
-                (true, false) => self.excuse(site),
-                (false, _) => {}
-            }
-        }
+        // The halt does not wait for a hospital that turns out to have been removed, but erasures
+        // do. It may have enrolled patients in some history that had lost its removal.
+        let removed: Vec<SiteId> = sites.into_iter().filter(|&it| !self.belongs(it)).collect();
+        removed.into_iter().for_each(|site| self.excuse(site));
         for (declaration, by) in shown.systems.iter() {
             self.systems.add(declaration, by);
         }
@@ -97,7 +92,6 @@ impl State {
     pub(super) fn is_reconfigured_by(&self, event: &Event) -> bool {
         match event {
             Event::Reconfigure { change, .. } => matches!(change, ConfigChange::Declare(_)),
-            Event::Vouch { site } => !self.belongs(*site),
             other => matches!(
                 other,
                 Event::Genesis(_) | Event::Admit(_) | Event::Enact(_) | Event::Reinstate(_)
@@ -107,14 +101,10 @@ impl State {
 
     /// Who belongs, and what is trained.
     pub fn configuration(&self) -> Configuration {
-        let closed = (self.members())
-            .filter(|&(site, member)| member.removed && self.knows_roster(site))
-            .map(|(_, member)| (member.key.to_bytes(), member.roster.root()));
         Configuration {
             head: self.configured,
             records: self.governance.records().to_vec(),
             plans: self.plans.clone(),
-            closed_rosters: closed.collect(),
             systems: self.systems.clone(),
         }
     }

@@ -162,6 +162,23 @@ fn the_model_and_a_removal_survive_even_if_the_removed_hospital_speaks_first() {
     );
 }
 
+/// One history removed the holder. Another, which had lost that, let it enrol the patient. Both
+/// are then lost, and only the first is remembered.
+#[test]
+fn a_removal_that_comes_back_says_nothing_of_whom_the_hospital_holds() {
+    let mut lost = Script::founded(2);
+    let backup = lost.entries.clone();
+    lost.decide(BYSTANDER, removal(HOLDER));
+    let mut script = Script::started(2, &backup, false);
+    script.show(lost.memory(BYSTANDER));
+    script.pass(LEASE_MS + 500, &[]);
+    vouch(&mut script, BYSTANDER, &[]);
+    script.hello(BYSTANDER, 0, None);
+    script.call(BYSTANDER, Call::Erase(vec![PATIENT]));
+    script.pass(3 * LEASE_MS, &[BYSTANDER]);
+    assert_eq!(script.stage(), Stage::Fenced);
+}
+
 #[test]
 fn the_requests_of_a_removed_hospital_pass_to_the_members() {
     let mut script = Script::founded(3);

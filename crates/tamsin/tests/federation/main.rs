@@ -27,6 +27,7 @@ mod office;
 mod recovery;
 mod resharding;
 mod scoring;
+mod sealing;
 mod secrecy;
 mod slow_clients;
 mod support;
