@@ -59,6 +59,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.
 - [What a preview gives away](what-a-preview-gives-away.md): the look-up that catches a typing error is a membership oracle.
 - [The list of identifiers is the hub's word](the-list-is-the-hubs-word.md): why a completion fact would not prove it.
+- [Sealing and relaying](sealing-and-relaying.md): hubs pass on what they cannot read, and who is to blame when it will not open.
 - [Keys and TLS](keys-and-tls.md): no authority that stays online.
 - [A name that pins the keys](a-name-that-pins-the-keys.md): one flipped bit made erasures erase nobody.
 - [Invitations](invitations.md): letting a hospital in without trusting the hubs.

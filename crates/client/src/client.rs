@@ -277,7 +277,7 @@ impl Client {
             .written_off)
     }
 
-    /// What a version was merged from.
+    /// What a version is made of.
     pub async fn version(&self, model_version: Digest) -> Result<Version, Error> {
         self.get(&format!("/v1/versions/{model_version}")).await
     }

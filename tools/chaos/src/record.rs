@@ -208,7 +208,7 @@ pub enum Exchange {
     Placements(Vec<Patient>, Reply<Vec<bool>>),
     /// The site's view of itself.
     Status(Reply<Status>),
-    /// What a version was merged from.
+    /// What a version is made of.
     Version(Digest, Reply<Version>),
     /// The checkpoints behind a contribution.
     Contribution(Digest, Reply<Contribution>),

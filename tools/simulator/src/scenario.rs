@@ -44,7 +44,7 @@ pub struct Scenario {
     pub hostile: bool,
     /// A message's time on the network, or to or from the ledger.
     pub latency_ms: Millis,
-    /// A disk write, a merge or a prediction.
+    /// A disk write or a prediction.
     pub brief_work_ms: Millis,
     /// A retrain.
     pub training_ms: Millis,

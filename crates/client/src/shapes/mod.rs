@@ -323,7 +323,7 @@ pub struct WrittenOff {
     pub written_off: u64,
 }
 
-/// What a version was merged from.
+/// What a version is made of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Version {
     /// In order of site.

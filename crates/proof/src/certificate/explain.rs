@@ -147,7 +147,7 @@ impl Certificate {
             counted(sites().count(), "hospital")
         ));
         trusted.push(
-            "Holders did what they signed, and the hub merged what it logged. \
+            "Holders did what they signed, and no hub put back an older contribution. \
                  An audit tests a holder's word, by retraining."
                 .into(),
         );

@@ -1,4 +1,4 @@
-//! When to contribute. Each contribution costs the federation a merge and a version, so only
+//! When to contribute. Each contribution costs the federation a version, so only
 //! erasures get one at once.
 
 use std::time::Duration;
