@@ -2,13 +2,16 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
 use tamsin_client::shapes::{Action, Timestamp};
 use tamsin_client::{Client, retry};
-use tamsin_node::SiteConfig;
+use tamsin_node::link::Listener;
+use tamsin_node::wire::{self, Inbox};
+use tamsin_node::{Host, InvitationFile, Node, SiteConfig};
 use tamsin_proof::{Certificate, Signed};
-use tamsin_protocol::governance::Record;
+use tamsin_protocol::governance::{Attachment, Record};
+use tamsin_protocol::{Admitted, SiteId, ToHub, ToSite};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
 
 use crate::TAMSIN;
@@ -157,6 +160,38 @@ async fn an_invitation_works_once_approved_and_a_certificate_must_show_that() ->
     );
     fs::write(cluster.scratch().join("forged.json"), forged.to_json())?;
     run("verify ../forged.json --trust trust.json").fails(1, "approval of enough hospitals");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_newcomer_does_not_join_on_the_word_of_a_hub_and_its_inviter() -> Result<()> {
+    let cluster = Cluster::init(TAMSIN, Spec::new(2))?;
+    let inviter = SiteConfig::open(&cluster.dir().join("site-1"))?;
+    let (file, _, attachment) = InvitationFile::issue(&inviter, None, PATIENCE);
+    let hub = Node::open(&cluster.dir().join("hub-1"))?;
+    let (Node::Hub(hub), Attachment::MaskedPseudonymKey(masked_pseudonym_key)) = (hub, attachment)
+    else {
+        bail!("not a hub, or not an invitation");
+    };
+    let mut listener = Listener::bind(hub.listen, &hub.signing_key).await?;
+    tokio::spawn(async move {
+        let (_, reader, writer) = listener.accept().await;
+        let (outbox, queue) = tokio::sync::mpsc::channel(2);
+        tokio::spawn(wire::send_all(writer, queue));
+        outbox.send(ToSite::Greeting).await?;
+        let mut inbox = Inbox::new(reader);
+        inbox.receive::<ToHub>().await?;
+        let admitted = Admitted {
+            records: Vec::new(),
+            site: SiteId(3),
+            masked_pseudonym_key,
+        };
+        outbox.send(ToSite::Decision(Ok(admitted))).await?;
+        anyhow::Ok(inbox.receive::<ToHub>().await?)
+    });
+    let home = cluster.scratch().join("new");
+    let joined = tamsin_node::join(&home, &file, Host::LOOPBACK, 7100).await;
+    assert!(joined.is_err_and(|error| error.to_string().contains("cannot show")));
     Ok(())
 }
 
