@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Digest, Part, Parts};
 use tamsin_records::Row;
 
+use crate::blend::Blending;
 use crate::{Error, Run, Stop};
 
 /// The key of a ChaCha stream.
@@ -39,6 +40,17 @@ pub trait Learner: Send + Sync {
 
     /// An empty tally of a site's shards.
     fn tally(&self) -> Box<dyn Tally>;
+
+    /// How much its members count beside a base.
+    fn blending(&self) -> Blending {
+        Blending::SHARED
+    }
+
+    /// The learner of the base that its members are served over, if the model spec has one. A
+    /// contribution is then a [`Bundle`](crate::blend::Bundle) of what the two tallies give.
+    fn base(&self) -> Option<Arc<dyn Learner>> {
+        None
+    }
 
     /// What makes this site's model of all hospitals' members.
     fn combiner(&self) -> Box<dyn Combiner>;

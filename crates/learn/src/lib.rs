@@ -2,8 +2,10 @@
 //!
 //! A [`Learner`] trains a shard slice by slice, as in SISA. A site's [`Tally`] combines its shards'
 //! checkpoints into a contribution, and at each site a [`Combiner`] makes a [`Model`] of all
-//! hospitals' contributions. `mlp` unlearns by replaying. [`ridge`] is also [`Reversible`], so it can subtract.
+//! hospitals' contributions. `mlp` unlearns by replaying. [`ridge`] is also [`Reversible`], so it
+//! can subtract, and is the base over which [`blend`] serves the members of any other learner.
 
+pub mod blend;
 pub mod ensemble;
 mod error;
 pub mod features;
@@ -19,6 +21,6 @@ mod stop;
 
 pub use error::Error;
 pub use learner::{Combined, Combiner, Driver, Learner, Members, Model, Reversible, Seed, Tally};
-pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner};
+pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner, with_base};
 pub use run::{Run, Summation};
 pub use stop::Stop;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use tamsin_protocol::{Layout, ModelSpec};
 
 use crate::features::DEFAULT_FEATURES;
-use crate::{Error, Learner, mlp, ridge};
+use crate::{Error, Learner, blend, mlp, ridge};
 
 /// The learner that a federation gets unless it asks for another.
-pub const DEFAULT_LEARNER: &str = "ridge";
+pub const DEFAULT_LEARNER: &str = ModelSpec::BASE_LEARNER;
 
 /// For a learner that we know nothing about.
 const FALLBACK_LAYOUT: Layout = Layout {
@@ -27,10 +27,7 @@ const ENTRIES: &[Entry] = &[
     Entry {
         name: "ridge",
         settings: ridge::DEFAULT_SETTINGS,
-        layout: Layout {
-            shards: 4,
-            slices: 16,
-        },
+        layout: Layout::BASE,
         build: |spec| Ok(Arc::new(ridge::Ridge::new(spec)?)),
     },
     Entry {
@@ -59,10 +56,22 @@ fn entry(name: &str) -> Result<&'static Entry, Error> {
 
 /// The learner that a model spec describes.
 pub fn learner(spec: &ModelSpec) -> Result<Arc<dyn Learner>, Error> {
-    (entry(&spec.learner)?.build)(spec)
+    with_base(spec, (entry(&spec.learner)?.build)(spec)?)
 }
 
-/// The named learner with the features and settings that ship with it.
+/// Puts the model spec's base, if it has one, under the learner of its members.
+pub fn with_base(spec: &ModelSpec, members: Arc<dyn Learner>) -> Result<Arc<dyn Learner>, Error> {
+    match spec.base_spec() {
+        Some(_) if spec.learner == ModelSpec::BASE_LEARNER => Err(Error::ModelSpec(format!(
+            "{} is the base itself, and needs none under it",
+            spec.learner
+        ))),
+        Some(base) => Ok(blend::over(learner(&base)?, members)),
+        None => Ok(members),
+    }
+}
+
+/// The named learner alone, with the features and settings that ship with it.
 pub fn default_spec(learner: &str, seed: u64) -> Result<ModelSpec, Error> {
     let settings = entry(learner)?.settings.into();
     Ok(ModelSpec {
@@ -70,6 +79,7 @@ pub fn default_spec(learner: &str, seed: u64) -> Result<ModelSpec, Error> {
         seed,
         features: DEFAULT_FEATURES.into(),
         settings,
+        base: None,
     })
 }
 

@@ -273,6 +273,7 @@ impl HubConfig {
             seed: settings.founding.seed,
             features: files::read(&folder.join(files::FEATURES))?,
             settings: files::read(&folder.join(files::LEARNER_SETTINGS))?,
+            base: settings.founding.base,
         };
         let own = Terms::new(
             trust.terms.pseudonym_key,

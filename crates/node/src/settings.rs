@@ -148,6 +148,7 @@ pub struct Founding {
     pub seed: u64,
     pub shards: u32,
     pub slices: u32,
+    pub base: Option<String>,
 }
 
 fn default_min_serving_share() -> f64 {

@@ -75,6 +75,7 @@ impl Story {
             seed: 1,
             features: String::new(),
             settings: String::new(),
+            base: None,
         };
         let plan = TrainingPlan {
             spec,

@@ -43,7 +43,7 @@ pub use identity::{
 pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
     Contribution, Keep, Layout, Manifest, ModelSpec, Part, Parts, Purge, Retirement, ShardHead,
-    TrainingPlan, TrainingPlans, version_name,
+    ShardId, TrainingPlan, TrainingPlans, version_name,
 };
 pub use names::{
     Digest, HospitalName, LogIndex, MalformedHospitalName, MalformedName, MalformedSite, Millis,

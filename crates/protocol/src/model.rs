@@ -1,5 +1,7 @@
 //! What the protocol knows about models: their names and sizes, never their arithmetic.
 
+use std::fmt;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +22,26 @@ pub struct ModelSpec {
     pub features: String,
     /// The learner's own settings, as TOML.
     pub settings: String,
+    /// The settings of the base that the learner's members are served over, if there is one.
+    pub base: Option<String>,
 }
 
 impl ModelSpec {
+    /// The learner of every base.
+    pub const BASE_LEARNER: &str = "ridge";
+
+    /// What the base learns. A federation that serves nothing else has this very model spec, so
+    /// members can come and go without the base being trained again.
+    pub fn base_spec(&self) -> Option<Self> {
+        self.base.as_ref().map(|settings| Self {
+            learner: Self::BASE_LEARNER.into(),
+            seed: self.seed,
+            features: self.features.clone(),
+            settings: settings.clone(),
+            base: None,
+        })
+    }
+
     /// Names the model spec by its content.
     pub fn name(&self) -> Digest {
         let Self {
@@ -30,13 +49,16 @@ impl ModelSpec {
             seed,
             features,
             settings,
+            base,
         } = self;
-        let fields = [
+        let seed = seed.to_le_bytes();
+        let mut fields = vec![
             learner.as_bytes(),
-            &seed.to_le_bytes(),
+            &seed,
             features.as_bytes(),
             settings.as_bytes(),
         ];
+        fields.extend(base.as_deref().map(str::as_bytes));
         Digest::of("tamsin recipe 1", &fields)
     }
 }
@@ -51,6 +73,12 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// That of a base, whatever the members have. Subtracting costs the same in a shard of any size,
+    /// so a few are enough to keep a few threads busy.
+    pub const BASE: Self = Self {
+        shards: 4,
+        slices: 16,
+    };
     /// Every version that a site changes lists its shards in the ledger.
     pub const SHARDS_MAX: u32 = 16_384;
     /// The most slices of all shards together.
@@ -137,6 +165,33 @@ impl Part {
     }
 }
 
+/// One of the shards that a site contributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardId {
+    /// Of the learner that the model spec names.
+    Member(u32),
+    /// Of the base under it.
+    Base(u32),
+}
+
+impl ShardId {
+    /// Its place in its own layout, counted from zero.
+    pub fn number(self) -> u32 {
+        let (Self::Member(number) | Self::Base(number)) = self;
+        number
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Member(number) => write!(formatter, "Shard {number}"),
+            Self::Base(number) => write!(formatter, "Shard {number} of the base"),
+        }
+    }
+}
+
 /// The checkpoint that one shard contributes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardHead {
@@ -156,6 +211,8 @@ pub struct Manifest {
     pub slices: u32,
     /// One head for each of the site's shards, in order.
     pub shards: Vec<ShardHead>,
+    /// The same for the base, in [`Layout::BASE`]; none if the model spec has no base.
+    pub base: Vec<ShardHead>,
     /// The keyed digest of the members that all hospitals get.
     pub shared: Digest,
     /// The keyed digest of those that stay at home.
@@ -168,6 +225,14 @@ impl Manifest {
         let (shards, slices) = (self.shards.len(), self.slices);
         u32::try_from(shards).is_ok_and(|shards| Layout { shards, slices }.is_possible())
             && self.shards.iter().all(|head| head.slices <= slices)
+            && [0, Layout::BASE.shards as usize].contains(&self.base.len())
+            && (self.base.iter()).all(|head| head.slices <= Layout::BASE.slices)
+    }
+
+    /// Every shard's head, the base's last.
+    pub fn heads(&self) -> impl Iterator<Item = (ShardId, ShardHead)> {
+        let members = (0..).map(ShardId::Member).zip(self.shards.iter().copied());
+        members.chain((0..).map(ShardId::Base).zip(self.base.iter().copied()))
     }
 
     /// Names the contribution by its maker and content.
@@ -177,7 +242,7 @@ impl Manifest {
 
     /// Stands for all that other hospitals need not see.
     pub(crate) fn remainder(&self) -> Digest {
-        let fields = encode(&(self.slices, &self.shards, self.home));
+        let fields = encode(&(self.slices, &self.shards, &self.base, self.home));
         Digest::of("tamsin manifest 1", &[&fields])
     }
 }
@@ -241,12 +306,14 @@ impl Contribution {
         spec: Digest,
         slices: u32,
         shards: Vec<ShardHead>,
+        base: Vec<ShardHead>,
         parts: Parts,
     ) -> Self {
         let manifest = Manifest {
             spec,
             slices,
             shards,
+            base,
             shared: name_members(secret, &parts.shared),
             home: name_members(secret, &parts.home),
         };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, LogIndex, Manifest};
+use crate::{Digest, Layout, LogIndex, Manifest};
 
 /// A site's place in the newest version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +25,8 @@ pub struct Coverage {
     pub whole_shards: u32,
     /// Shards with some.
     pub partial_shards: u32,
-    /// The slices in service, of all shards together.
+    /// The slices in service, of all shards together. Where there is a base these are its slices,
+    /// since the model has a record for as long as the base has it.
     pub slices_serving: u32,
     /// How many there would be if every shard were whole.
     pub slices_total: u32,
@@ -36,11 +37,15 @@ impl Coverage {
     pub fn of(manifest: &Manifest) -> Self {
         let lengths = || manifest.shards.iter().map(|head| head.slices);
         let whole_shards = lengths().filter(|&it| it == manifest.slices).count() as u32;
+        let (heads, slices) = match manifest.base.is_empty() {
+            true => (&manifest.shards, manifest.slices),
+            false => (&manifest.base, Layout::BASE.slices),
+        };
         Self {
             whole_shards,
             partial_shards: lengths().filter(|&it| it > 0).count() as u32 - whole_shards,
-            slices_serving: lengths().sum(),
-            slices_total: manifest.shards.len() as u32 * manifest.slices,
+            slices_serving: heads.iter().map(|head| head.slices).sum(),
+            slices_total: heads.len() as u32 * slices,
         }
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tamsin_learn::Stop;
-use tamsin_protocol::{Contribution, Digest, Pseudonym, ShardHead, SiteId};
+use tamsin_protocol::{Contribution, Digest, Pseudonym, ShardHead, ShardId, SiteId};
 use tamsin_records::{Row, Stay};
 use tamsin_store::{Chart, Disk, Folders, Frame, Secret, SystemDisk};
 
@@ -18,7 +18,7 @@ use crate::checkpoint::{digest_of, noise_seed};
 use crate::error::Error;
 use crate::placement::Placement;
 use crate::settings::Settings;
-use crate::training_plan::TrainingPlan;
+use crate::training_plan::{Portion, TrainingPlan};
 
 /// What a scan of every byte found.
 pub struct Inspection {
@@ -38,7 +38,7 @@ pub struct Inspection {
 /// One shard, trained from nothing.
 pub struct Retrained {
     /// Which one.
-    pub shard: u32,
+    pub shard: ShardId,
     /// The checkpoint after each slice, whichever of them the site keeps.
     pub heads: Vec<ShardHead>,
     /// How many records it has.
@@ -48,7 +48,11 @@ pub struct Retrained {
 
 impl Inspection {
     /// Scans the site's files, and keeps the records of `shards` in memory.
-    pub fn read(settings: &Settings, plan: TrainingPlan, shards: &[u32]) -> Result<Self, Error> {
+    pub fn read(
+        settings: &Settings,
+        plan: TrainingPlan,
+        shards: &[ShardId],
+    ) -> Result<Self, Error> {
         Self::read_on(Arc::new(SystemDisk), settings, plan, shards)
     }
 
@@ -57,7 +61,7 @@ impl Inspection {
         disk: Arc<dyn Disk>,
         settings: &Settings,
         plan: TrainingPlan,
-        shards: &[u32],
+        shards: &[ShardId],
     ) -> Result<Self, Error> {
         let secret = Secret(settings.secret);
         let checkpoints = Self::checkpoints_on(&*disk, settings)?;
@@ -79,7 +83,9 @@ impl Inspection {
                         return stray_bytes += u64::from(extent.length);
                     };
                     pseudonyms.insert(frame.pseudonym);
-                    if shards.contains(&Placement::of(frame.pseudonym, plan.layout).shard)
+                    if plan
+                        .shards_of(frame.pseudonym)
+                        .any(|it| shards.contains(&it))
                         && frames
                             .get(&frame.pseudonym)
                             .is_none_or(|other| other.sequence < frame.sequence)
@@ -145,7 +151,11 @@ impl Inspection {
 
     /// Retrains every shard, and gives what the site would then contribute.
     pub fn contribution(&self, progress: impl Fn(u64)) -> Result<Contribution, Error> {
-        let all = (0..self.plan.layout.shards).map(|shard| self.retrain(shard, &progress));
+        let all = self
+            .plan
+            .shards()
+            .into_iter()
+            .map(|shard| self.retrain(shard, &progress));
         self.contribution_of(&all.collect::<Result<Vec<_>, _>>()?)
     }
 
@@ -161,8 +171,9 @@ impl Inspection {
     }
 
     /// Trains one of the wanted shards slice by slice, and tells `progress` of each slice's rows.
-    pub fn retrain(&self, shard: u32, progress: impl Fn(u64)) -> Result<Retrained, Error> {
-        let Self { site, plan, .. } = self;
+    pub fn retrain(&self, id: ShardId, progress: impl Fn(u64)) -> Result<Retrained, Error> {
+        let base = self.plan.base().filter(|_| matches!(id, ShardId::Base(_)));
+        let (site, plan, shard) = (&self.site, base.as_ref().unwrap_or(&self.plan), id.number());
         let (mut state, mut heads, mut rows) = (plan.start(*site, shard)?, Vec::new(), 0);
         let mut run = plan.run(*site, shard);
         for at in (0..plan.layout.slices).map(|slice| Placement { shard, slice }) {
@@ -181,7 +192,7 @@ impl Inspection {
             rows += slice_rows;
         }
         Ok(Retrained {
-            shard,
+            shard: id,
             heads,
             rows,
             state,
@@ -190,15 +201,24 @@ impl Inspection {
 
     /// What the site would contribute with `all` its shards, given in order, trained to the end.
     pub fn contribution_of(&self, all: &[Retrained]) -> Result<Contribution, Error> {
-        let mut tally = self.plan.learner.tally();
+        let (members, base) = all.split_at(self.plan.layout.shards as usize);
+        let base = self.plan.base().map(|plan| self.portion(&plan, base));
+        let (members, base) = (self.portion(&self.plan, members)?, base.transpose()?);
+        Ok(self.plan.contribution(&self.secret, members, base))
+    }
+
+    fn portion(&self, plan: &TrainingPlan, all: &[Retrained]) -> Result<Portion, Error> {
+        let mut tally = plan.learner.tally();
         for Retrained { shard, state, .. } in all.iter().filter(|retrained| retrained.rows > 0) {
-            tally.insert(*shard, state)?;
+            tally.insert(shard.number(), state)?;
         }
         let heads: Vec<ShardHead> = all
             .iter()
             .filter_map(|retrained| retrained.heads.last().copied())
             .collect();
-        let parts = tally.parts(noise_seed(&self.secret, &heads));
-        Ok(self.plan.contribution(&self.secret, heads, parts))
+        Ok(Portion {
+            parts: tally.parts(noise_seed(&self.secret, &heads)),
+            heads,
+        })
     }
 }

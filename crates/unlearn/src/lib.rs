@@ -49,7 +49,7 @@ pub use error::Error;
 pub use forecast::{Forecast, Scenario};
 pub use job::StagedJob;
 pub use load::{Patient, StoredLoad};
-pub use placement::Placement;
+pub use placement::{Placement, Whereabouts};
 pub use report::Report;
 pub use scheduler::jobs::{Finished, Job};
 pub use scheduler::{Scheduler, Step};

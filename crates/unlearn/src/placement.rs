@@ -17,6 +17,15 @@ pub struct Placement {
     pub slice: u32,
 }
 
+/// Where a training plan has a patient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Whereabouts {
+    /// In its own layout.
+    pub placement: Placement,
+    /// In its base, if it has one. Slices do not matter there, since a base subtracts.
+    pub base_shard: Option<u32>,
+}
+
 impl Placement {
     /// Where `layout` puts a patient.
     pub fn of(pseudonym: Pseudonym, layout: Layout) -> Self {

@@ -26,7 +26,7 @@ pub struct Status {
     pub candidate: Option<Digest>,
     /// Why some work has failed and is waiting to be tried again.
     pub trouble: Option<String>,
-    /// The shards of the lineage that contributes.
+    /// The shards of the lineage that contributes, without those of its base.
     pub shards: Vec<ShardStatus>,
 }
 
@@ -36,9 +36,9 @@ pub struct Status {
 pub enum ShardState {
     /// All its slices.
     Serving,
-    /// Its clean prefix, while it waits for a thread.
+    /// Its clean prefix, or nothing if there is a base, while it waits for a thread.
     RolledBack,
-    /// Its clean prefix, which is growing.
+    /// The same, while it is being trained.
     Retraining,
 }
 

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
+use tamsin_learn::blend::Bundle;
 use tamsin_learn::{Learner, Run, Seed, Stop};
-use tamsin_protocol::{Contribution, Digest, Layout, ModelSpec, Parts, ShardHead, SiteId};
+use tamsin_protocol::{
+    Contribution, Digest, Layout, ModelSpec, Parts, Pseudonym, ShardHead, ShardId, SiteId,
+};
 use tamsin_store::{Frame, Index, Secret, Summary};
 
 use crate::error::Error;
 use crate::placement::Placement;
 
-/// What one lineage trains.
+/// What one lineage trains. If the model spec has a base, that is a second lineage.
 #[derive(Clone)]
 pub struct TrainingPlan {
     /// What the federation has agreed to learn.
@@ -18,6 +21,13 @@ pub struct TrainingPlan {
     pub learner: Arc<dyn Learner>,
     /// How this site divides its patients.
     pub layout: Layout,
+}
+
+/// What one lineage puts in a contribution.
+#[derive(Clone, Default)]
+pub(crate) struct Portion {
+    pub heads: Vec<ShardHead>,
+    pub parts: Parts,
 }
 
 /// Which records a slice has. Patients' fingerprints are keyed, so their sum is as good as a hash
@@ -152,6 +162,29 @@ impl Seeds {
 }
 
 impl TrainingPlan {
+    /// What the base trains, if the model spec has one.
+    pub fn base(&self) -> Option<Self> {
+        Some(Self {
+            learner: self.learner.base()?,
+            spec: self.spec.base_spec()?,
+            layout: Layout::BASE,
+        })
+    }
+
+    /// All the shards that a site contributes, the base's last.
+    pub fn shards(&self) -> Vec<ShardId> {
+        let base = self.spec.base.iter().flat_map(|_| 0..Layout::BASE.shards);
+        let members = (0..self.layout.shards).map(ShardId::Member);
+        members.chain(base.map(ShardId::Base)).collect()
+    }
+
+    /// Those of them where a patient belongs.
+    pub fn shards_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = ShardId> {
+        let shard = move |layout| Placement::of(pseudonym, layout).shard;
+        let base = self.spec.base.as_ref().map(|_| shard(Layout::BASE));
+        std::iter::once(ShardId::Member(shard(self.layout))).chain(base.map(ShardId::Base))
+    }
+
     /// Whether the two train the same checkpoints.
     pub(crate) fn is_same(&self, other: &Self) -> bool {
         self.layout == other.layout && self.is_same_model(other)
@@ -162,20 +195,26 @@ impl TrainingPlan {
         self.spec == other.spec && self.learner.identity() == other.learner.identity()
     }
 
-    /// Names the members that were made of these heads.
+    /// Names what this training plan's lineage, and that of its base, have to give.
     pub(crate) fn contribution(
         &self,
         secret: &Secret,
-        heads: Vec<ShardHead>,
-        parts: Parts,
+        members: Portion,
+        base: Option<Portion>,
     ) -> Contribution {
-        Contribution::new(
-            &secret.0,
-            self.spec.name(),
-            self.layout.slices,
-            heads,
-            parts,
-        )
+        let (base_heads, parts) = match base {
+            Some(base) => {
+                let bundle = Bundle {
+                    base: base.parts,
+                    members: members.parts,
+                    shards: self.layout.shards,
+                };
+                (base.heads, bundle.pack())
+            }
+            None => (Vec::new(), members.parts),
+        };
+        let (spec, slices) = (self.spec.name(), self.layout.slices);
+        Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts)
     }
 
     /// The root of a shard's chain.

@@ -47,6 +47,7 @@ impl Identity {
             seed,
             features: DEFAULT_FEATURES.into(),
             settings: self.settings(),
+            base: None,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use tamsin_learn::blend::Blending;
 use tamsin_learn::features::Features;
 use tamsin_learn::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
 use tamsin_protocol::{Digest, ModelSpec};
@@ -62,6 +63,14 @@ impl Learner for WorkerLearner {
             tally
         } else {
             Box::new(AtHome(tally))
+        }
+    }
+
+    fn blending(&self) -> Blending {
+        if self.form.shared {
+            Blending::SHARED
+        } else {
+            Blending::HOME
         }
     }
 

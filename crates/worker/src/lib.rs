@@ -57,7 +57,7 @@ pub fn usual_layout(spec: &ModelSpec) -> Result<Layout, Error> {
 /// `site_folder` holds the commands that start workers. A hub has none, and cannot train.
 pub fn learner(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Arc<dyn Learner>, Error> {
     if spec.learner == LEARNER {
-        Ok(Arc::new(WorkerLearner::new(spec, site_folder)?))
+        tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, site_folder)?))
     } else {
         tamsin_learn::learner(spec)
     }

@@ -145,7 +145,14 @@ mod tests {
         let held = |shard| Held {
             patient: 0,
             id: PatientId::new("p").unwrap(),
-            places: vec![(0, Placement { shard, slice: 0 })],
+            places: vec![(
+                0,
+                Placement {
+                    shard,
+                    slice: 0,
+                    base_shard: None,
+                },
+            )],
         };
         let patients = [(0, 4), (1, 10), (2, 8)]
             .into_iter()

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tamsin_client::{Client, retry};
-use tamsin_protocol::Digest;
+use tamsin_protocol::{Digest, ShardId};
 use tamsin_testbed::PATIENCE;
 
 use super::census::Held;
@@ -51,7 +51,7 @@ fn widen<K: Eq + std::hash::Hash>(uses: &mut HashMap<K, Use>, key: K, more: Use)
 /// digest.
 #[derive(Default)]
 pub(super) struct Provenance {
-    shards: HashMap<(usize, u32), HashMap<(u32, Digest), Use>>,
+    shards: HashMap<(usize, ShardId), HashMap<(u32, Digest), Use>>,
     /// How many versions answered.
     pub versions: usize,
 }
@@ -106,9 +106,9 @@ impl Provenance {
             .map(ask)
             .buffer_unordered(LOOKUPS_AT_ONCE);
         while let Some((site, contribution, used)) = answers.try_next().await? {
-            for shard in contribution.shards {
+            for (id, shard) in contribution.all() {
                 widen(
-                    provenance.shards.entry((site, shard.shard)).or_default(),
+                    provenance.shards.entry((site, id)).or_default(),
                     (shard.slices, shard.checkpoint),
                     used,
                 );
@@ -120,10 +120,11 @@ impl Provenance {
     /// A checkpoint saw the patient if it had trained their slice and was serving before they asked
     /// to be erased.
     pub(super) fn check(&self, patient: &Held, timeline: &Timeline, violations: &Violations) {
-        for &(site, place) in &patient.places {
-            for (&(slices, _), used) in self.shards.get(&(site, place.shard)).into_iter().flatten()
-            {
-                let tainted = slices > place.slice && used.first_answered < timeline.due;
+        let shards = (patient.places.iter())
+            .flat_map(|&(site, place)| place.all().map(move |it| (site, it)));
+        for (site, (shard, slice)) in shards {
+            for (&(slices, _), used) in self.shards.get(&(site, shard)).into_iter().flatten() {
+                let tainted = slices > slice && used.first_answered < timeline.due;
                 let used_late = timeline
                     .fenced
                     .is_some_and(|fenced| used.last_sent > fenced);
@@ -151,7 +152,14 @@ mod tests {
         let patient = Held {
             patient: 0,
             id: PatientId::new("p").unwrap(),
-            places: vec![(0, Placement { shard: 0, slice: 4 })],
+            places: vec![(
+                0,
+                Placement {
+                    shard: 0,
+                    slice: 4,
+                    base_shard: None,
+                },
+            )],
         };
         let timeline = Timeline {
             id: Default::default(),
@@ -171,8 +179,10 @@ mod tests {
                 first_answered: at(first),
                 last_sent: at(last),
             };
-            let shards =
-                HashMap::from([((0, 0), HashMap::from([((slices, Digest::default()), used)]))]);
+            let shards = HashMap::from([(
+                (0, ShardId::Member(0)),
+                HashMap::from([((slices, Digest::default()), used)]),
+            )]);
             let violations = Violations::default();
             Provenance {
                 shards,

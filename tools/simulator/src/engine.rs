@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tamsin_protocol::{Holding, Millis, Pseudonym, TrainingPlans, site};
+use tamsin_learn::blend;
+use tamsin_protocol::{Holding, Millis, ModelSpec, Pseudonym, TrainingPlans, site};
 use tamsin_unlearn::{
     Finished, Job, Keep, Patient, Report, Scheduler, Scrub, Settings, Timestamp, TrainingPlan,
 };
@@ -76,11 +77,18 @@ impl Engine {
             return;
         };
         let prepare = |tamsin_protocol::TrainingPlan { spec, layout }| {
-            let subtracts = (env.scenario.seed ^ spec.seed).is_multiple_of(2);
-            let learner = Arc::new(Tiny {
-                subtracts,
-                made: self.inspector.made.clone(),
-            });
+            let tiny = |spec: &ModelSpec| {
+                Arc::new(Tiny {
+                    spec: spec.name(),
+                    subtracts: spec.learner == ModelSpec::BASE_LEARNER
+                        || (env.scenario.seed ^ spec.seed).is_multiple_of(2),
+                    made: self.inspector.made.clone(),
+                })
+            };
+            let learner = match spec.base_spec() {
+                Some(base) => blend::over(tiny(&base), tiny(&spec)),
+                None => tiny(&spec),
+            };
             TrainingPlan {
                 spec,
                 learner,

@@ -5,7 +5,7 @@ use tamsin_protocol::site::{ClientRequest, Trouble};
 use tamsin_protocol::{ConfigChange, Digest};
 
 use crate::oracle::site_id;
-use crate::scenario::{ORIGIN, plan, signing_key};
+use crate::scenario::{ORIGIN, signing_key};
 use crate::world::World;
 use crate::{Violation, site};
 
@@ -27,7 +27,7 @@ impl World<'_> {
             }
             1 => self.propose(site, Change::Abandon(training), Attachment::None),
             2..=5 => {
-                let plan = plan(dice.within(0..=2));
+                let plan = self.env.scenario.plan(dice.within(0..=2));
                 self.propose(site, Change::Train(plan.name()), Attachment::Plan(plan))
             }
             _ => self.propose(site, Change::Switch(name), Attachment::None),

@@ -70,8 +70,8 @@ impl Inspector {
         had.extend(
             self.contribution
                 .iter()
-                .flat_map(|it| &it.manifest.shards)
-                .map(|head| head.checkpoint),
+                .flat_map(|it| it.manifest.heads())
+                .map(|(_, head)| head.checkpoint),
         );
         let saw = disk.saw.borrow();
         for pseudonym in new {
@@ -115,7 +115,7 @@ impl Inspector {
         if std::mem::replace(&mut self.is_audited, true) {
             return Ok(());
         }
-        let shards = Vec::from_iter(0..plan.layout.shards);
+        let shards = plan.shards();
         // On a copy, so that the audit uses up none of the failures that are meant for the engine.
         let retrained = Inspection::read_on(
             disk.files.0.after_kill(),

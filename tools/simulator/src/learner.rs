@@ -72,6 +72,7 @@ pub(crate) type Made = Arc<Mutex<Vec<Vec<u8>>>>;
 
 #[derive(Clone)]
 pub(crate) struct Tiny {
+    pub spec: Digest,
     /// If not, its checkpoints also depend on every seed and on the order of training, so it must
     /// replay.
     pub subtracts: bool,
@@ -158,7 +159,7 @@ impl Run for TinyRun {
 
 impl Learner for Tiny {
     fn identity(&self) -> Digest {
-        Digest([self.subtracts.into(); 32])
+        self.spec
     }
 
     fn start(&self, seed: Seed) -> Result<Vec<u8>, Error> {

@@ -47,10 +47,12 @@ impl Patients {
         let own =
             (members.own.iter()).flat_map(|own| own.parts.shared.iter().chain(&own.parts.home));
         let parts = own.chain(members.others.iter().flat_map(|(_, parts)| &parts[..]));
+        // The header of a bundle is shorter than any set.
+        let sets = parts.filter(|part| part.bytes().len() >= size_of::<u64>());
         let seen = |part: &Part| {
             u64::from_le_bytes(part.bytes()[..].try_into().expect("made by `to_model`"))
         };
-        Self(parts.map(seen).fold(0, u64::bitor))
+        Self(sets.map(seen).fold(0, u64::bitor))
     }
 }
 

@@ -163,24 +163,32 @@ impl Scenario {
         Genesis {
             origin: ORIGIN.into(),
             sites,
-            plan: plan(0),
+            plan: self.plan(0),
             lease_ms: self.lease_ms,
             approvals: self.approvals,
         }
     }
-}
 
-pub(crate) fn plan(seed: u64) -> TrainingPlan {
-    let spec = ModelSpec {
-        learner: "sets".into(),
-        seed,
-        features: String::new(),
-        settings: String::new(),
-    };
-    let (shards, slices) = [(2, 3), (1, 4), (3, 1)][seed as usize % 3];
-    TrainingPlan {
-        spec,
-        layout: Layout { shards, slices },
+    /// One of the three training plans that an operator moves between.
+    pub(crate) fn plan(&self, number: u64) -> TrainingPlan {
+        let (shards, slices) = [(2, 3), (1, 4), (3, 1)][number as usize % 3];
+        let mut layout = Layout { shards, slices };
+        let mut spec = ModelSpec {
+            learner: "sets".into(),
+            seed: number,
+            features: String::new(),
+            settings: number.to_string(),
+            base: Some(String::new()),
+        };
+        // Half of all runs have no base. In a quarter each plan has its own, and in the rest the
+        // first plan is the base of the other two.
+        match self.seed / 7 % 4 {
+            0 | 1 => spec.base = None,
+            2 => {}
+            _ if number > 0 => spec.seed = 0,
+            _ => (spec, layout) = (spec.base_spec().expect("it has a base"), Layout::BASE),
+        }
+        TrainingPlan { spec, layout }
     }
 }
 

@@ -5,7 +5,7 @@ use axum::extract::State;
 use tamsin_client::shapes::{
     Chain, Checkpoint, Contribution, Shard, ShardOverview, ShardState, Shards, Slot, Version,
 };
-use tamsin_protocol::{Answer, Digest, Query};
+use tamsin_protocol::{Answer, Digest, Query, ShardHead};
 
 use crate::app::App;
 use crate::extract::Named;
@@ -50,14 +50,17 @@ pub async fn contribution(
         Answer::Contribution(manifest) => manifest,
         other => return Err(other.into()),
     };
-    let heads = manifest.shards.iter().zip(0..);
-    let shards = heads.map(|(head, shard)| Shard {
-        shard,
-        slices: head.slices,
-        checkpoint: head.checkpoint,
-    });
+    let listed = |heads: &[ShardHead]| {
+        let shard = |(head, shard): (&ShardHead, u32)| Shard {
+            shard,
+            slices: head.slices,
+            checkpoint: head.checkpoint,
+        };
+        heads.iter().zip(0..).map(shard).collect()
+    };
     Ok(Json(Contribution {
-        shards: shards.collect(),
+        shards: listed(&manifest.shards),
+        base: listed(&manifest.base),
     }))
 }
 

@@ -178,11 +178,13 @@ fn differences(serving: &TrainingPlan, proposed: &TrainingPlan) -> Vec<String> {
             seed,
             features,
             settings,
+            base,
         } = spec;
         let (shards, slices) = (layout.shards, layout.slices);
+        let base = base.as_deref().unwrap_or("none");
         format!(
             "learner = {learner:?}\nseed = {seed}\nshards = {shards}\nslices = {slices}\n\
-             # settings\n{settings}\n# features\n{features}\n"
+             # settings\n{settings}\n# base\n{base}\n# features\n{features}\n"
         )
     };
     let (old, new) = (text(serving), text(proposed));

@@ -148,9 +148,10 @@ async fn look_up(app: &App, who: &str, ids: &[PatientId], what: &str) -> Result<
     Ok(pseudonyms)
 }
 
-pub fn shown(place: &tamsin_unlearn::Placement) -> Placement {
+pub fn shown(place: &tamsin_unlearn::Whereabouts) -> Placement {
     Placement {
-        shard: place.shard,
-        slice: place.slice,
+        shard: place.placement.shard,
+        slice: place.placement.slice,
+        base_shard: place.base_shard,
     }
 }

@@ -14,7 +14,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 pub use tamsin_protocol::overview::DEADLINE_MS;
-use tamsin_protocol::{Digest, Finding, HospitalName, Pseudonym, Stage};
+use tamsin_protocol::{Digest, Finding, HospitalName, Pseudonym, ShardId, Stage};
 use utoipa::ToSchema;
 
 pub use self::export::*;
@@ -285,6 +285,18 @@ pub struct Placement {
     pub shard: u32,
     /// Counted from 0.
     pub slice: u32,
+    /// The shard of the base that has the patient too, if members are served over one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_shard: Option<u32>,
+}
+
+impl Placement {
+    /// Each shard that has the patient, with the slice from which on its checkpoints may have seen
+    /// them. In a base that is the first.
+    pub fn all(self) -> impl Iterator<Item = (ShardId, u32)> {
+        let base = self.base_shard.map(|shard| (ShardId::Base(shard), 0));
+        std::iter::once((ShardId::Member(self.shard), self.slice)).chain(base)
+    }
 }
 
 /// Where a site keeps some patients.
@@ -345,6 +357,17 @@ pub struct Slot {
 pub struct Contribution {
     /// In order of shard.
     pub shards: Vec<Shard>,
+    /// The same for the base that those are served over; none if the model has no base.
+    #[serde(default)]
+    pub base: Vec<Shard>,
+}
+
+impl Contribution {
+    /// Every shard, the base's last.
+    pub fn all(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+        let members = self.shards.iter().map(|it| (ShardId::Member(it.shard), it));
+        members.chain(self.base.iter().map(|it| (ShardId::Base(it.shard), it)))
+    }
 }
 
 /// One shard's part in a contribution.

@@ -15,6 +15,10 @@ pub struct TrainingPlan {
     pub features: String,
     /// The learner's own settings, as TOML.
     pub settings: String,
+    /// The settings of the `ridge` base that the learner's members are served over, as TOML.
+    /// Without them the learner serves alone.
+    #[serde(default)]
+    pub base: Option<String>,
     /// Shards at each site that has not chosen its own layout.
     pub shards: u32,
     /// Slices in each of them.
@@ -29,6 +33,7 @@ impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
                 seed,
                 features,
                 settings,
+                base,
             },
             Layout { shards, slices },
         ) = (plan.spec, plan.layout);
@@ -37,6 +42,7 @@ impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
             seed,
             features,
             settings,
+            base,
             shards,
             slices,
         }
@@ -50,6 +56,7 @@ impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
             seed,
             features,
             settings,
+            base,
             shards,
             slices,
         }: TrainingPlan,
@@ -60,6 +67,7 @@ impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
                 seed,
                 features,
                 settings,
+                base,
             },
             layout: Layout { shards, slices },
         }
@@ -69,7 +77,7 @@ impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
 /// A training plan and the name of its model spec.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NamedPlan {
-    /// A hash of the learner, seed, features and settings.
+    /// A hash of the learner, seed, features, settings and base.
     #[schema(value_type = String)]
     pub spec: Digest,
     /// What it names.

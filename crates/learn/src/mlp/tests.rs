@@ -16,6 +16,7 @@ fn mlp(features: &str, settings: &str) -> Result<Mlp, Error> {
         seed: 0,
         features: features.into(),
         settings: settings.into(),
+        base: None,
     })
 }
 

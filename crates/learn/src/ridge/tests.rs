@@ -22,6 +22,7 @@ fn spec(features: &str, settings: &str) -> ModelSpec {
         seed: 0,
         features: features.into(),
         settings: settings.into(),
+        base: None,
     }
 }
 

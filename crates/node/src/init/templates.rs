@@ -87,6 +87,9 @@ pub fn hub(node: &NewNode, hubs: &[NewNode], options: &InitOptions) -> String {
         node.host.listen(node.port + 1),
         format_duration(options.lease),
     );
+    let base = (options.spec.base.as_deref()).map_or(String::new(), |base| {
+        format!("base = {}\n", Value::from(base))
+    });
     let (ledger, https) = (ledger(node, hubs, options), https(node));
     format!(
         r#"# The settings of {name}. Restart it to apply a change. Paths are relative to this folder.
@@ -110,7 +113,7 @@ learner = {learner}
 seed = {seed}
 shards = {shards}
 slices = {slices}
-
+{base}
 [ledger]
 {ledger}
 {https}"#

@@ -20,6 +20,7 @@ fn options() -> InitOptions {
         seed: u64::MAX,
         features: "# f\n".into(),
         settings: "a = 1\n".into(),
+        base: None,
     };
     InitOptions::new(
         2,

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
-    Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, SiteId, State,
+    Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, ShardId,
+    SiteId, State,
 };
 use tamsin_transparency::Head;
 
@@ -33,13 +34,10 @@ pub struct Extract {
 
 impl Extract {
     /// The checkpoint that a shard contributes, if it is in service.
-    pub fn committed(&self, shard: u32) -> Option<ShardHead> {
+    pub fn committed(&self, shard: ShardId) -> Option<ShardHead> {
         let (_, manifest) = self.slot.as_ref()?;
-        manifest
-            .shards
-            .get(shard as usize)
-            .copied()
-            .filter(|head| head.slices > 0)
+        let (_, head) = manifest.heads().find(|&(id, _)| id == shard)?;
+        (head.slices > 0).then_some(head)
     }
 }
 

@@ -11,7 +11,7 @@ pub use extract::{Annex, Extract, SignedExtract};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
-use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead, SiteId};
+use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead, ShardId, SiteId};
 
 use crate::explanation::{counted, timestamp};
 use crate::invalid::require;
@@ -58,7 +58,7 @@ pub enum Scope {
     All,
     /// Some, drawn at random.
     Sample,
-    /// The one where this erasure's patient belongs.
+    /// Those where this erasure's patient belongs.
     Erasure(Pseudonym),
 }
 
@@ -94,7 +94,7 @@ pub struct Files {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replay {
     /// Which one.
-    pub shard: u32,
+    pub shard: ShardId,
     /// How many records it has.
     pub rows: u64,
     /// What that gave after as many slices as the site has committed to.
@@ -139,7 +139,7 @@ impl Reading {
         let differing = self.replays.iter().filter(|replay| !self.agrees(replay));
         let differs = |replay: &Replay| {
             format!(
-                "Shard {}: the checkpoint in the ledger is not the one that its records give.",
+                "{}: the checkpoint in the ledger is not the one that its records give.",
                 replay.shard
             )
         };
@@ -166,6 +166,11 @@ impl Report {
             .readings
             .iter()
             .flat_map(|reading| reading.replays.iter().filter(|it| reading.agrees(it)));
+        // The base has the same records as the members.
+        let records = |of_base: bool| {
+            (replays().filter(|it| matches!(it.shard, ShardId::Base(_)) == of_base))
+                .fold(0, |sum: usize, it| sum.saturating_add(it.rows as usize))
+        };
         let chosen = match self.scope {
             Scope::All => "all of them".into(),
             Scope::Sample => "drawn at random".into(),
@@ -175,12 +180,7 @@ impl Report {
             "Retrained {} ({chosen}) from nothing, on {}: {} gave the very checkpoint that the \
              ledger has.",
             counted(replays().count(), "shard"),
-            counted(
-                replays()
-                    .map(|replay| replay.rows as usize)
-                    .fold(0, usize::saturating_add),
-                "record"
-            ),
+            counted(records(true).max(records(false)), "record"),
             agreeing.count(),
         )
     }
@@ -265,7 +265,7 @@ impl Content for Report {
             )?;
         }
         let explanation = self.explain(issuer, last);
-        let retrained: BTreeSet<u32> = self
+        let retrained: BTreeSet<ShardId> = self
             .readings
             .iter()
             .flat_map(|reading| &reading.replays)
@@ -276,7 +276,7 @@ impl Content for Report {
             .extract
             .slot
             .as_ref()
-            .map_or(0, |(_, manifest)| manifest.shards.len());
+            .map_or(0, |(_, manifest)| manifest.heads().count());
         let covered =
             !retrained.is_empty() && (self.scope != Scope::All || retrained.len() == shards);
         require(

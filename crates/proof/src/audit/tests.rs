@@ -17,6 +17,7 @@ fn report() -> Report {
         &story.roster_snapshot(&SITES),
     );
     let replays = [0, 1]
+        .map(tamsin_protocol::ShardId::Member)
         .map(|shard| Replay {
             shard,
             rows: 4,

@@ -102,6 +102,7 @@ fn checkpoints(holders: &[Holder]) -> Markup {
             table {
                 tr {
                     th { "Hospital" }
+                    th { "Model spec" }
                     th { "Shard" }
                     th { "Deleted" }
                     th { "In their place" }
@@ -109,6 +110,7 @@ fn checkpoints(holders: &[Holder]) -> Markup {
                 @for (site, retirement) in retirements {
                     tr {
                         td { (site) }
+                        td { (format!("{:?}", retirement.spec)) }
                         td { (retirement.shard) }
                         td { (chain(&retirement.retired)) }
                         td { (chain(&retirement.replacements)) }

@@ -36,6 +36,7 @@ fn invited() -> (State, Ticket) {
         seed: 0,
         features: String::new(),
         settings: String::new(),
+        base: None,
     };
     let plan = TrainingPlan {
         spec,

@@ -129,6 +129,7 @@ mod tests {
             seed: 0,
             features: String::new(),
             settings: String::new(),
+            base: None,
         };
         let plan = TrainingPlan {
             spec,

@@ -21,6 +21,7 @@ fn state(requests: &[(u64, &[u16])]) -> State {
         seed: 0,
         features: String::new(),
         settings: String::new(),
+        base: None,
     };
     let mut state = State::new(&Genesis {
         origin: "test".into(),

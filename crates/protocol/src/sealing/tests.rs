@@ -43,7 +43,14 @@ fn contribution(site: u16, shared: &[&'static str]) -> Arc<Contribution> {
         home: vec![Part::new("stays at home")],
     };
     let secret = settings(site).secret;
-    Arc::new(Contribution::new(&secret, SPEC, 1, Vec::new(), parts))
+    Arc::new(Contribution::new(
+        &secret,
+        SPEC,
+        1,
+        Vec::new(),
+        Vec::new(),
+        parts,
+    ))
 }
 
 /// All that a hub has of one site.

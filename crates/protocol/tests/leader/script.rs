@@ -26,6 +26,7 @@ pub fn spec() -> ModelSpec {
         seed: 0,
         features: String::new(),
         settings: String::new(),
+        base: None,
     }
 }
 

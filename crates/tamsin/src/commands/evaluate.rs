@@ -154,6 +154,8 @@ pub async fn ask(site: &Client, stays: &[Stay]) -> Result<(Digest, Vec<f64>)> {
 /// A test federation's records, read from its sites' own files.
 struct Records {
     spec: ModelSpec,
+    /// Where the commands that start workers are.
+    folder: Option<PathBuf>,
     learner: Arc<dyn Learner>,
     sites: Vec<Inspection>,
     names: Vec<String>,
@@ -168,8 +170,8 @@ impl Records {
             .map(|site| SiteConfig::open(&folder.join(site.name())));
         let configs = configs.collect::<Result<Vec<_>, _>>()?;
         // One learner for all, so that they share its workers.
-        let learner =
-            tamsin_worker::learner(&spec, configs.first().map(|config| config.folder.as_path()))?;
+        let folder = configs.first().map(|config| config.folder.clone());
+        let learner = tamsin_worker::learner(&spec, folder.as_deref())?;
         let inspect = |config: &SiteConfig| {
             let layout = config.layout.unwrap_or(layout);
             let plan = tamsin_unlearn::TrainingPlan {
@@ -177,7 +179,7 @@ impl Records {
                 learner: Arc::clone(&learner),
                 layout,
             };
-            let shards: Vec<u32> = (0..layout.shards).collect();
+            let shards = plan.shards();
             Ok(Inspection::read(
                 &tamsin_site::engine_settings(config),
                 plan,
@@ -188,6 +190,7 @@ impl Records {
         let sites = configs.par_iter().map(inspect).collect::<Result<_>>()?;
         Ok(Self {
             spec,
+            folder,
             learner,
             sites,
             names,
@@ -217,9 +220,20 @@ impl Records {
         stays.sort_by_key(|(pseudonym, _)| *pseudonym);
         let stays: Vec<&[Row]> = stays.iter().map(|(_, rows)| rows.as_slice()).collect();
         let bar = progress::bar("records trained pooled", None);
-        Ok(match self.spec.learner.as_str() {
-            "ridge" => tamsin_learn::ridge::pooled(&self.spec, &stays)?,
-            _ => train_pooled(&*self.learner, &stays, |rows| bar.inc(rows))?,
-        })
+        if self.spec.learner == ModelSpec::BASE_LEARNER {
+            return Ok(tamsin_learn::ridge::pooled(&self.spec, &stays)?);
+        }
+        let mut alone = self.spec.clone();
+        alone.base = None;
+        let learner = tamsin_worker::learner(&alone, self.folder.as_deref())?;
+        let members = train_pooled(&*learner, &stays, |rows| bar.inc(rows))?;
+        let Some(base) = self.spec.base_spec() else {
+            return Ok(members);
+        };
+        let rows = stays.iter().map(|stay| stay.len() as u64).sum();
+        let blending = learner.blending();
+        let share = blending.weight * blending.standing(rows);
+        let base = tamsin_learn::ridge::pooled(&base, &stays)?;
+        Ok(tamsin_learn::blend::mix(base, members, share))
     }
 }

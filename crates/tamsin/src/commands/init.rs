@@ -122,7 +122,8 @@ pub fn run(args: Args) -> Result<()> {
         directory.nodes[0].url
     );
     println!("  hubs     {hubs}");
-    println!("  learner  {}", options.spec.learner);
+    let over = options.spec.base.as_ref().map_or("", |_| ", over the base");
+    println!("  learner  {}{over}", options.spec.learner);
     match ids {
         IdScope::Shared => println!("  ids      shared: an id is one person at every hospital"),
         IdScope::Local => println!("  ids      local: each hospital numbers its own patients"),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tamsin_protocol::{Layout, TrainingPlan};
+use tamsin_protocol::{Layout, ModelSpec, TrainingPlan};
 use tamsin_worker::Launch;
 
 use super::learner;
@@ -12,13 +12,16 @@ const DEFAULT_SEED: u64 = 1;
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
-    /// What trains each shard: ridge or mlp [default: ridge]
+    /// ridge, which is the base, or mlp, whose members are added to the base [default: ridge]
     #[arg(long, value_name = "NAME")]
     learner: Option<String>,
-    /// Train with your own learner, started by a command such as "python -m tamsin.worker
+    /// Add members from your own learner, started by a command such as "python -m tamsin.worker
     /// my_learner.py"
     #[arg(long, value_name = "COMMAND", value_parser = learner::launch, conflicts_with_all = ["learner", "settings"])]
     pub worker: Option<Launch>,
+    /// Serve the members of --learner or --worker alone, without the base under them
+    #[arg(long)]
+    no_base: bool,
     /// The root of all randomness in training [default: 1]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -29,6 +32,9 @@ pub struct PlanArgs {
     /// Change one of the learner's own settings
     #[arg(long = "setting", value_name = "KEY=VALUE", value_parser = key_and_value)]
     settings: Vec<(String, toml::Value)>,
+    /// Change one of the settings of the base under the learner's members
+    #[arg(long = "base-setting", value_name = "KEY=VALUE", value_parser = key_and_value, conflicts_with = "no_base")]
+    base_settings: Vec<(String, toml::Value)>,
     /// Shards at each site [default: what suits the learner]
     #[arg(long, value_name = "S")]
     shards: Option<u32>,
@@ -67,11 +73,8 @@ impl PlanArgs {
             }
         };
         (spec.seed, spec.features) = (seed, features);
-        if !self.settings.is_empty() {
-            let mut settings: toml::Table = spec.settings.parse()?;
-            settings.extend(self.settings.iter().cloned());
-            spec.settings = settings.to_string();
-        }
+        self.settle_base(&mut spec, present.as_ref().map(|it| &it.spec))?;
+        amend(&mut spec.settings, &self.settings)?;
         // The hospitals keep their layout through a change, unless another one suits the new
         // learner.
         let suited = tamsin_worker::usual_layout(&spec)?;
@@ -87,6 +90,39 @@ impl PlanArgs {
         };
         Ok(TrainingPlan { spec, layout })
     }
+
+    /// A learner that is named gets a base. Whatever the present model has of one is kept as it is,
+    /// so that it need not be trained again.
+    fn settle_base(&self, spec: &mut ModelSpec, present: Option<&ModelSpec>) -> Result<()> {
+        let is_base = |spec: &ModelSpec| spec.learner == ModelSpec::BASE_LEARNER;
+        let settings = match present {
+            Some(present) if is_base(present) => Some(present.settings.clone()),
+            _ => present.and_then(|present| present.base.clone()),
+        };
+        if is_base(spec) {
+            anyhow::ensure!(
+                !self.no_base,
+                "--no-base leaves nothing to serve; add members with --learner mlp or --worker"
+            );
+            spec.settings = settings.unwrap_or(std::mem::take(&mut spec.settings));
+            return amend(&mut spec.settings, &self.base_settings);
+        }
+        let is_asked_for =
+            self.learner.is_some() || self.worker.is_some() || !self.base_settings.is_empty();
+        let shipped = tamsin_learn::default_spec(ModelSpec::BASE_LEARNER, spec.seed)?.settings;
+        spec.base = (settings.or(is_asked_for.then_some(shipped))).filter(|_| !self.no_base);
+        (spec.base.iter_mut()).try_for_each(|base| amend(base, &self.base_settings))
+    }
+}
+
+/// Leaves the text as it is if there is nothing to change, since a model spec is named by it.
+fn amend(settings: &mut String, changes: &[(String, toml::Value)]) -> Result<()> {
+    if !changes.is_empty() {
+        let mut table: toml::Table = settings.parse()?;
+        table.extend(changes.iter().cloned());
+        *settings = table.to_string();
+    }
+    Ok(())
 }
 
 /// A value that is not TOML is a string, which spares the user two layers of quotes.

@@ -70,7 +70,7 @@ async fn an_honest_site_passes_in_every_scope_until_it_keeps_a_retired_checkpoin
     fs::write(&file, certificate(cluster.site(2), id).await?.to_string())?;
     let of_certificate = ["--certificate", file.to_str().unwrap()];
     cluster.settle().await?;
-    expect(&cluster, &[], 0, "3 gave the very checkpoint").await;
+    expect(&cluster, &[], 0, "7 gave the very checkpoint").await;
     expect(&cluster, &["--sample=2"], 0, "2 gave the very checkpoint").await;
     expect(&cluster, &of_certificate, 0, "hold 39 patients").await;
 

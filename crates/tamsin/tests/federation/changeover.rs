@@ -88,8 +88,8 @@ async fn a_candidate_forgets_too_and_serves_only_once_told_to() -> Result<()> {
     let (new, ()) = tokio::try_join!(switch, predict)?;
     assert_eq!(
         cluster.site(2).status().await?.checkpoints,
-        3 * 4,
-        "only the new lineage is left"
+        3 * 4 + 4,
+        "only the new members and their base are left"
     );
 
     let twin = cluster.twin_without(&erased).await?;

@@ -101,11 +101,9 @@ fn config(cluster: &Cluster, number: u16) -> Result<SiteConfig> {
 
 /// Site 1 serves. Site 2 is left to the test.
 async fn one_honest_site(learner: &str) -> Result<Cluster> {
-    let cluster = Cluster::launch(
-        TAMSIN,
-        Spec::new(2).with(["--learner", learner, "--shards=2", "--slices=2"]),
-    )
-    .await?;
+    let spec = Spec::new(2).with(["--learner", learner, "--shards=2", "--slices=2"]);
+    let alone = (learner == "mlp").then_some("--no-base");
+    let cluster = Cluster::launch(TAMSIN, spec.with(alone)).await?;
     cluster.kill("site-2");
     load(cluster.site(1), &stays(20)).await?;
     Ok(cluster)
@@ -294,7 +292,7 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
             checkpoint: Digest::default(),
         };
         let (spec, parts) = (hub.spec.name(), Parts { shared, home });
-        let plain = Contribution::new(&config.secret, spec, 2, vec![head], parts);
+        let plain = Contribution::new(&config.secret, spec, 2, vec![head], Vec::new(), parts);
         let contribution = Arc::new(sealer.seal(settings.credentials(), &plain));
         outbox
             .send(ToHub::Offer {

@@ -5,6 +5,7 @@
 mod access;
 mod approvals;
 mod audits;
+mod base;
 mod certificates;
 mod changeover;
 mod columns;

@@ -163,7 +163,7 @@ fn offered(
         checkpoint: digest,
     }];
     let parts = tally.parts(Digest::of("noise", &[&secret.0, &digest.0]).0);
-    let plain = Contribution::new(&secret.0, Digest::default(), 1, heads, parts);
+    let plain = Contribution::new(&secret.0, Digest::default(), 1, heads, Vec::new(), parts);
     let readers = [(SiteId(2), config.trust.sites[1])].into();
     let sealed = Sealer::new(settings.credentials(), readers).seal(settings.credentials(), &plain);
     let members = sealed

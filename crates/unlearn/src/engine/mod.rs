@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use tamsin_protocol::{Holding, Pseudonym};
+use tamsin_protocol::{Holding, Layout, Pseudonym};
 use tamsin_store::{Disk, Scrub, SystemDisk};
 
 use self::inbox::Inbox;
 use crate::error::Error;
 use crate::load::{Loader, Losses, Patient, StoredLoad};
-use crate::placement::Placement;
+use crate::placement::{Placement, Whereabouts};
 use crate::report::Report;
 use crate::resources::Resources;
 use crate::scheduler::batch::ErasureBatch;
@@ -155,13 +155,16 @@ impl Engine {
         self.resources.holding(pseudonym)
     }
 
-    /// Where the lineage that contributes has each patient; nowhere if they are not held.
-    pub fn placements(&self, pseudonyms: &[Pseudonym]) -> Vec<Vec<Placement>> {
-        let layout = self.inbox.plan().map(|plan| plan.layout);
+    /// Where the lineages that contribute have each patient; nowhere if they are not held.
+    pub fn placements(&self, pseudonyms: &[Pseudonym]) -> Vec<Vec<Whereabouts>> {
+        let plan = self.inbox.plan();
         let place = |&pseudonym| {
-            self.holding(pseudonym)
-                .and(layout)
-                .map(|layout| Placement::of(pseudonym, layout))
+            let plan = self.holding(pseudonym).and(plan.as_ref())?;
+            let in_base = Placement::of(pseudonym, Layout::BASE);
+            Some(Whereabouts {
+                placement: Placement::of(pseudonym, plan.layout),
+                base_shard: plan.spec.base.as_ref().map(|_| in_base.shard),
+            })
         };
         pseudonyms
             .iter()

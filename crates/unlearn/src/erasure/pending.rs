@@ -1,6 +1,6 @@
 //! The erasures that the site has yet to see attested, and how far each has come.
 //!
-//! A pending erasure is retrained in the lineage that contributes and forgotten in all others, then
+//! A pending erasure is retrained in the lineages that contribute and forgotten in all others, then
 //! covered by a contribution. It is reported retrained once the next purge job has ended.
 
 use std::collections::{BTreeMap, HashMap};
@@ -15,13 +15,13 @@ use crate::train::lineages::Lineages;
 use crate::train::replay_queue::PendingId;
 use crate::train::trainer::{Before, Change};
 
-/// Patients who share a shard of the lineage that contributes, and so are retrained together.
+/// Patients who share a shard of each lineage that contributes, and so are retrained together.
 #[derive(Clone)]
 pub(crate) struct PendingErasure {
     pub pseudonyms: Vec<Pseudonym>,
-    /// That lineage, its shard, and the checkpoints that it has trained without them. Nothing if
+    /// Each such lineage, its shard, and the checkpoints that it has trained without them. None if
     /// the site knew nothing of them.
-    retraining: Option<(LineageId, Retirement)>,
+    retraining: Vec<(LineageId, Retirement)>,
     /// The lineages that have yet to retrain without them, or to forget them.
     awaiting: Vec<LineageId>,
 }
@@ -78,20 +78,20 @@ impl PendingErasures {
             self.progress.insert(change.pseudonym, Progress::Pending);
             let is_known = !matches!(change.before, Before::Nothing)
                 || self.tracker.has_retired(change.pseudonym);
-            groups
-                .entry((lineages.contributing().shard_of(change.pseudonym), is_known))
-                .or_default()
-                .push(change);
+            let shards = Vec::from_iter(lineages.leading().plan.shards_of(change.pseudonym));
+            groups.entry((shards, is_known)).or_default().push(change);
         }
         for ((_, is_known), changes) in groups {
             self.last_id += 1;
             let (pending_id, mut awaiting) = (self.last_id, Vec::from_iter(lineages.leaving()));
-            let (contributing, others) = lineages
-                .active
-                .split_first_mut()
-                .expect("one lineage contributes");
-            let (work, waits) = contributing.erase(&changes, pending_id);
-            awaiting.extend(waits.then_some(contributing.id));
+            let count = lineages.contributing().len();
+            let (contributing, others) = lineages.active.split_at_mut(count);
+            let mut retraining = Vec::new();
+            for lineage in contributing {
+                let (work, waits) = lineage.erase(&changes, pending_id);
+                awaiting.extend(waits.then_some(lineage.id));
+                retraining.extend(is_known.then_some((lineage.id, work)));
+            }
             for lineage in others {
                 lineage.forget(&changes, pending_id);
                 awaiting.push(lineage.id);
@@ -101,7 +101,7 @@ impl PendingErasures {
                 pending_id,
                 PendingErasure {
                     pseudonyms,
-                    retraining: is_known.then_some((contributing.id, work)),
+                    retraining,
                     awaiting,
                 },
             );
@@ -131,8 +131,8 @@ impl PendingErasures {
             > 0;
         if let Some((_, work)) = erasure
             .retraining
-            .as_mut()
-            .filter(|(id, _)| was_awaited && *id == lineage)
+            .iter_mut()
+            .find(|(id, _)| was_awaited && *id == lineage)
         {
             work.replacements = replacements.to_vec();
         }
@@ -160,10 +160,8 @@ impl PendingErasures {
     pub fn mark_retrained(&mut self, erasure: PendingErasure) -> Vec<Purge> {
         let erasure = Arc::new(erasure);
         self.set_progress(&erasure, || Progress::Reported(erasure.clone()));
-        self.tracker.purges(
-            &erasure.pseudonyms,
-            erasure.retraining.as_ref().map(|(_, work)| work),
-        )
+        let retraining = Vec::from_iter(erasure.retraining.iter().map(|(_, work)| work.clone()));
+        self.tracker.purges(&erasure.pseudonyms, &retraining)
     }
 
     pub fn attested(&mut self, pseudonyms: &[Pseudonym]) {

@@ -211,7 +211,7 @@ impl Purger {
             (patients.iter().flatten()).all(|pseudonym| !index.entries.contains_key(pseudonym)),
             "invariant 10: the store holds nothing of a patient who is reported purged"
         );
-        let purged = patients.map(|it| pending.tracker.purges(&Vec::from_iter(it), None));
+        let purged = patients.map(|it| pending.tracker.purges(&Vec::from_iter(it), &[]));
         let retrained: Vec<_> = erasures
             .into_iter()
             .flat_map(|erasure| pending.mark_retrained(erasure))

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use tamsin_protocol::{Digest, Pseudonym, Purge, Retirement, ShardHead};
+use tamsin_protocol::{Digest, Layout, Pseudonym, Purge, Retirement, ShardHead};
 
 use crate::checkpoint::label::Label;
 use crate::placement::Placement;
@@ -25,8 +25,8 @@ pub(crate) struct RetirementTracker {
     labels: Vec<Weak<Label>>,
     /// How many of them there may be before those that are gone are weeded out.
     weed_at: usize,
-    /// By shard. The hubs may still be serving these.
-    contributed: BTreeMap<u32, Vec<Arc<Label>>>,
+    /// By model spec and shard. The hubs may still be serving these.
+    contributed: BTreeMap<(Digest, u32), Vec<Arc<Label>>>,
     /// Of the erasures that are pending.
     pending: Notes,
     /// From earlier processes, for patients whose erasure has not arrived again yet.
@@ -55,16 +55,16 @@ impl RetirementTracker {
         }
     }
 
-    /// These checkpoints, at most one for each shard, are the site's contribution now.
-    pub fn contributed(&mut self, labels: impl IntoIterator<Item = Arc<Label>>) {
-        let mut labels = labels.into_iter().peekable();
-        if let Some(new) = labels.peek() {
-            let is_of_lineage = |old: &Arc<Label>| (old.spec, old.layout) == (new.spec, new.layout);
+    /// These checkpoints, at most one for each shard of these lineages, are the site's contribution
+    /// now.
+    pub fn contributed(&mut self, lineages: &[(Digest, Layout)], labels: Vec<Arc<Label>>) {
+        if !labels.is_empty() {
+            let is_of_lineage = |old: &Arc<Label>| lineages.contains(&(old.spec, old.layout));
             self.contributed
                 .retain(|_, old| old.iter().all(is_of_lineage));
         }
         for new in labels {
-            let old = self.contributed.entry(new.shard).or_default();
+            let old = self.contributed.entry((new.spec, new.shard)).or_default();
             old.retain(|old| old.head.slices > new.head.slices);
             old.push(new);
         }
@@ -104,11 +104,11 @@ impl RetirementTracker {
         std::mem::take(&mut self.unwritten)
     }
 
-    /// What to attest for patients, given in order, and for the `retraining` of one shard that they
-    /// have shared, if any. They share a purge only where every word of it is true of each.
-    pub fn purges(&self, pseudonyms: &[Pseudonym], retraining: Option<&Retirement>) -> Vec<Purge> {
+    /// What to attest for patients, given in order, and for the `retraining` that they have
+    /// shared, if any. They share a purge only where every word of it is true of each.
+    pub fn purges(&self, pseudonyms: &[Pseudonym], retraining: &[Retirement]) -> Vec<Purge> {
         let retirements = |pseudonym| {
-            let mut all = Vec::from_iter(retraining.cloned());
+            let mut all = retraining.to_vec();
             for Retirement {
                 layout,
                 replacements,

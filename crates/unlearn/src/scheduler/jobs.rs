@@ -79,6 +79,10 @@ impl Scheduler {
             Urgency::Subtraction => lineage.jobs() < 2 * threads,
             _ if crowded && (self.purger.is_deleting() || checkpoint_store.has_trash()) => false,
             Urgency::Erasure => lineage.jobs() < *threads,
+            // Its work is brief, and predictions depend on it.
+            Urgency::Load if lineages.base().is_some_and(|base| base.id == lineage.id) => {
+                lineage.jobs() < *threads
+            }
             Urgency::Load => jobs < *threads || lineage.jobs() == 0,
         }
     }

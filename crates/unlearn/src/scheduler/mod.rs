@@ -32,7 +32,7 @@ use crate::report::Report;
 use crate::resources::Resources;
 use crate::settings::Settings;
 use crate::status::{ChainEntry, Status};
-use crate::train::lineage::{Lineage, TaskOutcome};
+use crate::train::lineage::{Admit, Lineage, TaskOutcome};
 use crate::train::lineages::{Lineages, TrainingPlans};
 use crate::train::trainer::{Before, Change, Outlook};
 use crate::training_plan::TrainingPlan;
@@ -176,16 +176,16 @@ impl Scheduler {
         let is_overdue = self.pacing.is_batch_overdue(now, self.queued.is_some());
         // Before new erasures taint the shards again.
         if self.pacing.owes_batch() || is_overdue {
-            self.contribute_if_due(lineages.contributing_mut(), now);
+            self.contribute_if_due(&mut lineages, now);
         }
         // New erasures wait for the subtraction under way, or a steady stream of them would never
         // leave a clean moment at which to contribute.
-        if (lineages.contributing().outlook() != Outlook::Subtracting || is_overdue)
+        if (lineages.outlook() != Outlook::Subtracting || is_overdue)
             && let Some(queued) = self.queued.take()
         {
             self.take_batch(&mut lineages, queued, now);
         }
-        let contribution_due = self.contribute_if_due(lineages.contributing_mut(), now);
+        let contribution_due = self.contribute_if_due(&mut lineages, now);
         self.hand_out_jobs(&mut lineages, now);
         let alarms = lineages
             .active
@@ -221,7 +221,7 @@ impl Scheduler {
 
     /// The checkpoints that a shard of the contributing lineage has, in order.
     pub(crate) fn chain(&self, shard: u32) -> Vec<ChainEntry> {
-        let lineage = self.lineages.as_ref().map(Lineages::contributing);
+        let lineage = self.lineages.as_ref().map(Lineages::leading);
         let lineage = lineage.filter(|lineage| shard < lineage.plan.layout.shards);
         lineage.map_or(Vec::new(), |lineage| lineage.trainer.chain(shard))
     }
@@ -229,14 +229,13 @@ impl Scheduler {
     /// See [`Engine::candidate`](crate::Engine::candidate).
     pub(crate) fn candidate(&mut self, now: Timestamp) -> Option<CandidateSample> {
         let lineages = self.lineages.as_mut().filter(|_| self.queued.is_none())?;
-        let lineage = lineages.candidate_mut()?;
-        Some((lineage.plan.learner.clone(), lineage.sample(now)?))
+        lineages.sample(now)
     }
 
     /// What to publish, or `None` before training has begun.
     pub(crate) fn snapshot(&self) -> Option<Snapshot> {
         let lineages = self.lineages.as_ref()?;
-        let contributing = lineages.contributing();
+        let contributing = lineages.leading();
         let status = Status {
             idle: self.is_idle(),
             layout: Some(contributing.plan.layout),
@@ -373,26 +372,37 @@ impl Scheduler {
     }
 
     /// Reports a contribution if one is due, or else says when one will be.
-    fn contribute_if_due(&mut self, lineage: &mut Lineage, now: Timestamp) -> Option<Timestamp> {
+    fn contribute_if_due(&mut self, lineages: &mut Lineages, now: Timestamp) -> Option<Timestamp> {
+        let contributing = || lineages.contributing().iter();
         let situation = Situation {
-            outlook: lineage.outlook(),
+            outlook: lineages.outlook(),
             purges_wait: self.erasures.awaits_contribution(),
-            has_news: lineage.has_news(),
-            is_current: lineage.trainer.is_current(),
+            has_news: contributing().any(Lineage::has_news),
+            is_current: contributing().all(|lineage| lineage.trainer.is_current()),
         };
         let due = self.pacing.due(now, &situation)?;
         if due > now {
             return Some(due);
         }
-        let contribution = Arc::new(lineage.contribute(now));
-        self.next.reports.push(Report::Contribution {
-            batch: self.batch,
-            contribution,
-        });
-        self.erasures.tracker.contributed(lineage.labels());
+        // No fence waits for the bytes of members that have come back. They follow on their own.
+        let has_newcomers = lineages.base().is_some() && lineages.leading().has_newcomers();
+        if self.pacing.owes_batch() && has_newcomers {
+            self.contribute(lineages, Admit::Known, now);
+            self.pacing.fenced();
+            return self.contribute_if_due(lineages, now);
+        }
+        self.contribute(lineages, Admit::All, now);
         self.erasures.contribute();
         self.pacing.contributed(now, &situation);
         None
+    }
+
+    fn contribute(&mut self, lineages: &mut Lineages, admit: Admit, now: Timestamp) {
+        let contribution = lineages.contribute(admit, &mut self.erasures.tracker, now);
+        self.next.reports.push(Report::Contribution {
+            batch: self.batch,
+            contribution: Arc::new(contribution),
+        });
     }
 }
 

@@ -81,6 +81,11 @@ impl Pacing {
         }
     }
 
+    /// The batches have their contribution, but it left some news for the next.
+    pub fn fenced(&mut self) {
+        self.batch_since = None;
+    }
+
     pub fn contributed(&mut self, now: Timestamp, situation: &Situation) {
         if self.batch_since.is_none() && !situation.purges_wait {
             self.last_for_news = Some(now);

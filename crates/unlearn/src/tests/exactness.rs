@@ -77,7 +77,7 @@ fn erasing_from_the_first_a_middle_or_the_last_slice_is_exact() {
             assert_eq!(retirement.retired, from_slice(&before.chains[1]));
             assert_eq!(retirement.replacements, from_slice(&after.chains[1]));
 
-            let shards = Vec::from_iter(0..setup.plan.layout.shards);
+            let shards = setup.plan.shards();
             let audit = crate::Inspection::read_on(
                 rig.disk.clone(),
                 &setup.settings,
@@ -171,7 +171,7 @@ fn names_seeds_and_placements_are_pinned() {
         names,
         [
             "41128d42ebad32ceddec5df145b976ab651110710e07b72027ba729a9eac8d3f",
-            "726449230183fa8143e83b6be985f3a8320ba8e15ea4419c3d06a5afde6dbb34"
+            "275fe0c412e9d658421d0f75ee26dcfb2b4d587783f649ca132b6cc14e928574"
         ]
     );
 }

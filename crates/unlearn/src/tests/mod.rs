@@ -4,6 +4,7 @@
 //! contributions. The [`rig::Rig`] looks for marks whenever the engine reports, so every test also
 //! checks that contributions are clean and that nothing is purged early.
 
+mod base;
 mod changeover;
 mod churn;
 mod damage;

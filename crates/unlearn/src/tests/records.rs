@@ -32,7 +32,10 @@ fn rows_are_counted_as_stored_unchanged_or_suppressed() {
     rig.erase(&[2, 3]);
     assert_eq!(load(&[2, 3], 0), (0, 0, rows(2) + rows(3), 0));
     rig.settle();
-    let placed = vec![Placement::of(pseudonym(1), setup.plan.layout)];
+    let placed = vec![crate::Whereabouts {
+        placement: Placement::of(pseudonym(1), setup.plan.layout),
+        base_shard: None,
+    }];
     assert_eq!(
         rig.engine.placements(&[pseudonym(1), pseudonym(2)]),
         [placed, vec![]]

@@ -26,6 +26,7 @@ pub struct Stepped {
     pub scheduler: Scheduler,
     pub jobs: Vec<Job>,
     pub contribution: Option<Arc<Contribution>>,
+    pub reports: Vec<Report>,
     /// Who was reported purged, and what was reported once each was retrained.
     pub purged: BTreeSet<Person>,
     pub purges: BTreeMap<Person, Purge>,
@@ -53,6 +54,7 @@ impl Stepped {
             disk,
             jobs: Vec::new(),
             contribution: None,
+            reports: Vec::new(),
             purged: BTreeSet::new(),
             purges: BTreeMap::new(),
             erased: BTreeSet::new(),
@@ -113,9 +115,9 @@ impl Stepped {
 
     pub fn erase(&mut self, people: impl IntoIterator<Item = Person>) {
         let people = Vec::from_iter(people);
-        let heads = self.contribution.iter().flat_map(|it| &it.manifest.shards);
+        let heads = self.contribution.iter().flat_map(|it| it.manifest.heads());
         let (contributed, files) = (
-            BTreeSet::from_iter(heads.map(|head| head.checkpoint)),
+            BTreeSet::from_iter(heads.map(|(_, head)| head.checkpoint)),
             self.files(),
         );
         // A purge job that is under way may be about to delete a contributed checkpoint that had
@@ -227,6 +229,7 @@ impl Stepped {
         let step = self.scheduler.step(self.now);
         self.jobs.extend(step.jobs);
         self.alarm = step.alarm;
+        self.reports.extend(step.reports.iter().cloned());
         for report in step.reports {
             match report {
                 Report::Contribution { contribution, .. } => self.contribution = Some(contribution),

@@ -118,6 +118,7 @@ impl Toy {
             seed: 7,
             features: String::new(),
             settings: String::new(),
+            base: None,
         };
         TrainingPlan {
             spec,

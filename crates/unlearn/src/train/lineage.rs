@@ -1,10 +1,10 @@
-//! One training plan's checkpoints: their trainer, its failures, and the contribution made of them.
+//! One training plan's checkpoints: their trainer, its failures, and its portion of a contribution.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tamsin_learn::{Stop, Tally};
-use tamsin_protocol::{Contribution, Digest, Keep, Pseudonym, Retirement, ShardHead};
+use tamsin_protocol::{Digest, Keep, Pseudonym, Retirement, ShardHead};
 
 use super::replay::Replay;
 use super::replay_queue::PendingId;
@@ -20,7 +20,7 @@ use crate::job::{Next, StagedJob};
 use crate::placement::Placement;
 use crate::resources::Resources;
 use crate::status::{ShardState, ShardStatus};
-use crate::training_plan::TrainingPlan;
+use crate::training_plan::{Portion, TrainingPlan};
 
 /// Tells lineages apart for as long as the engine is open.
 pub(crate) type LineageId = u64;
@@ -34,6 +34,17 @@ const OUT_OF_SERVICE: ShardHead = ShardHead {
 struct Aggregate {
     tally: Box<dyn Tally>,
     members: Vec<Option<Checkpoint>>,
+    /// What the tally gave last. A base need not be solved again because a member has come back.
+    portion: Option<Portion>,
+}
+
+/// Which members a contribution may have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Admit {
+    /// All that are in service.
+    All,
+    /// Only those that the last contribution had too, so that there are no new bytes to carry.
+    Known,
 }
 
 /// What a training job brings back.
@@ -101,7 +112,7 @@ impl Lineage {
         Placement::of(pseudonym, self.plan.layout).shard
     }
 
-    /// Takes patients of one shard out of the lineage that contributes, and has it retrained
+    /// Takes patients of one shard out of a lineage that contributes, and has it retrained
     /// without them. Also says whether the erasure must wait for that; if not, the replacements are
     /// filled in.
     pub fn erase(&mut self, changes: &[Change], pending_id: PendingId) -> (Retirement, bool) {
@@ -251,42 +262,53 @@ impl Lineage {
                 .as_ref()
                 .and_then(|aggregate| aggregate.members[shard as usize].as_ref());
             if member.is_some_and(|member| matches!(member.body, Body::Disk(_))) {
-                self.update_aggregate(shard, now);
+                self.update_aggregate(shard, Admit::All, now);
             }
         }
         ended.cleared
     }
 
-    /// Combines what each shard can serve now. Afterwards the aggregate holds no other checkpoint.
-    pub fn contribute(&mut self, now: Timestamp) -> Contribution {
+    /// Combines what each shard can serve now, and gives the labels of those checkpoints too.
+    /// Afterwards the aggregate holds no other checkpoint.
+    pub fn contribute(&mut self, admit: Admit, now: Timestamp) -> (Portion, Vec<Arc<Label>>) {
         // This ends, since each failure gives up a checkpoint or starts the aggregate afresh.
-        while !self.shards().all(|shard| self.update_aggregate(shard, now)) {}
-        self.contributed = self.heads().collect();
-        let secret = &self.resources.secret;
-        let aggregate = self.aggregate.as_ref().expect("it was just updated");
-        let parts = aggregate.tally.parts(noise_seed(secret, &self.contributed));
-        (self.plan).contribution(secret, self.contributed.clone(), parts)
+        while !(self.shards()).all(|shard| self.update_aggregate(shard, admit, now)) {}
+        let serving = (self.shards()).filter_map(|shard| self.in_service(shard, admit));
+        let labels = serving.map(|head| head.label.clone()).collect();
+        self.contributed = self.heads(admit).collect();
+        let aggregate = self.aggregate.as_mut().expect("it was just updated");
+        aggregate.portion.take_if(|it| it.heads != self.contributed);
+        let portion = aggregate.portion.get_or_insert_with(|| Portion {
+            heads: self.contributed.clone(),
+            parts: (aggregate.tally).parts(noise_seed(&self.resources.secret, &self.contributed)),
+        });
+        (portion.clone(), labels)
     }
 
-    /// What a lineage that does not contribute would, if it is trained to the end and has forgotten
-    /// everyone that it was told to. It keeps nothing for a later erasure to find.
-    pub fn sample(&mut self, now: Timestamp) -> Option<Contribution> {
+    /// What it would contribute, if it is trained to the end and has forgotten everyone that it was
+    /// told to. One that does not contribute keeps nothing of this for a later erasure to find.
+    pub fn sample(&mut self, now: Timestamp) -> Option<Portion> {
         let is_ready = self.forgetting.is_empty() && self.shards().all(|it| self.serves_all_of(it));
-        let contribution = is_ready.then(|| self.contribute(now));
-        (self.aggregate, self.contributed) = Default::default();
-        contribution
+        let contributed = self.contributed.clone();
+        let portion = is_ready.then(|| self.contribute(Admit::All, now).0);
+        self.aggregate.take_if(|_| contributed.is_empty());
+        self.contributed = contributed;
+        portion
     }
 
-    /// Of the checkpoints that the shards can serve now.
-    pub fn labels(&self) -> impl Iterator<Item = Arc<Label>> {
-        self.shards()
-            .filter_map(|shard| self.trainer.serving(shard))
-            .map(|head| head.label.clone())
+    /// Whatever it gave as another lineage's base, it has yet to contribute in its own name.
+    pub fn take_the_lead(&mut self) {
+        self.contributed.clear();
     }
 
     /// Whether a contribution would differ from the last.
     pub fn has_news(&self) -> bool {
-        !self.heads().eq(self.contributed.iter().copied())
+        !self.heads(Admit::All).eq(self.contributed.iter().copied())
+    }
+
+    /// Whether it has contributed, and has members now that it did not have then.
+    pub fn has_newcomers(&self) -> bool {
+        !self.contributed.is_empty() && !self.heads(Admit::All).eq(self.heads(Admit::Known))
     }
 
     /// Whether each shard has been trained to the end, if only once.
@@ -328,8 +350,7 @@ impl Lineage {
     pub fn shard_statuses(&self) -> Vec<ShardStatus> {
         let status = |shard| {
             let (slices, rows) = self
-                .trainer
-                .serving(shard)
+                .in_service(shard, Admit::All)
                 .map_or((0, 0), |head| (head.ancestry.slices, head.ancestry.rows));
             let state = match (self.serves_all_of(shard), self.trainer.is_training(shard)) {
                 (true, _) => ShardState::Serving,
@@ -350,12 +371,18 @@ impl Lineage {
         0..self.plan.layout.shards
     }
 
-    fn heads(&self) -> impl Iterator<Item = ShardHead> {
-        self.shards().map(|shard| {
-            self.trainer
-                .serving(shard)
-                .map_or(OUT_OF_SERVICE, Checkpoint::head)
-        })
+    /// The checkpoint that a shard contributes. Over a base, a clean prefix would add nothing to
+    /// accuracy that is worth its bytes, so a shard is whole or out of service.
+    fn in_service(&self, shard: u32, admit: Admit) -> Option<&Checkpoint> {
+        let is_known = |head| self.contributed.get(shard as usize) == Some(&head);
+        (self.trainer.serving(shard))
+            .filter(|_| self.plan.spec.base.is_none() || self.serves_all_of(shard))
+            .filter(|checkpoint| admit == Admit::All || is_known(checkpoint.head()))
+    }
+
+    fn heads(&self, admit: Admit) -> impl Iterator<Item = ShardHead> {
+        let head = move |shard| self.in_service(shard, admit).map(Checkpoint::head);
+        (self.shards()).map(move |shard| head(shard).unwrap_or(OUT_OF_SERVICE))
     }
 
     fn serves_all_of(&self, shard: u32) -> bool {
@@ -378,16 +405,15 @@ impl Lineage {
     /// Brings one shard's place in the aggregate up to date. False if a checkpoint could not be
     /// used; the shard has then fallen back on an earlier one, or the aggregate has been dropped to
     /// be made again.
-    fn update_aggregate(&mut self, shard: u32, now: Timestamp) -> bool {
-        let Aggregate { tally, members } = self.aggregate.get_or_insert_with(|| Aggregate {
+    fn update_aggregate(&mut self, shard: u32, admit: Admit, now: Timestamp) -> bool {
+        // A shard that has seen no record has nothing to say.
+        let wanted = self.in_service(shard, admit).cloned();
+        let wanted = wanted.as_ref().filter(|head| head.ancestry.rows > 0);
+        let Aggregate { tally, members, .. } = self.aggregate.get_or_insert_with(|| Aggregate {
             tally: self.plan.learner.tally(),
             members: vec![None; self.plan.layout.shards as usize],
+            portion: None,
         });
-        // A shard that has seen no record has nothing to say.
-        let wanted = self
-            .trainer
-            .serving(shard)
-            .filter(|head| head.ancestry.rows > 0);
         let member = &mut members[shard as usize];
         if member.as_ref().map(Checkpoint::digest) != wanted.map(Checkpoint::digest) {
             if let Some(Err(error)) = member

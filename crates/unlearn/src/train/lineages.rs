@@ -1,16 +1,25 @@
-//! The lineages that a site keeps at once, and which of them contributes.
+//! The lineages that a site keeps at once, and which of them contribute.
 //!
-//! Mostly there is one. A candidate model spec or a new layout is trained beside it, and meanwhile
-//! erasures apply to both, but wait only for the retraining of the one that contributes.
+//! One *leads*: its training plan is the one in service. If that has a base, the base's lineage
+//! contributes with it. A candidate model spec or a new layout is trained beside them, and meanwhile
+//! erasures apply to all, but wait only for the retraining of those that contribute. Training plans
+//! that have the same base share its lineage.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tamsin_protocol::{Digest, Keep};
+use tamsin_learn::Learner;
+use tamsin_protocol::{Contribution, Digest, Keep};
 
-use super::lineage::{Lineage, LineageId};
+use super::lineage::{Admit, Lineage, LineageId};
+use super::trainer::Outlook;
+use crate::Timestamp;
 use crate::checkpoint::store::Recovered;
+use crate::erasure::retirement::RetirementTracker;
 use crate::resources::Resources;
 use crate::training_plan::TrainingPlan;
+
+const EVERY_PLAN: &str = "every training plan has a lineage, and so has its base";
 
 /// What the site has been told to train.
 #[derive(Clone)]
@@ -19,11 +28,25 @@ pub(crate) struct TrainingPlans {
     pub candidate: Option<TrainingPlan>,
 }
 
+impl TrainingPlans {
+    /// One for each lineage that they need, with which checkpoints it keeps. A base is there to be
+    /// subtracted from, whatever the site keeps of other lineages.
+    fn lineages(&self, keep: Keep) -> Vec<(TrainingPlan, Keep)> {
+        let plans = || [&self.serving].into_iter().chain(&self.candidate);
+        let bases = plans().filter_map(TrainingPlan::base);
+        (plans().map(|plan| (plan.clone(), keep)))
+            .chain(bases.map(|base| (base, Keep::Head)))
+            .collect()
+    }
+}
+
 pub(crate) struct Lineages {
     resources: Arc<Resources>,
     keep: Keep,
     plans: TrainingPlans,
-    /// The first one contributes.
+    /// What those need; see [`TrainingPlans::lineages`].
+    wanted: Vec<(TrainingPlan, Keep)>,
+    /// The first one leads, and the second is its base if it has one.
     pub active: Vec<Lineage>,
     /// No longer wanted, and told to stop. Until their jobs have, those may yet write files.
     leaving: Vec<Lineage>,
@@ -43,6 +66,7 @@ impl Lineages {
         let mut lineages = Self {
             resources,
             keep,
+            wanted: plans.lineages(keep),
             plans,
             active: Vec::new(),
             leaving: Vec::new(),
@@ -58,45 +82,53 @@ impl Lineages {
                     layout,
                     ..serving.clone()
                 },
+                keep,
                 &mut recovered,
             );
-            if earlier.rows_serving() > lineages.contributing().rows_serving() {
+            if earlier.rows_serving() > lineages.leading().rows_serving() {
                 lineages.active.insert(0, earlier);
             }
         }
+        lineages.lead_with(0);
         lineages.arrange();
         lineages
     }
 
     pub fn follow(&mut self, plans: TrainingPlans) {
+        self.wanted = plans.lineages(self.keep);
         self.plans = plans;
         self.add_missing(&mut Recovered::default());
         self.arrange();
     }
 
-    /// Puts the lineage that should contribute first, and dismisses those that are not wanted.
+    /// Puts the lineages that should contribute first, and dismisses those that are not wanted.
     pub fn arrange(&mut self) {
-        let TrainingPlans { serving, candidate } = &self.plans;
-        let target = self
-            .position(serving)
-            .expect("every training plan has a lineage");
+        let serving = &self.plans.serving;
+        let target = self.position(serving).expect(EVERY_PLAN);
         if target > 0
             && (self.active[target].is_whole() || !self.active[0].plan.is_same_model(serving))
         {
-            // Erasures may be waiting for its retraining. If it is a candidate now, it begins again
-            // as one.
-            self.active.swap(0, target);
-            self.leaving.push(self.active.remove(target));
+            let before: Vec<LineageId> = self.contributing().iter().map(|it| it.id).collect();
+            self.lead_with(target);
+            // Erasures may be waiting for their retraining. If one is of a candidate now, it begins
+            // again as that.
+            let rest = self.contributing().len()..;
+            (self.leaving).extend(self.active.extract_if(rest, |it| before.contains(&it.id)));
         }
-        let is_wanted = |plan: &TrainingPlan| {
-            plan.is_same(serving) || candidate.as_ref().is_some_and(|it| plan.is_same(it))
-        };
-        self.leaving.extend(
-            self.active
-                .extract_if(1.., |lineage| !is_wanted(&lineage.plan)),
-        );
+        let is_wanted = |plan: &TrainingPlan| self.wanted.iter().any(|(it, _)| plan.is_same(it));
+        let rest = self.contributing().len()..;
+        (self.leaving).extend(self.active.extract_if(rest, |it| !is_wanted(&it.plan)));
         self.leaving.iter_mut().for_each(Lineage::stop);
         self.add_missing(&mut Recovered::default());
+    }
+
+    fn lead_with(&mut self, position: usize) {
+        self.active.swap(0, position);
+        self.active[0].take_the_lead();
+        if let Some(base) = self.leading().plan.base() {
+            let position = self.position(&base).expect(EVERY_PLAN);
+            self.active.swap(1, position);
+        }
     }
 
     /// Drops the dismissed lineages whose jobs have all ended, and names them.
@@ -123,12 +155,49 @@ impl Lineages {
         self.leaving.iter().map(|lineage| lineage.id)
     }
 
-    pub fn contributing(&self) -> &Lineage {
+    pub fn leading(&self) -> &Lineage {
         &self.active[0]
     }
 
-    pub fn contributing_mut(&mut self) -> &mut Lineage {
-        &mut self.active[0]
+    /// The one that leads, and then its base if it has one.
+    pub fn contributing(&self) -> &[Lineage] {
+        &self.active[..1 + usize::from(self.leading().plan.spec.base.is_some())]
+    }
+
+    /// The base in service.
+    pub fn base(&self) -> Option<&Lineage> {
+        self.contributing().get(1)
+    }
+
+    /// That of the lineages that contribute.
+    pub fn outlook(&self) -> Outlook {
+        match (self.leading().outlook(), self.base().map(Lineage::outlook)) {
+            (outlook, None) | (outlook @ Outlook::Clear, Some(Outlook::Clear)) => outlook,
+            (Outlook::Subtracting, _) | (_, Some(Outlook::Subtracting)) => Outlook::Subtracting,
+            // Dropping a member costs nothing, so no replay is short enough to be waited for.
+            _ => Outlook::Replaying(Duration::MAX),
+        }
+    }
+
+    /// Makes the site's contribution, and tells `tracker` what is in it. The base is always as new
+    /// as it can be.
+    pub fn contribute(
+        &mut self,
+        admit: Admit,
+        tracker: &mut RetirementTracker,
+        now: Timestamp,
+    ) -> Contribution {
+        let count = self.contributing().len();
+        let (portions, labels): (Vec<_>, Vec<_>) = (self.active[..count].iter_mut())
+            .zip([admit, Admit::All])
+            .map(|(lineage, admit)| lineage.contribute(admit, now))
+            .unzip();
+        let subject = |lineage: &Lineage| (lineage.plan.spec.name(), lineage.plan.layout);
+        let subjects: Vec<_> = self.contributing().iter().map(subject).collect();
+        tracker.contributed(&subjects, labels.concat());
+        let mut portions = portions.into_iter();
+        let members = portions.next().expect("one lineage leads");
+        (self.leading().plan).contribution(&self.resources.secret, members, portions.next())
     }
 
     pub fn candidate(&self) -> Option<Digest> {
@@ -139,23 +208,34 @@ impl Lineages {
     }
 
     pub fn is_candidate_ready(&self) -> bool {
-        let candidate = self
-            .plans
-            .candidate
-            .as_ref()
-            .and_then(|candidate| self.position(candidate));
-        candidate.is_some_and(|position| self.active[position].is_whole())
+        let is_whole = |plan: &_| {
+            self.position(plan)
+                .is_some_and(|it| self.active[it].is_whole())
+        };
+        (self.plans.candidate.as_ref())
+            .is_some_and(|plan| is_whole(plan) && plan.base().as_ref().is_none_or(is_whole))
     }
 
-    pub fn candidate_mut(&mut self) -> Option<&mut Lineage> {
-        let position = self.position(self.plans.candidate.as_ref()?)?;
-        (position > 0).then(|| &mut self.active[position])
+    /// The candidate's learner, and what the site would contribute to it; see [`Lineage::sample`].
+    pub fn sample(&mut self, now: Timestamp) -> Option<(Arc<dyn Learner>, Contribution)> {
+        let plan = self.plans.candidate.clone()?;
+        let mut portion = |plan: &TrainingPlan| {
+            let position = self.position(plan)?;
+            self.active[position].sample(now)
+        };
+        let base = match plan.base() {
+            Some(base) => Some(portion(&base)?),
+            None => None,
+        };
+        let members = portion(&plan)?;
+        let contribution = plan.contribution(&self.resources.secret, members, base);
+        Some((plan.learner, contribution))
     }
 
     pub fn is_idle(&self) -> bool {
         self.leaving.is_empty()
             && self.active.iter().all(Lineage::is_idle)
-            && !self.contributing().has_news()
+            && !self.contributing().iter().any(Lineage::has_news)
     }
 
     pub fn jobs(&self) -> usize {
@@ -173,28 +253,18 @@ impl Lineages {
     }
 
     fn add_missing(&mut self, recovered: &mut Recovered) {
-        let TrainingPlans { serving, candidate } = &self.plans;
-        let mut missing: Vec<TrainingPlan> = candidate
+        while let Some((plan, keep)) = self
+            .wanted
             .iter()
-            .chain([serving])
-            .filter(|plan| self.position(plan).is_none())
-            .cloned()
-            .collect();
-        missing.dedup_by(|one, other| one.is_same(other));
-        while let Some(plan) = missing.pop() {
-            let lineage = self.begin(plan, recovered);
+            .find(|(plan, _)| self.position(plan).is_none())
+        {
+            let lineage = self.begin(plan.clone(), *keep, recovered);
             self.active.push(lineage);
         }
     }
 
-    fn begin(&mut self, plan: TrainingPlan, recovered: &mut Recovered) -> Lineage {
+    fn begin(&mut self, plan: TrainingPlan, keep: Keep, recovered: &mut Recovered) -> Lineage {
         self.next_id += 1;
-        Lineage::new(
-            self.next_id,
-            self.resources.clone(),
-            plan,
-            self.keep,
-            recovered,
-        )
+        Lineage::new(self.next_id, self.resources.clone(), plan, keep, recovered)
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tamsin_client::shapes::State;
-use tamsin_protocol::Digest;
+use tamsin_protocol::{Digest, ShardId};
 
 use super::history::History;
 use super::{Promise, Verdict};
@@ -35,7 +35,7 @@ impl Service {
 }
 
 /// The checkpoints served, by site, shard and number of slices.
-type Served = BTreeMap<(Site, u32, u32), HashMap<Digest, Service>>;
+type Served = BTreeMap<(Site, ShardId, u32), HashMap<Digest, Service>>;
 
 pub(super) fn check(history: &History, verdict: &mut Verdict) {
     let versions = versions_are_functions(history, verdict);
@@ -93,10 +93,7 @@ fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut V
         match exchange {
             Exchange::Version(name, Reply::Ok(version)) => _ = slots.insert(*name, &version.sites),
             Exchange::Contribution(name, Reply::Ok(contribution)) => {
-                shards.insert(
-                    (format!("site-{site}"), *name),
-                    (site, &contribution.shards),
-                );
+                shards.insert((format!("site-{site}"), *name), (site, contribution));
             }
             _ => {}
         }
@@ -122,11 +119,11 @@ fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut V
             verdict.check(Promise::Traceable, kept, || {
                 format!("{slot:?} of {version} is unknown")
             });
-            let Some(&(site, shards)) = found else {
+            let Some(&(site, contribution)) = found else {
                 continue;
             };
-            for shard in shards.iter().filter(|shard| shard.slices > 0) {
-                let checkpoints = served.entry((site, shard.shard, shard.slices)).or_default();
+            for (id, shard) in contribution.all().filter(|(_, shard)| shard.slices > 0) {
+                let checkpoints = served.entry((site, id, shard.slices)).or_default();
                 checkpoints
                     .entry(shard.checkpoint)
                     .or_insert(service)
@@ -153,11 +150,12 @@ fn checkpoints_are_clean(
         .iter()
         .filter(|call| call.0 == site && history.may_have_stored(call.1, call.2).is_some());
     let first_load = loads.map(|(_, span, _)| span.0).min().unwrap_or(NEVER);
-    for (&(_, shard, slices), checkpoints) in served.range((site, 0, 0)..(site + 1, 0, 0)) {
+    let first = |site| (site, ShardId::Member(0), 0);
+    for (&(_, shard, slices), checkpoints) in served.range(first(site)..first(site + 1)) {
         let covered = census
             .placed
             .iter()
-            .filter(|(_, at)| at.shard == shard && at.slice < slices);
+            .filter(|(_, at)| at.all().any(|(id, slice)| id == shard && slice < slices));
         let mut erasures: Vec<_> = covered
             .map(|&(patient, _)| {
                 (
@@ -174,9 +172,7 @@ fn checkpoints_are_clean(
             .filter(|(_, service)| service.first_reply < emptied)
         {
             let name = || {
-                format!(
-                    "checkpoint {digest} (site-{site}, shard {shard}, {slices} slices, {service:?})"
-                )
+                format!("checkpoint {digest} (site-{site}, {shard}, {slices} slices, {service:?})")
             };
             let asked =
                 erasures.partition_point(|&(requested, ..)| requested <= service.first_reply);

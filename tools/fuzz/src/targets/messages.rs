@@ -35,6 +35,7 @@ fn plan(seed: u64) -> TrainingPlan {
         seed,
         features: String::new(),
         settings: String::new(),
+        base: None,
     };
     TrainingPlan {
         spec,
@@ -292,7 +293,8 @@ impl Hospital {
                         checkpoint: Digest([batch as u8; 32]),
                     }];
                     let (spec, parts) = (plan(0).spec.name(), Parts::default());
-                    let contribution = Contribution::new(&[0; 32], spec, 1, shards, parts);
+                    let contribution =
+                        Contribution::new(&[0; 32], spec, 1, shards, Vec::new(), parts);
                     let purges = vec![Purge {
                         pseudonyms,
                         retirements: Vec::new(),

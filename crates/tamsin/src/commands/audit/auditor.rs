@@ -14,8 +14,8 @@ use rayon::prelude::*;
 use tamsin_client::{Client, retry};
 use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
-use tamsin_protocol::{Digest, Layout, Pseudonym};
-use tamsin_unlearn::{Inspection, Placement, Retrained, TrainingPlan};
+use tamsin_protocol::{Digest, Layout, Pseudonym, ShardId};
+use tamsin_unlearn::{Inspection, Retrained, TrainingPlan};
 
 use crate::exit::Exit;
 use crate::target::PATIENCE;
@@ -36,13 +36,13 @@ pub enum Choice {
 }
 
 impl Choice {
-    fn shards(&self, layout: Layout) -> Result<(Scope, Vec<u32>)> {
-        let mut all: Vec<u32> = (0..layout.shards).collect();
+    fn shards(&self, plan: &TrainingPlan) -> Result<(Scope, Vec<ShardId>)> {
+        let mut all = plan.shards();
         Ok(match *self {
             Self::All => (Scope::All, all),
             Self::Erasure { id, ref held, .. } => {
                 let identifiers = held.iter().chain(held.is_empty().then_some(&id));
-                let shards = identifiers.map(|&identifier| Placement::of(identifier, layout).shard);
+                let shards = identifiers.flat_map(|&identifier| plan.shards_of(identifier));
                 (
                     Scope::Erasure(id),
                     Vec::from_iter(BTreeSet::from_iter(shards)),
@@ -51,13 +51,29 @@ impl Choice {
             Self::Sample(count) => {
                 let lot = random()?;
                 all.sort_by_cached_key(|shard| {
-                    Digest::of("tamsin sample 1", &[&lot.0, &shard.to_le_bytes()])
+                    Digest::of("tamsin sample 1", &[&lot.0, shard.to_string().as_bytes()])
                 });
                 all.truncate(count);
                 (Scope::Sample, all)
             }
         })
     }
+}
+
+/// Takes as many shards as one reading has memory for. The base's have the same records as the
+/// members', so together they need no more than the site holds.
+fn take_reading(
+    pending: &mut Vec<ShardId>,
+    rows_held: u64,
+    rows_of: impl Fn(&ShardId) -> u64,
+) -> Vec<ShardId> {
+    let mut rows = 0;
+    let fitting = pending.iter().take_while(|shard| {
+        rows += rows_of(shard);
+        rows.min(rows_held) <= READING_ROWS
+    });
+    let count = fitting.count().max(1);
+    pending.drain(..count).collect()
 }
 
 fn random() -> Result<Digest> {
@@ -85,10 +101,12 @@ impl Auditor<'_> {
             learner,
             layout,
         };
-        let (scope, mut pending) = self.choice.shards(layout)?;
+        let (scope, mut pending) = self.choice.shards(&plan)?;
         let rows_held = retry(PATIENCE, || self.site.status()).await?.records;
-        let shard_rows = rows_held.div_ceil(layout.shards.into());
-        let at_once = (READING_ROWS / shard_rows.max(1)).max(1) as usize;
+        let rows_of = |shard: &ShardId| match shard {
+            ShardId::Member(_) => rows_held.div_ceil(layout.shards.into()),
+            ShardId::Base(_) => rows_held.div_ceil(Layout::BASE.shards.into()),
+        };
         let progress = crate::progress::bar("records retrained", Some(0));
 
         let mut report = Report {
@@ -98,9 +116,9 @@ impl Auditor<'_> {
         };
         let mut deadline = Instant::now() + self.patience;
         while !pending.is_empty() {
-            let shards: Vec<u32> = pending.drain(..at_once.min(pending.len())).collect();
+            let shards = take_reading(&mut pending, rows_held, rows_of);
             let is_last_try = Instant::now() >= deadline;
-            progress.inc_length(shard_rows * shards.len() as u64);
+            progress.inc_length(shards.iter().map(rows_of).sum());
             let (mut reading, at_rest) = self.read(&plan, &shards, &progress).await?;
             if !at_rest {
                 let mut replays = std::mem::take(&mut reading.replays);
@@ -157,7 +175,7 @@ impl Auditor<'_> {
     async fn read(
         &self,
         plan: &TrainingPlan,
-        shards: &[u32],
+        shards: &[ShardId],
         progress: &ProgressBar,
     ) -> Result<(Reading, bool)> {
         let before = self.challenge(true).await?;
@@ -177,7 +195,7 @@ impl Auditor<'_> {
             && unchanged
             && extract.slot == after.extract.extract.slot;
 
-        let retrain = |&shard: &u32| inspection.retrain(shard, |rows| progress.inc(rows));
+        let retrain = |&shard: &ShardId| inspection.retrain(shard, |rows| progress.inc(rows));
         let mut retrained: Vec<Retrained> =
             shards.par_iter().map(retrain).collect::<Result<_, _>>()?;
         retrained.sort_by_key(|retrained| retrained.shard);
@@ -200,7 +218,7 @@ impl Auditor<'_> {
         };
         let replays = retrained.iter().filter_map(replay).collect();
 
-        let sees_all = at_rest && shards.len() == plan.layout.shards as usize;
+        let sees_all = at_rest && shards.len() == plan.shards().len();
         let contribution = (sees_all && extract.slot.is_some())
             .then(|| inspection.contribution_of(&retrained))
             .transpose()?

@@ -1,0 +1,81 @@
+//! How one contribution carries both the base and the members.
+//!
+//! The shared parts are a header, then the base's, then the members'. Those that stay at home are
+//! the base's and then the members'. The header says how many parts the base has in each list, and how
+//! many shards the hospital has. Members keep their own parts, so dropping one sends no other again.
+
+use tamsin_protocol::{Part, Parts};
+
+use crate::Error;
+
+/// One hospital's share in a blended model.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Bundle {
+    /// What the base's tally gave.
+    pub base: Parts,
+    /// What the members' tally gave: an [`ensemble::member`](crate::ensemble::member) for each shard.
+    pub members: Parts,
+    /// How many members there would be if every shard were in service.
+    pub shards: u32,
+}
+
+impl Bundle {
+    /// The parts of the contribution. A hospital that has nothing to say has none.
+    pub fn pack(self) -> Parts {
+        let Self { base, members, .. } = self;
+        if base == Parts::default() && members == Parts::default() {
+            return Parts::default();
+        }
+        let count = |parts: &[Part]| u8::try_from(parts.len()).expect("a base has few parts");
+        let counts = [count(&base.shared), count(&base.home)];
+        let header = Part::new([&counts[..], &self.shards.to_le_bytes()].concat());
+        Parts {
+            shared: [vec![header], base.shared, members.shared].concat(),
+            home: [base.home, members.home].concat(),
+        }
+    }
+
+    /// What was packed, unless that was nothing.
+    pub fn unpack(parts: &Parts) -> Option<Self> {
+        let view = View::of(&parts.shared).ok()??;
+        let (base_home, members_home) = parts.home.split_at_checked(view.base_home)?;
+        let parts = |shared: &[Part], home: &[Part]| Parts {
+            shared: shared.to_vec(),
+            home: home.to_vec(),
+        };
+        Some(Self {
+            base: parts(view.base, base_home),
+            members: parts(view.members, members_home),
+            shards: view.shards,
+        })
+    }
+}
+
+/// What another hospital gets of a [`Bundle`].
+#[derive(Clone, Copy)]
+pub(super) struct View<'a> {
+    pub base: &'a [Part],
+    pub members: &'a [Part],
+    pub shards: u32,
+    base_home: usize,
+}
+
+impl<'a> View<'a> {
+    /// Nothing for a hospital that has nothing to say.
+    pub fn of(shared: &'a [Part]) -> Result<Option<Self>, Error> {
+        let Some((header, rest)) = shared.split_first() else {
+            return Ok(None);
+        };
+        let malformed = || Error::Malformed("contribution: its header does not fit it".into());
+        let &[base_shared, base_home, ref shards @ ..] = &header.bytes()[..] else {
+            return Err(malformed());
+        };
+        let (base, members) = (rest.split_at_checked(base_shared.into())).ok_or_else(malformed)?;
+        Ok(Some(Self {
+            base,
+            members,
+            shards: u32::from_le_bytes(shards.try_into().map_err(|_| malformed())?),
+            base_home: base_home.into(),
+        }))
+    }
+}

@@ -1,0 +1,186 @@
+//! A model of two parts: a *base* from which patients are subtracted, and *members* that replay.
+//!
+//! The base is clean again within milliseconds of an erasure, so it always serves. A member that
+//! has seen an erased patient can therefore simply be dropped until it has been retrained. The two
+//! are mixed in log-odds, by a fixed rule that [`Blending`] describes.
+
+mod bundle;
+mod model;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use tamsin_protocol::{Digest, Part};
+use tamsin_records::Row;
+
+pub use self::bundle::Bundle;
+use self::bundle::View;
+pub use self::model::mix;
+use crate::ensemble::read_member;
+use crate::{Combined, Combiner, Error, Learner, Members, Reversible, Run, Seed, Tally};
+
+/// How much a learner's members count beside the base.
+///
+/// Each of a hospital's shards has a *standing* from 0 to 1. It is 0 while the shard is tainted or
+/// unfinished, and otherwise grows in proportion to its records. The members' share of the log-odds
+/// is `weight` times the mean standing of the shards whose members a hospital serves. Each hospital
+/// counts alike in that mean, so one in forty can move the share by a fortieth of `weight` at most.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Blending {
+    /// The members' share when all are clean and well fed, from 0 to 1.
+    pub weight: f64,
+    /// How many records give a shard its full standing.
+    pub full_at_records: u64,
+    /// Whether a hospital serves all hospitals' members, or its own only.
+    pub shared: bool,
+}
+
+impl Blending {
+    /// For members that serve together with those of all other hospitals.
+    pub const SHARED: Self = Self {
+        weight: 0.5,
+        full_at_records: 50_000,
+        shared: true,
+    };
+
+    /// For members that stay at their hospital.
+    pub const HOME: Self = Self {
+        weight: 0.5,
+        full_at_records: 200_000,
+        shared: false,
+    };
+
+    /// The standing of a shard that is clean and has learned from this many records.
+    pub fn standing(self, records: u64) -> f64 {
+        (records as f64 / self.full_at_records as f64).min(1.0)
+    }
+
+    /// The mean over a hospital's shards, given the members of those that are in service.
+    fn hospital<'a>(self, members: impl IntoIterator<Item = &'a Part>, shards: u32) -> f64 {
+        let records = (members.into_iter()).filter_map(|part| Some(read_member(part).ok()?.0));
+        let sum: f64 = records.map(|records| self.standing(records)).sum();
+        (sum / f64::from(shards.max(1))).min(1.0)
+    }
+}
+
+/// The learner that trains `members`, and serves them over `base`.
+pub fn over(base: Arc<dyn Learner>, members: Arc<dyn Learner>) -> Arc<dyn Learner> {
+    Arc::new(Blended { base, members })
+}
+
+struct Blended {
+    base: Arc<dyn Learner>,
+    members: Arc<dyn Learner>,
+}
+
+// A method that was left to its default would silently ignore what the members say.
+#[deny(clippy::missing_trait_methods)]
+impl Learner for Blended {
+    fn identity(&self) -> Digest {
+        self.members.identity()
+    }
+
+    fn start(&self, seed: Seed) -> Result<Vec<u8>, Error> {
+        self.members.start(seed)
+    }
+
+    fn run(&self, slices: u32) -> Box<dyn Run> {
+        self.members.run(slices)
+    }
+
+    fn train(&self, checkpoint: Vec<u8>, stays: &[&[Row]], seed: Seed) -> Result<Vec<u8>, Error> {
+        self.members.train(checkpoint, stays, seed)
+    }
+
+    fn reversible(&self) -> Option<&dyn Reversible> {
+        self.members.reversible()
+    }
+
+    fn tally(&self) -> Box<dyn Tally> {
+        self.members.tally()
+    }
+
+    fn blending(&self) -> Blending {
+        self.members.blending()
+    }
+
+    fn base(&self) -> Option<Arc<dyn Learner>> {
+        Some(Arc::clone(&self.base))
+    }
+
+    fn combiner(&self) -> Box<dyn Combiner> {
+        Box::new(Blender {
+            base: self.base.combiner(),
+            members: self.members.combiner(),
+            blending: self.members.blending(),
+        })
+    }
+}
+
+/// Takes each hospital's [`Bundle`] apart, and has the two learners combine their halves.
+struct Blender {
+    base: Box<dyn Combiner>,
+    members: Box<dyn Combiner>,
+    blending: Blending,
+}
+
+impl Combiner for Blender {
+    fn combine(&mut self, all: &Members) -> Combined {
+        let own = all.own.and_then(Bundle::unpack);
+        let mut refused = Vec::new();
+        let mut others: Vec<Option<View>> = (all.others.iter().enumerate())
+            .map(|(place, shared)| {
+                View::of(shared).unwrap_or_else(|error| {
+                    refused.push((place, error));
+                    None
+                })
+            })
+            .collect();
+
+        let base = self.base.combine(&Members {
+            own: own.as_ref().map(|own| &own.base),
+            others: (others.iter().map(|it| it.map_or(&[][..], |it| it.base))).collect(),
+        });
+        if !self.blending.shared {
+            others.clear();
+        }
+        leave_out(&mut others, &base.refused);
+        let members = self.members.combine(&Members {
+            own: own.as_ref().map(|own| &own.members),
+            others: (others.iter().map(|it| it.map_or(&[][..], |it| it.members))).collect(),
+        });
+        leave_out(&mut others, &members.refused);
+
+        let blending = self.blending;
+        let own = own.iter().map(
+            |Bundle {
+                 members, shards, ..
+             }| {
+                blending.hospital(members.shared.iter().chain(&members.home), *shards)
+            },
+        );
+        let others = (others.iter().flatten()).map(|it| blending.hospital(it.members, it.shards));
+        let mut standings: Vec<f64> = own.chain(others).collect();
+        // The sum then rounds alike at every hospital, whichever is its own.
+        standings.sort_by(f64::total_cmp);
+        let share = blending.weight * standings.iter().sum::<f64>() / standings.len().max(1) as f64;
+
+        refused.extend(base.refused.into_iter().chain(members.refused));
+        refused.sort_by_key(|&(place, _)| place);
+        refused.dedup_by_key(|&mut (place, _)| place);
+        let model = base.model.map(|base| match members.model {
+            Some(members) if share > 0.0 => mix(base, members, share),
+            _ => base,
+        });
+        Combined { model, refused }
+    }
+}
+
+fn leave_out(others: &mut [Option<View>], refused: &[(usize, Error)]) {
+    for (place, _) in refused {
+        if let Some(other) = others.get_mut(*place) {
+            *other = None;
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The mix of two models in log-odds.
+
+use std::sync::Arc;
+
+use tamsin_records::Row;
+
+use crate::{Driver, Model};
+
+/// The driver that stands for the members, which cannot say which measurement moved them.
+const MEMBERS_DRIVER: &str = "other patterns";
+
+/// No risk counts as nearer than this to 0 or 1, so a member that is certain cannot rule the mix.
+const CERTAINTY_GAP: f64 = 1e-6;
+
+/// The model whose log-odds lie `share` of the way from those of `base` to those of `members`. It
+/// rises with both, so it keeps any direction that both keep.
+pub fn mix(base: Arc<dyn Model>, members: Arc<dyn Model>, share: f64) -> Arc<dyn Model> {
+    Arc::new(Mix {
+        base,
+        members,
+        share,
+    })
+}
+
+struct Mix {
+    base: Arc<dyn Model>,
+    members: Arc<dyn Model>,
+    share: f64,
+}
+
+impl Mix {
+    /// How far the members move the base's log-odds.
+    fn shift(&self, base: f64, members: f64) -> f64 {
+        self.share * (log_odds(members) - log_odds(base))
+    }
+
+    fn risk_of(&self, base: f64, members: f64) -> f64 {
+        1.0 / (1.0 + libm::exp(-log_odds(base) - self.shift(base, members)))
+    }
+}
+
+impl Model for Mix {
+    fn risk(&self, stay: &[Row]) -> f64 {
+        self.risk_of(self.base.risk(stay), self.members.risk(stay))
+    }
+
+    fn risks(&self, stay: &[Row]) -> Vec<f64> {
+        let both = std::iter::zip(self.base.risks(stay), self.members.risks(stay));
+        both.map(|(base, members)| self.risk_of(base, members))
+            .collect()
+    }
+
+    /// What moved the base, and then as one more driver all that the members add to it.
+    fn drivers(&self, stay: &[Row]) -> Vec<Driver> {
+        let mut drivers = self.base.drivers(stay);
+        drivers.push(Driver {
+            measurement: MEMBERS_DRIVER.into(),
+            effect: self.shift(self.base.risk(stay), self.members.risk(stay)),
+        });
+        drivers.sort_by(|a, b| b.effect.abs().total_cmp(&a.effect.abs()));
+        drivers
+    }
+}
+
+fn log_odds(risk: f64) -> f64 {
+    let risk = risk.clamp(CERTAINTY_GAP, 1.0 - CERTAINTY_GAP);
+    libm::log(risk / (1.0 - risk))
+}

@@ -1,0 +1,141 @@
+//! The rule of the blend, on learners whose members are constants.
+
+use tamsin_protocol::Parts;
+
+use super::*;
+use crate::{Model, ensemble};
+
+const FULL: u64 = 1000;
+
+/// Serves the mean of its members' log-odds.
+struct Constant(f64);
+
+impl Model for Constant {
+    fn risk(&self, _: &[Row]) -> f64 {
+        1.0 / (1.0 + libm::exp(-self.0))
+    }
+
+    fn risks(&self, stay: &[Row]) -> Vec<f64> {
+        vec![self.risk(stay); stay.len()]
+    }
+}
+
+fn constants() -> Box<dyn Combiner> {
+    ensemble::combiner(|parts| {
+        let log_odds = |part| match read_member(part)?.1 {
+            &[byte] => Ok(f64::from(byte.cast_signed())),
+            _ => Err(Error::Malformed("not a constant".into())),
+        };
+        let sum = parts.iter().map(log_odds).sum::<Result<f64, Error>>()?;
+        Ok(Arc::new(Constant(sum / parts.len() as f64)))
+    })
+}
+
+/// A hospital of four shards whose base says -4, with members that say 4 and have these records.
+fn hospital(records: &[u64]) -> Parts {
+    let shared = |records: &[u64], log_odds: i8| Parts {
+        shared: (records.iter())
+            .filter_map(|&it| ensemble::member(it, &log_odds.to_le_bytes()))
+            .collect(),
+        home: Vec::new(),
+    };
+    let (base, members, shards) = (shared(&[1], -4), shared(records, 4), 4);
+    let bundle = Bundle {
+        base,
+        members,
+        shards,
+    };
+    assert_eq!(
+        Bundle::unpack(&bundle.clone().pack()).as_ref(),
+        Some(&bundle)
+    );
+    bundle.pack()
+}
+
+fn combine(shared: bool, all: &[Parts]) -> Combined {
+    let blending = Blending {
+        weight: 0.5,
+        full_at_records: FULL,
+        shared,
+    };
+    let (base, members) = (constants(), constants());
+    Blender {
+        base,
+        members,
+        blending,
+    }
+    .combine(&Members::among(all, Some(0)))
+}
+
+/// The members' share at the first hospital, in hundredths.
+fn share(shared: bool, all: &[Parts]) -> f64 {
+    let risk = combine(shared, all).model.unwrap().risk(&[]);
+    (1e4 * (libm::log(risk / (1.0 - risk)) + 4.0) / 8.0).round() / 100.0
+}
+
+#[test]
+fn the_share_falls_with_the_clean_shards_and_rises_with_their_records() {
+    for (records, expected) in [
+        (&[FULL; 4][..], 50.0),
+        (&[9 * FULL; 4], 50.0),
+        (&[FULL; 2], 25.0),
+        (&[FULL / 10; 4], 5.0),
+        (&[], 0.0),
+    ] {
+        assert_eq!(share(true, &[hospital(records)]), expected, "{records:?}");
+    }
+}
+
+#[test]
+fn without_members_the_model_is_the_base_to_the_bit() {
+    let model = combine(true, &[hospital(&[]), hospital(&[])])
+        .model
+        .unwrap();
+    assert_eq!(model.risk(&[]), Constant(-4.0).risk(&[]));
+    assert_eq!(model.drivers(&[]), []);
+}
+
+#[test]
+fn one_hospital_in_ten_moves_the_share_by_a_tenth_at_most() {
+    let mut all = vec![hospital(&[]); 10];
+    all[9] = hospital(&[1 << 39; 100]);
+    assert_eq!(share(true, &all), 5.0);
+}
+
+#[test]
+fn members_that_stay_at_home_owe_their_share_to_no_other_hospital() {
+    let all = [hospital(&[FULL; 2]), hospital(&[]), hospital(&[FULL; 4])];
+    assert_eq!(share(false, &all), 25.0);
+    assert_eq!(share(false, &all[1..]), 0.0);
+}
+
+#[test]
+fn a_hospital_that_is_refused_is_named_and_counts_for_nothing() {
+    let damaged = |change: fn(&mut Vec<Part>)| {
+        let mut parts = hospital(&[FULL; 4]);
+        change(&mut parts.shared);
+        parts
+    };
+    let all = [
+        hospital(&[FULL; 2]),
+        Parts::default(),
+        damaged(|parts| parts.truncate(1)),
+        damaged(|parts| parts[0] = Part::new(vec![1])),
+        damaged(|parts| parts[1] = Part::new(vec![1])),
+        damaged(|parts| parts[2] = Part::new(vec![1])),
+    ];
+    let refused = combine(true, &all).refused;
+    assert_eq!(Vec::from_iter(refused.iter().map(|it| it.0)), [1, 2, 3, 4]);
+    assert_eq!(share(true, &all), 25.0);
+}
+
+#[test]
+fn the_members_are_one_driver_of_the_size_that_they_add() {
+    let model = combine(true, &[hospital(&[FULL; 4])]).model.unwrap();
+    let [driver] = &model.drivers(&[])[..] else {
+        panic!("constants have no drivers of their own")
+    };
+    assert!((driver.effect - 4.0).abs() < 1e-9, "{driver:?}");
+    let stay = crate::fixtures::stay(1);
+    assert_eq!(model.risks(&stay).last(), Some(&model.risk(&stay)));
+}
