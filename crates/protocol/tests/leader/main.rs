@@ -3,6 +3,7 @@
 
 mod approvals;
 mod erasure;
+mod forfeits;
 mod grants;
 mod large_persons;
 mod limits;
