@@ -403,7 +403,7 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
         re.compile("Riverside Infirmary.*site-3.*1 to erase")
     )
     expect(page.locator(".hospitals .away").get_by_role("img")).to_have_accessible_name(
-        "0 of 808 records in the model"
+        "0% in the model"
     )
     shoot(page, "network")
     page.get_by_text("Technical details").press("Enter")
