@@ -85,7 +85,8 @@ def main(data):
         test_file = cohort.write(test, Path(scratch, "test.parquet"))
         with trial(training, test) as running:
             running.federation.settle()
-            table = pd.read_csv(io.StringIO(tamsin("predict", running.federation.folder, test_file)))
+            answers = (tamsin("predict", running.federation.folder / path.stem, path) for path in running.held_out)
+            table = pd.concat(pd.read_csv(io.StringIO(answer)) for answer in answers)
         ours = test.merge(table, on=["patient_id", "hour"], validate="1:1").risk
         is_validation = training.fold.isin(VALIDATION_FOLDS).to_numpy()
         theirs = tuned(inputs(training_file), training.SepsisLabel.to_numpy(), is_validation).predict(inputs(test_file))

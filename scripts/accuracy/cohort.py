@@ -26,6 +26,12 @@ def write(records, path):
     return path
 
 
+def largest_of_each_source(records, count):
+    """Names the site that `hospitals` makes first of each source."""
+    sources = sorted(records.source.unique())
+    return {source: f"site-{1 + number * count // len(sources)}" for number, source in enumerate(sources)}
+
+
 def hospitals(records, count):
     """Deals the patients to `count` hospitals. Each draws on one source, and sizes differ about 20-fold."""
     random = np.random.default_rng(1)

@@ -51,7 +51,12 @@ def trial(training, test, flags=()):
         scratch = Path(scratch)
         for number, hospital in enumerate(cohort.hospitals(training, HOSPITALS), 1):
             cohort.write(hospital, scratch / f"records/site-{number}.parquet")
-        held_out = [cohort.write(records, scratch / f"{name}.parquet") for name, records in test.groupby("source")]
+        # Records that are named after a site are scored by it, so each source is judged at a hospital of its own kind.
+        judges = cohort.largest_of_each_source(training, HOSPITALS)
+        held_out = [
+            cohort.write(records, scratch / f"{judges.get(source, source)}.parquet")
+            for source, records in test.groupby("source")
+        ]
         with contextlib.closing(Federation(scratch / "net", HOSPITALS, *flags)) as federation:
             federation.start()
             tamsin("load", federation.folder, scratch / "records")

@@ -62,6 +62,13 @@ impl Cohort {
         &self.stays
     }
 
+    /// Each hospital's name and stays, in the order in which they were added.
+    pub fn hospitals(&self) -> impl Iterator<Item = (&str, &[Stay])> {
+        let first = |hospital| self.admitted_to.partition_point(|other| *other < hospital);
+        let numbered = self.hospitals.iter().enumerate();
+        numbered.map(move |(at, name)| (name.as_str(), &self.stays[first(at)..first(at + 1)]))
+    }
+
     /// Everyone, and then each group that has anyone in it.
     pub(crate) fn groups(&self) -> Vec<Group> {
         let sexes = self.classify("Gender", |gender| Some(SEXES[usize::from(gender == 1.0)]));

@@ -54,6 +54,12 @@ pub trait Learner: Send + Sync {
 
     /// What makes this site's model of all hospitals' members.
     fn combiner(&self) -> Box<dyn Combiner>;
+
+    /// How many records a hospital needs before what it shares hides a patient from the others.
+    /// `None` if the learner has no such defence.
+    fn hides_from(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// A learner whose checkpoint is a sum of integers with one term for each stay.

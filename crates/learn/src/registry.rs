@@ -83,6 +83,16 @@ pub fn default_spec(learner: &str, seed: u64) -> Result<ModelSpec, Error> {
     })
 }
 
+/// Tells a [`default_spec`] how many hospitals there are, if its learner cares.
+pub fn suited_to(hospitals: usize, spec: ModelSpec) -> ModelSpec {
+    // Outside this range the number makes no difference, so it should not rename the model spec.
+    let line = format!("\nhospitals = {}\n", hospitals.clamp(4, 40));
+    ModelSpec {
+        settings: spec.settings.replace("\nhospitals = 40\n", &line),
+        ..spec
+    }
+}
+
 /// The layout that suits the named learner.
 pub fn default_layout(learner: &str) -> Layout {
     entry(learner).map_or(FALLBACK_LAYOUT, |entry| entry.layout)

@@ -71,6 +71,8 @@ pub struct SiteConfig {
     pub lease: Duration,
     /// It refuses predictions when a smaller share of the federation's records is serving.
     pub min_serving_share: f64,
+    /// Whether it shares its members with the other hospitals.
+    pub contribute: bool,
     /// How it divides its patients, if not as the federation does.
     pub layout: Option<Layout>,
     /// Which checkpoints it keeps; none leaves that to the learner.
@@ -180,6 +182,7 @@ impl SiteConfig {
             secret: keys::read(&folder.join(files::SITE_SECRET))?,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
+            contribute: settings.contribute.unwrap_or(true),
             layout: settings.training.layout,
             checkpoints: settings.training.checkpoints,
             threads: settings

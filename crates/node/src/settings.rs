@@ -93,6 +93,7 @@ pub struct Site {
     pub lease: Duration,
     #[serde(default = "default_min_serving_share")]
     pub min_serving_share: f64,
+    pub contribute: Option<bool>,
     pub mirror: Option<PathBuf>,
     pub training: Training,
     pub https: Https,

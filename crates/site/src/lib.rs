@@ -274,5 +274,6 @@ pub fn engine_settings(config: &SiteConfig) -> tamsin_unlearn::Settings {
         secret: config.secret,
         threads: config.threads,
         checkpoints: config.checkpoints,
+        contribute: config.contribute,
     }
 }

@@ -49,6 +49,7 @@ fn measure(case: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let dir = folder.path().to_owned();
     let settings = Settings {
+        contribute: true,
         dir,
         mirror: None,
         site: SiteId(1),

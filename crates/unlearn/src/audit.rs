@@ -32,6 +32,7 @@ pub struct Inspection {
     frames: BTreeMap<Pseudonym, Frame>,
     site: SiteId,
     secret: Secret,
+    contribute: bool,
     plan: TrainingPlan,
 }
 
@@ -101,6 +102,7 @@ impl Inspection {
             checkpoints,
             frames,
             site: settings.site,
+            contribute: settings.contribute,
             secret,
             plan,
         })
@@ -144,6 +146,7 @@ impl Inspection {
             checkpoints,
             frames,
             site: SiteId(1),
+            contribute: true,
             secret,
             plan,
         }
@@ -216,9 +219,7 @@ impl Inspection {
             .iter()
             .filter_map(|retrained| retrained.heads.last().copied())
             .collect();
-        Ok(Portion {
-            parts: tally.parts(noise_seed(&self.secret, &heads)),
-            heads,
-        })
+        let parts = tally.parts(noise_seed(&self.secret, &heads));
+        Ok(Portion::new(heads, parts, self.contribute))
     }
 }

@@ -12,6 +12,7 @@ use crate::checkpoint::store::CheckpointStore;
 pub(crate) struct Resources {
     pub site: SiteId,
     pub secret: Secret,
+    pub contribute: bool,
     pub store: Store,
     pub checkpoint_store: Arc<CheckpointStore>,
     pub threads: usize,

@@ -22,6 +22,8 @@ pub struct Settings {
     pub threads: usize,
     /// Which checkpoints to keep; by default the fewest that the learner allows.
     pub checkpoints: Option<Keep>,
+    /// Whether its contributions have the members that are meant for other hospitals.
+    pub contribute: bool,
 }
 
 impl Settings {

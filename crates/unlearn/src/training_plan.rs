@@ -30,6 +30,16 @@ pub(crate) struct Portion {
     pub parts: Parts,
 }
 
+impl Portion {
+    /// A site that does not `contribute` drops the members that it would share.
+    pub(crate) fn new(heads: Vec<ShardHead>, mut parts: Parts, contribute: bool) -> Self {
+        if !contribute {
+            parts.shared.clear();
+        }
+        Self { heads, parts }
+    }
+}
+
 /// Which records a slice has. Patients' fingerprints are keyed, so their sum is as good as a hash
 /// of them all, and it can be kept up to date one patient at a time.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -215,6 +225,11 @@ impl TrainingPlan {
         };
         let (spec, slices) = (self.spec.name(), self.layout.slices);
         Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts)
+    }
+
+    /// Whether a site has records, but too few for the learner to hide a patient among.
+    pub(crate) fn is_too_small(&self, records: u64) -> bool {
+        (1..self.learner.hides_from().unwrap_or(0)).contains(&records)
     }
 
     /// The root of a shard's chain.

@@ -53,7 +53,7 @@ mod tests {
         let parts = tally.parts([0; 32]);
         assert_eq!((parts.shared.len(), parts.home.len()), (0, 1));
 
-        let mut combiner = AtHome(ensemble::combiner(|_| {
+        let mut combiner = AtHome(ensemble::combiner(|_, _| {
             panic!("a stranger's member was read")
         }));
         let hostile = [Part::new(b"theirs".to_vec())];

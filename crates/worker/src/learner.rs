@@ -76,7 +76,9 @@ impl Learner for WorkerLearner {
 
     fn combiner(&self) -> Box<dyn Combiner> {
         let networks = Networks::new(self.form.clone());
-        let combiner = ensemble::combiner(move |parts| Ok(Arc::new(networks.ensemble(parts)?)));
+        let combiner = ensemble::combiner(move |parts, ballot| {
+            Ok(Arc::new(networks.ensemble(parts, ballot)?))
+        });
         if self.form.shared {
             combiner
         } else {

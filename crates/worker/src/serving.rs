@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 
-use tamsin_learn::ensemble::{Vote, read_member};
+use tamsin_learn::ensemble::{Ballot, read_member};
 use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Model};
 use tamsin_onnx::Network;
@@ -69,17 +69,12 @@ fn probability(output: f32) -> Option<f64> {
     (0.0..=1.0).contains(&output).then_some(output.into())
 }
 
-struct Member {
-    rows: u64,
-    scorer: Scorer,
-}
-
 /// Reads each part once for as long as some ensemble has it, so a new version costs only what
 /// changed.
 pub struct Networks {
     form: Form,
     /// Weak, so that a withdrawn model leaves memory with the last version that had it.
-    known: Mutex<HashMap<Digest, Weak<Member>>>,
+    known: Mutex<HashMap<Digest, Weak<Scorer>>>,
 }
 
 impl Networks {
@@ -90,7 +85,7 @@ impl Networks {
         }
     }
 
-    pub fn ensemble(&self, parts: &[Part]) -> Result<Ensemble, Error> {
+    pub fn ensemble(&self, parts: &[Part], ballot: Ballot) -> Result<Ensemble, Error> {
         let mut known = self.known.lock().expect("reading a network never panics");
         known.retain(|_, member| member.strong_count() > 0);
         let member = |part: &Part| {
@@ -98,10 +93,10 @@ impl Networks {
             if let Some(member) = entry.upgrade() {
                 return Ok(member);
             }
-            let (rows, onnx) = read_member(part)?;
+            let (_, onnx) = read_member(part)?;
             let scorer = (self.form.read(onnx))
                 .map_err(|why| Error::Malformed(format!("network: {why}")))?;
-            let member = Arc::new(Member { rows, scorer });
+            let member = Arc::new(scorer);
             *entry = Arc::downgrade(&member);
             Ok(member)
         };
@@ -109,13 +104,15 @@ impl Networks {
         Ok(Ensemble {
             features: Arc::clone(&self.form.features),
             members,
+            ballot,
         })
     }
 }
 
 pub struct Ensemble {
     features: Arc<Features>,
-    members: Vec<Arc<Member>>,
+    members: Vec<Arc<Scorer>>,
+    ballot: Ballot,
 }
 
 impl Ensemble {
@@ -123,21 +120,14 @@ impl Ensemble {
     /// abstains.
     fn score(&self, inputs: &[f32], first: usize) -> Vec<f64> {
         let width = self.features.width();
-        let mut votes = vec![Vote::default(); inputs.len() / width - first];
-        for Member { rows, scorer } in self.members.iter().map(Arc::as_ref) {
-            for (vote, output) in votes.iter_mut().zip(scorer.score(inputs, width, first)) {
-                if let Some(probability) = probability(output) {
-                    vote.add(*rows, probability);
-                }
-            }
-        }
-        votes.into_iter().map(Vote::risk).collect()
+        let score = |member: usize| self.members[member].score(inputs, width, first);
+        self.ballot.count(inputs.len() / width - first, score)
     }
 }
 
 impl Model for Ensemble {
     fn risk(&self, stay: &[Row]) -> f64 {
-        if self.members.iter().any(|it| it.scorer.reads_the_past()) {
+        if self.members.iter().any(|it| it.reads_the_past()) {
             self.score(&self.features.all(stay), stay.len() - 1)[0]
         } else {
             self.score(&self.features.last(stay), 0)[0]

@@ -24,7 +24,7 @@ pub(super) fn same_bits(samples: &[Sample], violations: &Violations) {
     {
         let bits = prediction.risk.to_bits();
         let same = *first
-            .entry((prediction.model_version, sample.question))
+            .entry((sample.site, prediction.model_version, sample.question))
             .or_insert(bits)
             == bits;
         violations.unless(
@@ -200,7 +200,7 @@ mod tests {
     #[test]
     fn one_bit_of_difference_within_a_version_is_a_violation() {
         let now = Instant::now();
-        let sample = |(version, risk)| {
+        let sample = |(site, version, risk)| {
             let model_version = Digest([version; 32]);
             let prediction = Prediction {
                 risk,
@@ -210,6 +210,7 @@ mod tests {
                 drivers: None,
             };
             Sample {
+                site,
                 question: 0,
                 due: now,
                 begun: now,
@@ -220,7 +221,14 @@ mod tests {
         };
         let violations = Violations::default();
         same_bits(
-            &[(1, 0.5), (2, 0.25), (1, 0.5), (1, 0.5_f64.next_up())].map(sample),
+            &[
+                (0, 1, 0.5),
+                (0, 2, 0.25),
+                (1, 1, 0.25),
+                (0, 1, 0.5),
+                (0, 1, 0.5_f64.next_up()),
+            ]
+            .map(sample),
             &violations,
         );
         assert_eq!(

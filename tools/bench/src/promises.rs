@@ -9,7 +9,7 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub(super) enum Promise {
-    /// One version gives one question the same probability, to the bit, at every site.
+    /// At each site, one version gives one question the same probability, to the bit.
     OneVersionOneFunction,
     /// An acknowledged erasure is never unknown, nor in an earlier state than before.
     StatesMoveForward,

@@ -46,6 +46,8 @@ impl Questions {
 
 /// One prediction.
 pub(super) struct Sample {
+    /// Which site was asked.
+    pub site: usize,
     pub question: usize,
     pub due: Instant,
     /// When the generator got to it; any delay until then is the generator's own.
@@ -74,6 +76,7 @@ impl Sample {
 /// A site, and a bound on our connections to it. Without one, a stall would set off a flood of
 /// handshakes.
 struct ConnectionPool {
+    number: usize,
     site: Client,
     connections: Semaphore,
 }
@@ -93,6 +96,7 @@ impl ConnectionPool {
             Ok(Err(_)) | Err(_) => Answer::Failed,
         };
         Sample {
+            site: self.number,
             question,
             due,
             begun,
@@ -130,6 +134,7 @@ impl Traffic {
         let pool = |(&site, weight): (&usize, &f32)| {
             let connections = Semaphore::new(4 + (60.0 * weight) as usize);
             Arc::new(ConnectionPool {
+                number: site,
                 site: clients[site].clone(),
                 connections,
             })

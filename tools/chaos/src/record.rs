@@ -64,7 +64,8 @@ pub enum Event {
     /// From this moment on, nothing is broken, and the federation has had its time to recover.
     Healed(Micros),
     /// What a copy that never held the erased patients answered to each question, as a batch.
-    Twin(Vec<Answer>),
+    /// They are by site, from site 1, and a removed site has none.
+    Twin(Vec<Vec<Answer>>),
 }
 
 /// What a site held at the start.

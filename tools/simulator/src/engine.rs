@@ -47,6 +47,7 @@ impl Engine {
         // seed.
         let choice = env.scenario.seed.wrapping_add(index as u64);
         let settings = Settings {
+            contribute: true,
             dir: "/data".into(),
             mirror: choice.is_multiple_of(5).then(|| "/mirror".into()),
             site: site_id(index),

@@ -91,6 +91,8 @@ async fn status_of(app: &App) -> Result<Status> {
         patients: engine.patients,
         records: engine.records,
         records_missing: status.records_missing,
+        contributing: app.site.config().contribute,
+        too_small_to_hide: engine.too_small_to_hide,
         rows_trained: engine.rows_trained,
         checkpoints: engine.checkpoints,
         checkpoint_bytes: engine.checkpoint_bytes,

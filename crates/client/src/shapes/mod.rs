@@ -71,7 +71,7 @@ pub struct LoadReply {
 pub struct Prediction {
     /// The probability of sepsis within six hours, printed so that it reads back to the same bits.
     pub risk: f64,
-    /// The version that answered. One version means one function.
+    /// The version that answered. One version means one function at each hospital.
     #[schema(value_type = String)]
     pub model_version: Digest,
     /// Shards behind that version, across the network.
@@ -405,6 +405,10 @@ pub struct Status {
     pub records: u64,
     /// True while the site lacks records that it once confirmed.
     pub records_missing: bool,
+    /// Whether it shares what it learns. `contribute = false` in its settings turns that off.
+    pub contributing: bool,
+    /// True while it contributes with too few records to hide a patient from the other hospitals.
+    pub too_small_to_hide: bool,
     /// Records fed to the learner since the process began, each counted once for each time it was
     /// trained.
     pub rows_trained: u64,

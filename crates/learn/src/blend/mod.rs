@@ -105,6 +105,10 @@ impl Learner for Blended {
         self.members.blending()
     }
 
+    fn hides_from(&self) -> Option<u64> {
+        self.base.hides_from()
+    }
+
     fn base(&self) -> Option<Arc<dyn Learner>> {
         Some(Arc::clone(&self.base))
     }

@@ -21,7 +21,7 @@ impl Model for Constant {
 }
 
 fn constants() -> Box<dyn Combiner> {
-    ensemble::combiner(|parts| {
+    ensemble::combiner(|parts, _| {
         let log_odds = |part| match read_member(part)?.1 {
             &[byte] => Ok(f64::from(byte.cast_signed())),
             _ => Err(Error::Malformed("not a constant".into())),

@@ -2,6 +2,8 @@
 
 use serde::Deserialize;
 
+use super::Direction;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct File {
@@ -20,6 +22,8 @@ pub(super) struct Declaration {
     pub normal: [f32; 2],
     #[serde(default)]
     pub log: bool,
+    #[serde(default)]
+    pub risk: Direction,
     pub summaries: Vec<String>,
 }
 

@@ -2,7 +2,7 @@
 
 use tamsin_records::Row;
 
-use super::{Features, INPUT_LIMIT, SIGNALS_MAX};
+use super::{Direction, Features, INPUT_LIMIT, SIGNALS_MAX};
 
 const SHORT_HALF_LIFE_HOURS: f32 = 2.0;
 const LONG_HALF_LIFE_HOURS: f32 = 8.0;
@@ -49,6 +49,24 @@ impl Summary {
             "rate" => Self::Rate,
             _ => return None,
         })
+    }
+
+    /// Whether it tells when a signal was measured, and nothing of its values.
+    pub fn is_habit(self) -> bool {
+        matches!(
+            self,
+            Self::Seen | Self::Freshness | Self::Count | Self::Rate
+        )
+    }
+
+    /// Its direction, given that of the signal.
+    pub fn direction(self, signal: Direction) -> Direction {
+        match self {
+            Self::Last | Self::Short | Self::Long | Self::High | Self::Low => signal,
+            // These rise with one hour's value and fall with another's.
+            Self::Step | Self::Rise | Self::Spread => signal.and(signal.reversed()),
+            Self::Seen | Self::Freshness | Self::Count | Self::Rate => Direction::Free,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Turns a stay into one vector of inputs for each hour, from that stay's own past alone.
 
+mod direction;
 mod file;
 mod history;
 mod signal;
@@ -8,6 +9,7 @@ use std::ops::Range;
 
 use tamsin_records::{Columns, Row};
 
+pub use self::direction::Direction;
 pub use self::history::History;
 use self::history::Summary;
 use self::signal::Signal;
@@ -33,6 +35,7 @@ struct Input {
     name: String,
     signal: usize,
     summary: Summary,
+    direction: Direction,
 }
 
 impl Features {
@@ -59,7 +62,7 @@ impl Features {
         };
         for declared in &file.signal {
             features
-                .declare(declared)
+                .declare(declared, &file.signal)
                 .map_err(|why| refuse(format!("signal {:?}: {why}", declared.name)))?;
         }
         if features.inputs.is_empty() {
@@ -68,10 +71,14 @@ impl Features {
         Ok(features)
     }
 
-    fn declare(&mut self, declared: &file::Declaration) -> Result<(), String> {
+    fn declare(
+        &mut self,
+        declared: &file::Declaration,
+        all: &[file::Declaration],
+    ) -> Result<(), String> {
         let signal = self.signals.len();
         self.signals
-            .push(Signal::new(declared, &self.columns, &self.signals)?);
+            .push(Signal::new(declared, &self.columns, &self.signals, all)?);
         for name in &declared.summaries {
             let summary =
                 Summary::named(name).ok_or_else(|| format!("no summary is named {name:?}"))?;
@@ -79,6 +86,7 @@ impl Features {
                 name: format!("{}.{name}", declared.name),
                 signal,
                 summary,
+                direction: summary.direction(self.signals[signal].direction),
             });
         }
         Ok(())
@@ -108,6 +116,26 @@ impl Features {
     /// The inputs' names in order, such as `HR.last`.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.inputs.iter().map(|input| input.name.as_str())
+    }
+
+    /// For each input in order, which way a model may respond to it. For LightGBM these are the
+    /// `monotone_constraints`, with the [`Direction::Level`] inputs left out.
+    pub fn directions(&self) -> impl Iterator<Item = Direction> {
+        self.inputs.iter().map(|input| input.direction)
+    }
+
+    /// Leaves out every input that has a direction. That is how a learner which cannot be
+    /// constrained keeps the directions.
+    #[must_use]
+    pub fn undirected(mut self) -> Self {
+        self.inputs
+            .retain(|input| input.direction == Direction::Free);
+        self
+    }
+
+    /// Which inputs tell when and how often things were measured, and nothing of their values.
+    pub fn habits(&self) -> impl Iterator<Item = usize> {
+        (0..self.width()).filter(|input| self.inputs[*input].summary.is_habit())
     }
 
     /// Each signal's name, and which inputs summarise it.

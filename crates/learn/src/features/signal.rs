@@ -2,11 +2,12 @@
 
 use tamsin_records::{Column, Columns, Row};
 
-use super::INPUT_LIMIT;
 use super::file::{Declaration, Derivation};
+use super::{Direction, INPUT_LIMIT};
 
 pub(super) struct Signal {
     pub name: String,
+    pub direction: Direction,
     source: Source,
     log: bool,
     centre: f32,
@@ -29,21 +30,27 @@ enum Source {
 }
 
 impl Signal {
-    /// Resolves a declaration against the signals declared before it.
+    /// Resolves a declaration against the signals declared before it. `all` are the file's
+    /// declarations, since a measurement's direction holds wherever the measurement is read.
     pub fn new(
         declaration: &Declaration,
         columns: &Columns,
         earlier: &[Signal],
+        all: &[Declaration],
     ) -> Result<Self, String> {
         let Declaration {
             name,
             from,
             normal,
             log,
+            risk,
             ..
         } = declaration;
         if earlier.iter().any(|signal| signal.name == *name) {
             return Err("it is declared twice".into());
+        }
+        if from.is_some() && *risk != Direction::Free {
+            return Err("only a measurement can have a `risk`; derived signals inherit it".into());
         }
         let source = match from {
             None => Source::Column(column(columns, name)?),
@@ -56,6 +63,7 @@ impl Signal {
         }
         Ok(Self {
             name: name.clone(),
+            direction: source.direction(columns, earlier, all),
             source,
             log: *log,
             centre,
@@ -71,7 +79,11 @@ impl Signal {
             Source::Hour => row.hour as f32,
             // One more, so that coming straight to intensive care has a logarithm.
             Source::HoursBefore { column } => 1.0 - row.values[*column],
-            Source::Ratio(over, under) => latest[*over] / latest[*under],
+            // Positive and finite, so that even absurd values move a ratio the usual way.
+            Source::Ratio(over, under) => {
+                let positive = |value: f32| value.clamp(f32::MIN_POSITIVE, f32::MAX);
+                positive(positive(latest[*over]) / positive(latest[*under]))
+            }
             Source::Difference(from, taken) => latest[*from] - latest[*taken],
             Source::Points { below, above } => {
                 let lows = below
@@ -97,6 +109,27 @@ impl Signal {
 }
 
 impl Source {
+    fn direction(&self, columns: &Columns, earlier: &[Signal], all: &[Declaration]) -> Direction {
+        let declared = |wanted: usize| {
+            let found = all
+                .iter()
+                .find(|other| column(columns, &other.name) == Ok(wanted));
+            found.map_or(Direction::Free, |declaration| declaration.risk)
+        };
+        let of = |signal: usize| earlier[signal].direction;
+        match self {
+            Self::Column(column) => declared(*column),
+            Self::Hour => Direction::Free,
+            Self::HoursBefore { column } => declared(*column).reversed(),
+            Self::Ratio(up, down) | Self::Difference(up, down) => of(*up).and(of(*down).reversed()),
+            Self::Points { below, above } => {
+                let lows = below.iter().map(|(signal, _)| of(*signal).reversed());
+                let highs = above.iter().map(|(signal, _)| of(*signal));
+                lows.chain(highs).fold(Direction::Free, Direction::and)
+            }
+        }
+    }
+
     fn derived(
         derivation: &Derivation,
         columns: &Columns,

@@ -111,3 +111,29 @@ fn mistakes_in_the_file_are_named() {
         assert!(error.to_string().contains(complaint), "{error}");
     }
 }
+
+#[test]
+fn a_direction_passes_to_whatever_the_measurement_feeds() {
+    let declare = |name: &str| {
+        let line = format!("name = {name:?}\n");
+        Features::parse(&DEFAULT_FEATURES.replace(&line, &format!("{line}risk = 'never_falls'\n")))
+    };
+    let features = declare("Creatinine").unwrap();
+    let directed = features.names().zip(features.directions());
+    let directed: Vec<_> = directed
+        .filter(|(_, way)| *way != Direction::Free)
+        .collect();
+    for expected in [
+        ("Creatinine.last", Direction::NeverFalls),
+        ("Creatinine.step", Direction::Level),
+        ("BUN/Creatinine.last", Direction::NeverRises),
+        ("SOFA.high", Direction::NeverFalls),
+        ("SOFA.rise", Direction::Level),
+    ] {
+        assert!(directed.contains(&expected), "{directed:?}");
+    }
+    let width = features.width() - directed.len();
+    assert_eq!(features.undirected().width(), width);
+    let error = declare("SOFA").err().unwrap();
+    assert!(error.to_string().contains("only a measurement"), "{error}");
+}

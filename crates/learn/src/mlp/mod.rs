@@ -22,7 +22,7 @@ use crate::features::Features;
 use crate::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
 
 /// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
-const CODE_VERSION: &str = "tamsin mlp 2";
+const CODE_VERSION: &str = "tamsin mlp 3";
 
 /// The settings that ship with the learner.
 pub const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
@@ -81,7 +81,8 @@ impl Mlp {
     /// Reads the model spec's features and settings.
     pub fn new(spec: &ModelSpec) -> Result<Self, Error> {
         let settings = Settings::parse(&spec.settings)?;
-        let features = Features::parse(&spec.features)?;
+        // A network cannot be held to a direction, so it does not see what has one.
+        let features = Features::parse(&spec.features)?.undirected();
         if features.width() > INPUTS_MAX {
             return Err(Error::ModelSpec(format!(
                 "mlp takes at most {INPUTS_MAX} inputs"
@@ -125,11 +126,12 @@ impl Learner for Mlp {
 
     fn combiner(&self) -> Box<dyn Combiner> {
         let (features, shape) = (Arc::clone(&self.features), self.shape);
-        ensemble::combiner(move |parts| {
+        ensemble::combiner(move |parts, ballot| {
             Ok(Arc::new(Ensemble::new(
                 Arc::clone(&features),
                 shape,
                 parts,
+                ballot,
             )?))
         })
     }

@@ -12,7 +12,7 @@ use wide::{i8x16, i16x16, i32x8};
 
 use super::network::{BLOCK, Shape, rectify, sigmoid};
 use super::state::WEIGHT_MAX;
-use crate::ensemble::{Vote, read_member};
+use crate::ensemble::{Ballot, read_member};
 use crate::features::{Features, INPUT_LIMIT};
 use crate::{Error, Model};
 
@@ -52,21 +52,19 @@ pub fn quantise(shape: Shape, weights: &[f32]) -> Vec<u8> {
 
 /// A view of what [`quantise`] made.
 struct Member<'a> {
-    rows: u64,
     numbers: &'a [[u8; 4]],
     weights: &'a [u8],
 }
 
 impl<'a> Member<'a> {
     fn read(shape: Shape, part: &'a Part) -> Result<Self, Error> {
-        let (rows, model) = read_member(part)?;
+        let (_, model) = read_member(part)?;
         let (numbers, weights) = (model.split_at_checked(size_of::<f32>() * (3 * shape.width + 1)))
             .filter(|(_, weights)| {
                 weights.len() == shape.width * shape.inputs.next_multiple_of(STRIDE)
             })
             .ok_or_else(|| Error::Malformed("network: not of this model spec's size".into()))?;
         Ok(Self {
-            rows,
             numbers: numbers.as_chunks().0,
             weights,
         })
@@ -113,15 +111,22 @@ pub struct Ensemble {
     features: Arc<Features>,
     shape: Shape,
     parts: Vec<Part>,
+    ballot: Ballot,
 }
 
 impl Ensemble {
-    pub fn new(features: Arc<Features>, shape: Shape, parts: &[Part]) -> Result<Self, Error> {
+    pub fn new(
+        features: Arc<Features>,
+        shape: Shape,
+        parts: &[Part],
+        ballot: Ballot,
+    ) -> Result<Self, Error> {
         parts.iter().try_for_each(|part| check(shape, part))?;
         Ok(Self {
             features,
             shape,
             parts: parts.to_vec(),
+            ballot,
         })
     }
 
@@ -133,15 +138,12 @@ impl Ensemble {
             fixed.extend(record.iter().map(|input| (input * INPUT_STEPS) as i16));
             fixed.resize(fixed.len().next_multiple_of(stride), 0);
         }
-        let mut votes = vec![Vote::default(); fixed.len() / stride];
-        for part in &self.parts {
-            let member =
-                Member::read(self.shape, part).expect("checked when the ensemble was made");
-            for (vote, record) in votes.iter_mut().zip(fixed.chunks_exact(stride)) {
-                vote.add(member.rows, member.risk(record).into());
-            }
-        }
-        votes.into_iter().map(Vote::risk).collect()
+        self.ballot.count(fixed.len() / stride, |member| {
+            let member = Member::read(self.shape, &self.parts[member])
+                .expect("checked when the ensemble was made");
+            let records = fixed.chunks_exact(stride);
+            records.map(move |record| member.risk(record))
+        })
     }
 }
 

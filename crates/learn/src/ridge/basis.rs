@@ -2,14 +2,14 @@
 
 use super::settings::{Settings, refusal};
 use crate::Error;
-use crate::features::Features;
+use crate::features::{Direction, Features};
 
 /// Terms are whole numbers, and this one stands for 1.
 pub(super) const ONE: f32 = 32.0;
 /// No term is further from zero than this.
 pub(super) const TERM_LIMIT: f32 = 127.0;
 
-/// Bounds a checkpoint at 16 MB, and a merge at about a second.
+/// Bounds a checkpoint at 16 MB, and a solve at about a tenth of a second.
 const TERMS_MAX: usize = 2000;
 /// Adding this to a small float rounds it to a whole number, which the float's low bits then spell.
 const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
@@ -23,7 +23,7 @@ pub(super) fn whole(term: f32) -> i16 {
 pub(super) struct Basis {
     bends: Vec<Ramp>,
     factors: Vec<Ramp>,
-    width: usize,
+    directions: Vec<Direction>,
 }
 
 /// A straight line in the sum of some inputs, level beyond both its ends.
@@ -32,6 +32,7 @@ struct Ramp {
     ends: [f32; 2],
     slope: f32,
     start: f32,
+    direction: Direction,
 }
 
 impl Ramp {
@@ -62,12 +63,30 @@ impl Ramp {
         {
             return Err(refusal(format!("{span:?} is not a rising span of {of:?}")));
         }
+        let directions: Vec<_> = features.directions().collect();
+        let of_sum = inputs.iter().map(|input| directions[*input]);
         Ok(Self {
+            direction: of_sum
+                .fold(Direction::Free, Direction::and)
+                .times([slope; 2]),
             inputs,
             ends,
             slope,
             start: onto[0],
         })
+    }
+
+    /// Its values at both ends.
+    fn range(&self) -> [f32; 2] {
+        [
+            self.start,
+            self.start + self.slope * (self.ends[1] - self.ends[0]),
+        ]
+    }
+
+    /// The direction of its product with another.
+    fn direction_times(&self, other: &Self) -> Direction {
+        (self.direction.times(other.range())).and(other.direction.times(self.range()))
     }
 
     fn at(&self, inputs: &[f32]) -> f32 {
@@ -103,7 +122,14 @@ impl Basis {
             )
         });
         let factors = factors.collect::<Result<Vec<_>, _>>()?;
-        let width = 1 + features.width() + bends.len() + factors.len() * (factors.len() + 1) / 2;
+        let mut directions = vec![Direction::Free];
+        directions.extend(features.directions());
+        directions.extend(bends.iter().map(|ramp| ramp.direction));
+        for (number, factor) in factors.iter().enumerate() {
+            let others = factors[..=number].iter();
+            directions.extend(others.map(|other| factor.direction_times(other)));
+        }
+        let width = directions.len();
         if width > TERMS_MAX {
             return Err(refusal(format!(
                 "they make {width} terms, and the most is {TERMS_MAX}"
@@ -112,13 +138,18 @@ impl Basis {
         Ok(Self {
             bends,
             factors,
-            width,
+            directions,
         })
     }
 
     /// How many terms an hour has.
     pub fn width(&self) -> usize {
-        self.width
+        self.directions.len()
+    }
+
+    /// For each term, which sign its weight may have.
+    pub fn directions(&self) -> &[Direction] {
+        &self.directions
     }
 
     /// Replaces `terms` with those of these inputs.
@@ -126,11 +157,9 @@ impl Basis {
         terms.clear();
         terms.push(1.0);
         // Ever flatter away from normal, since least squares would let extreme values dominate.
-        terms.extend(
-            inputs
-                .iter()
-                .map(|input| 1.5 * input / (1.0 + input.abs() / 3.0)),
-        );
+        // The input appears once in the magnitude, so not even rounding can reverse a direction.
+        let flatten = |input: &f32| (4.5 - 13.5 / (3.0 + input.abs())).copysign(*input);
+        terms.extend(inputs.iter().map(flatten));
         terms.extend(self.bends.iter().map(|ramp| ramp.at(inputs)));
         let factors: Vec<f32> = self.factors.iter().map(|ramp| ramp.at(inputs)).collect();
         for (number, factor) in factors.iter().enumerate() {

@@ -5,16 +5,21 @@
 //! least-squares fit of the label on those terms, and all that such a fit needs of the records is
 //! the sum, over hours, of the product of every two columns: the Gram matrix, which holds the
 //! loss's curvature and its gradient. So a checkpoint is that matrix's lower triangle, in integers.
-//! A contribution is a site's sum of checkpoints with noise on top, and the merge adds up the
-//! contributions and solves one linear system.
+//!
+//! The matrix never leaves its hospital, which solves it for a member: one weight for each term.
+//! The exact member stays at home, and a noisy one is shared. Each hospital serves a weighted
+//! consensus of its own exact member and the others' noisy ones.
 
 mod basis;
 mod checkpoint;
-mod contribution;
+mod combine;
+mod fit;
 mod gram;
-mod merge;
+mod inspector;
+mod member;
 mod model;
 mod settings;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod triangle;
@@ -26,11 +31,14 @@ use rayon::prelude::*;
 use tamsin_protocol::{Digest, ModelSpec};
 use tamsin_records::Row;
 
-use self::basis::{Basis, TERM_LIMIT};
+use self::basis::{Basis, ONE};
 use self::gram::{Batch, Kernel};
+pub use self::inspector::Inspector;
+pub use self::member::Member;
 use self::model::Scorer;
 use self::settings::Settings;
-use crate::features::Features;
+use crate::ensemble::BASE_RATE;
+use crate::features::{Direction, Features};
 use crate::{Combiner, Error, Learner, Model, Reversible, Run, Seed, Summation, Tally};
 
 pub(crate) const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
@@ -40,6 +48,10 @@ struct Form {
     features: Features,
     basis: Basis,
     settings: Settings,
+    /// The terms that may have a weight, in the order of the solve: those with a direction last.
+    order: Vec<usize>,
+    /// The terms that tell when and how often things were measured.
+    habits: Vec<usize>,
     /// The widest instructions at hand. They change the speed and never a result.
     arch: Arch,
     kernel: Kernel,
@@ -49,13 +61,27 @@ impl Form {
     fn new(spec: &ModelSpec) -> Result<Self, Error> {
         let features = Features::parse(&spec.features)?;
         let settings = Settings::parse(&spec.settings)?;
+        let basis = Basis::new(&features, &settings)?;
+        let directions = basis.directions();
+        let mut order: Vec<_> = (0..basis.width()).collect();
+        order.retain(|term| directions[*term] != Direction::Level);
+        order.sort_by_key(|term| directions[*term] != Direction::Free);
         Ok(Self {
-            basis: Basis::new(&features, &settings)?,
+            order,
+            // The inputs' own terms follow the constant.
+            habits: features.habits().map(|input| 1 + input).collect(),
+            basis,
             features,
             settings,
             arch: Arch::new(),
             kernel: Kernel::fastest(),
         })
+    }
+
+    /// The score of a model that has learned nothing: the usual rate, with septic hours weighted.
+    fn base(&self) -> f64 {
+        let septic = BASE_RATE * f64::from(self.settings.septic_weight);
+        septic / (septic + 1.0 - BASE_RATE)
     }
 
     /// The triangle's columns: the terms, then the label.
@@ -84,8 +110,7 @@ impl Form {
             self.features.each(stay, |row, inputs| {
                 let septic = row.label == Some(true);
                 self.basis.expand(inputs, &mut columns);
-                // As large as a column may be, so that noise disturbs the gradient least.
-                columns.push(if septic { TERM_LIMIT } else { 0.0 });
+                columns.push(if septic { ONE } else { 0.0 });
                 batches[usize::from(septic)].push(&columns, cells);
             });
         }
@@ -102,9 +127,7 @@ pub(crate) struct Ridge {
 
 impl Ridge {
     pub(crate) fn new(spec: &ModelSpec) -> Result<Self, Error> {
-        // This string is hashed into the name of every checkpoint, so it keeps the name that the
-        // learner first had.
-        let identity = Digest::of("tamsin curvature 1", &[&spec.name().0]);
+        let identity = Digest::of("tamsin ridge 2", &[&spec.name().0]);
         Ok(Self {
             identity,
             form: Arc::new(Form::new(spec)?),
@@ -130,11 +153,16 @@ impl Learner for Ridge {
     }
 
     fn tally(&self) -> Box<dyn Tally> {
-        Box::new(contribution::Sum::new(self.form.clone()))
+        Box::new(tally::Sum::new(self.form.clone()))
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {
-        Box::new(merge::Solver::new(self.form.clone()))
+        Box::new(combine::Weigher(self.form.clone()))
+    }
+
+    fn hides_from(&self) -> Option<u64> {
+        let settings = &self.form.settings;
+        (settings.noise > 0.0).then_some(settings.full_noise_from)
     }
 }
 
@@ -154,19 +182,20 @@ impl Reversible for Ridge {
 /// The yardstick for a federation: the exact minimum of the same loss on all `stays` in one place,
 /// with no shards and no noise.
 pub fn pooled(spec: &ModelSpec, stays: &[&[Row]]) -> Result<Arc<dyn Model>, Error> {
-    let form = Arc::new(Form::new(spec)?);
+    let mut form = Form::new(spec)?;
+    form.settings.hospitals = 1;
+    let form = Arc::new(form);
     let shares = stays
         .par_chunks(stays.len() / rayon::current_num_threads() + 1)
         .map(|stays| {
             let mut checkpoint = checkpoint::empty(form.side());
             form.add(&mut checkpoint, stays, 1).map(|()| checkpoint)
         });
-    let mut sum = contribution::Sum::new(form.clone());
+    let mut sum = tally::Sum::new(form.clone());
     for checkpoint in shares.collect::<Result<Vec<_>, _>>()? {
         sum.insert(0, &checkpoint)?;
     }
-    Ok(Arc::new(Scorer {
-        fit: merge::fit(&form, sum.triangle(), 0.0)?,
-        form,
-    }))
+    let home = sum.parts(Seed::default()).home;
+    let member = Member::read(&form, &home)?;
+    Ok(Arc::new(Scorer::new(form, &[vec![(1.0, &member)]])))
 }

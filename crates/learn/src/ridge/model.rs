@@ -1,65 +1,78 @@
-//! The merged model: one weight for each term, and the link from their sum to a probability.
+//! The model that one hospital serves: the members' scores, their consensus, and the link from that
+//! to a probability.
+//!
+//! A score is [`Form::base`] plus the weighted terms. It estimates the chance that an hour is
+//! septic in a world where septic hours are `septic_weight` times as common. Scores are averaged
+//! before the link, because the link is convex and would turn the members' noise into risk.
 
 use std::sync::Arc;
 
+use pulp::{Simd, WithSimd};
 use tamsin_records::Row;
 
 use super::Form;
 use super::basis::ONE;
+use super::member::Member;
+use crate::consensus::{self, Opinion};
 use crate::{Driver, Model};
 
-/// Far beyond any weight or spread that records produce, since scores lie mostly between 0 and 1.
-const MAGNITUDE_MAX: f64 = 100.0;
-/// Keeps the link rising, and risks off 0 and 1, when the score hardly varies.
-const SPREAD_MIN: f64 = 0.01;
+/// How many scores a prediction works out, side by side. So 400 hospitals cost no more than 32.
+pub(super) const SEATS: usize = 32;
+
+/// No score counts as further than this from the median. A longer reach helps a liar, and a shorter
+/// one wastes honest members and makes alerts less steady.
+const REACH: f64 = 0.2;
+/// The link bends over this distance, shared between its two ends. It is about the scores' spread.
+const EASE: f64 = 0.25;
 const LOG_ODDS_MAX: f64 = 30.0;
 
-/// What a merge finds. A score is `base` plus the weighted terms, and estimates the chance that an
-/// hour is septic in a world where septic hours are `septic_weight` times as common.
-pub(super) struct Fit {
-    /// The mean score.
-    pub base: f64,
-    /// The scores' standard deviation.
-    pub spread: f64,
-    pub weights: Vec<f64>,
-}
-
-impl Fit {
-    pub fn is_sane(&self) -> bool {
-        let bounded = self
-            .weights
-            .iter()
-            .chain([&self.spread])
-            .all(|number| number.abs() <= MAGNITUDE_MAX);
-        bounded && self.base > 0.0 && self.base < 1.0
-    }
-}
-
 pub(super) struct Scorer {
-    pub form: Arc<Form>,
-    pub fit: Fit,
+    form: Arc<Form>,
+    /// For each term, its weight at each seat.
+    weights: Vec<[f32; SEATS]>,
+    /// How much each occupied seat counts.
+    votes: Vec<f64>,
 }
 
 impl Scorer {
+    /// Each seat takes the weighted mean of the members given for it. There is at least one.
+    pub fn new(form: Arc<Form>, seats: &[Vec<(f64, &Member)>]) -> Self {
+        let mut weights = vec![[0.0; SEATS]; form.basis.width()];
+        let mut votes = Vec::new();
+        for (seat, members) in seats.iter().enumerate() {
+            let vote: f64 = members.iter().map(|(weight, _)| weight).sum();
+            for (weight, member) in members {
+                let share = weight / vote / f64::from(ONE);
+                for (sums, weight) in weights.iter_mut().zip(&member.weights) {
+                    sums[seat] += (share * weight) as f32;
+                }
+            }
+            votes.push(vote);
+        }
+        Self {
+            form,
+            weights,
+            votes,
+        }
+    }
+
     fn log_odds(&self, inputs: &[f32]) -> f64 {
-        let Fit {
-            base,
-            spread,
-            ref weights,
-        } = self.fit;
-        let mut terms = Vec::with_capacity(weights.len());
+        let mut terms = Vec::with_capacity(self.weights.len());
         self.form.basis.expand(inputs, &mut terms);
-        let sum: f64 = terms
-            .iter()
-            .zip(weights)
-            .map(|(term, weight)| f64::from(*term) * weight)
-            .sum();
-        let score = base + sum / f64::from(ONE);
+        let sums = self.form.arch.dispatch(Sums(&terms, &self.weights));
+        let base = self.form.base();
+        let opinion = |(weight, sum): (&f64, f32)| Opinion {
+            weight: *weight,
+            value: base + f64::from(sum),
+        };
+        let mut opinions: Vec<_> = self.votes.iter().zip(sums).map(opinion).collect();
+        let reach = |median, slack| [median - slack * REACH, median + slack * REACH];
+        let score = consensus::mean(&mut opinions, reach).expect("a model has a member");
 
         // The odds are score / (1 - score), but a linear score strays past 0 and 1. So each side is
-        // eased off zero, over a distance in proportion to the spread and to that side's share.
+        // eased off zero, over a distance in proportion to that side's share.
         let ease = |side: f64, share: f64| {
-            let distance = spread.max(SPREAD_MIN) * share;
+            let distance = EASE * share;
             side.max(0.0) + distance * libm::log1p(libm::exp(-(side.abs() / distance).min(600.0)))
         };
         let odds = ease(score, base)
@@ -101,5 +114,25 @@ impl Model for Scorer {
         let mut drivers: Vec<_> = signals.filter(|driver| driver.effect != 0.0).collect();
         drivers.sort_by(|a, b| b.effect.abs().total_cmp(&a.effect.abs()));
         drivers
+    }
+}
+
+/// The weighted sum of some terms at every seat. Each has a vector lane to itself, so it rounds
+/// alike whatever the width of the processor's vectors.
+struct Sums<'a>(&'a [f32], &'a [[f32; SEATS]]);
+
+impl WithSimd for Sums<'_> {
+    type Output = [f32; SEATS];
+
+    // Inlined so that it is compiled anew for each instruction set.
+    #[inline(always)]
+    fn with_simd<S: Simd>(self, _: S) -> Self::Output {
+        let mut sums = [0.0; SEATS];
+        for (term, weights) in self.0.iter().zip(self.1) {
+            for seat in 0..SEATS {
+                sums[seat] += term * weights[seat];
+            }
+        }
+        sums
     }
 }

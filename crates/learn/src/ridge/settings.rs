@@ -11,7 +11,10 @@ use crate::Error;
 pub(super) struct Settings {
     pub septic_weight: u8,
     pub ridge: f64,
+    pub hospitals: u32,
+    pub half_overfitted_at: u64,
     pub noise: f64,
+    pub full_noise_from: u64,
     #[serde(default)]
     pub bend: Vec<Bend>,
     #[serde(default)]
@@ -51,6 +54,21 @@ impl Settings {
             return Err(refusal("`noise` must be from 0 to 1000"));
         }
         Ok(settings)
+    }
+
+    /// The ridge at a hospital with this many records.
+    ///
+    /// A mean of members sheds their chance errors but keeps their shrinkage, so the more hospitals
+    /// there are the less each should shrink (Zhang, Duchi and Wainwright, 2015). Past forty a
+    /// looser ridge would give patients away, and a hospital with few records cannot bear a firm one.
+    pub fn ridge_at(&self, records: u64) -> f64 {
+        let among = |hospitals: u32| self.ridge * 4.0 / f64::from(hospitals.clamp(4, 40));
+        among(self.hospitals).min(among(u32::MAX) + records as f64 / 8.0)
+    }
+
+    /// The deviation of the noise at a hospital with this many records.
+    pub fn noise_at(&self, records: u64) -> f64 {
+        self.noise * (records as f64 / self.full_noise_from.max(1) as f64).min(1.0)
     }
 }
 

@@ -23,31 +23,58 @@ pub(super) const fn diagonal(row: usize) -> usize {
     cells(row + 1) - 1
 }
 
-/// Solves `matrix · x = right` by Cholesky's method, unless the matrix is not positive definite.
-pub(super) fn solve(arch: Arch, mut matrix: Vec<f64>, right: &[f64]) -> Option<Vec<f64>> {
-    let side = right.len();
-    arch.dispatch(Factorise {
-        matrix: &mut matrix,
-        side,
-    })?;
-    let mut x = right.to_vec();
-    for i in 0..side {
-        let known: f64 = x[..i]
-            .iter()
-            .zip(&matrix[row(i)])
-            .map(|(x, cell)| x * cell)
-            .sum();
-        x[i] = (x[i] - known) / matrix[diagonal(i)];
+/// Where a cell is, whichever side of the diagonal it is asked for.
+pub(super) fn cell(i: usize, j: usize) -> usize {
+    cells(i.max(j)) + i.min(j)
+}
+
+/// The triangle L for which a matrix is L·Lᵀ.
+pub(super) struct Cholesky(Vec<f64>);
+
+impl Cholesky {
+    /// `None` unless the matrix is positive definite.
+    pub fn new(arch: Arch, mut matrix: Vec<f64>, side: usize) -> Option<Self> {
+        arch.dispatch(Factorise {
+            matrix: &mut matrix,
+            side,
+        })?;
+        Some(Self(matrix))
     }
-    for i in (0..side).rev() {
-        let solved = x[i] / matrix[diagonal(i)];
-        x[..i]
-            .iter_mut()
-            .zip(&matrix[row(i)])
-            .for_each(|(x, cell)| *x -= cell * solved);
-        x[i] = solved;
+
+    /// One row of L, up to the diagonal.
+    pub fn row(&self, i: usize) -> &[f64] {
+        &self.0[row(i)]
     }
-    Some(x)
+
+    /// Solves L·x = `right`.
+    pub fn forward(&self, right: Vec<f64>) -> Vec<f64> {
+        let mut x = right;
+        for i in 0..x.len() {
+            x[i] = (x[i] - dot(&x[..i], self.row(i))) / self.0[diagonal(i)];
+        }
+        x
+    }
+
+    /// Solves Lᵀ·x = `right`.
+    pub fn backward(&self, right: Vec<f64>) -> Vec<f64> {
+        let mut x = right;
+        for i in (0..x.len()).rev() {
+            let solved = x[i] / self.0[diagonal(i)];
+            subtract(&mut x[..i], solved, self.row(i));
+            x[i] = solved;
+        }
+        x
+    }
+}
+
+pub(super) fn dot(a: &[f64], b: &[f64]) -> f64 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
+}
+
+pub(super) fn subtract(from: &mut [f64], times: f64, vector: &[f64]) {
+    for (from, value) in from.iter_mut().zip(vector) {
+        *from -= times * value;
+    }
 }
 
 /// Replaces a matrix with the triangle L for which it is L·Lᵀ.

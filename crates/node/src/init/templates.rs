@@ -36,6 +36,10 @@ lease = "{lease}"
 # Predictions are refused while a smaller share of the federation's records is serving.
 # min_serving_share = 0.05
 
+# With this, it shares nothing that it learns, and still serves from its own and the others' members.
+# That suits a hospital whose status says that it is too small to hide its patients.
+# contribute = false
+
 # A folder on another disk. Records are then confirmed only once both hold them.
 # mirror = "/mnt/second-disk/tamsin"
 

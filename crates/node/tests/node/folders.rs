@@ -230,6 +230,7 @@ fn the_examples_in_comments_are_valid() {
     );
     for setting in [
         "min_serving_share",
+        "contribute",
         "mirror",
         "checkpoints",
         "threads",

@@ -32,6 +32,9 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// Labelled records: a file or folder for each hospital, which the report calls by its name
+    ///
+    /// Each hospital serves a model of its own. So if SITE is a federation's folder, records named
+    /// after a site, such as `site-3.parquet`, are scored by that site.
     #[arg(required = true)]
     held_out: Vec<PathBuf>,
     /// The risk at which an hour raises an alert
@@ -67,31 +70,37 @@ pub async fn run(args: Args) -> Result<()> {
         (0.0..=1.0).contains(&threshold),
         "the threshold is a risk, from 0 to 1"
     );
-    let site = target.site().await?;
-    let site = retry(PATIENCE, || site.with_further_columns()).await?;
-    let cohort = read_cohort(&site, &args.held_out)?;
-    let (version, risks) = ask(&site, cohort.stays()).await?;
+    let (sites, site) = (target.sites()?, target.site().await?);
+    let usual = retry(PATIENCE, || site.with_further_columns()).await?;
+    let cohort = read_cohort(&usual, &args.held_out)?;
+    let mut scorers = Vec::new();
+    for (name, stays) in cohort.hospitals() {
+        let site = sites
+            .iter()
+            .find(|site| site.name() == name)
+            .unwrap_or(&usual);
+        scorers.push((
+            retry(PATIENCE, || site.with_further_columns()).await?,
+            stays,
+        ));
+    }
+    let judges: Vec<Judge> = scorers.iter().map(|(site, stays)| (site, *stays)).collect();
+    let (version, risks) = ask(&judges).await?;
     let mut models = vec![Scored {
         name: "served".into(),
         risks,
     }];
     if args.retrain {
-        let plan = retry(PATIENCE, || site.model()).await?.serving.plan.into();
+        let plan = retry(PATIENCE, || usual.model()).await?.serving.plan.into();
         let records = Records::read(target.folder(), plan)?;
-        for (name, model) in [
-            ("retrained", records.retrained(site.name())?),
-            ("pooled", records.pooled()?),
-        ] {
-            let risks = cohort
-                .stays()
-                .par_iter()
-                .flat_map_iter(|stay| model.risks(&stay.rows))
-                .collect();
-            models.push(Scored {
-                name: name.into(),
-                risks,
-            });
-        }
+        models.push(Scored {
+            name: "retrained".into(),
+            risks: records.retrained(&judges)?,
+        });
+        models.push(Scored {
+            name: "pooled".into(),
+            risks: score(&*records.pooled()?, cohort.stays()),
+        });
     }
 
     let evaluation = evaluate(
@@ -133,11 +142,27 @@ pub fn read_cohort(site: &Client, paths: &[PathBuf]) -> Result<Cohort> {
     Ok(cohort)
 }
 
-/// The site's risk for every row, all by one version.
-pub async fn ask(site: &Client, stays: &[Stay]) -> Result<(Digest, Vec<f64>)> {
-    let bar = progress::bar("stays scored", Some(stays.len() as u64));
+/// A site, and the held-out stays that it scores.
+type Judge<'a> = (&'a Client, &'a [Stay]);
+
+fn score(model: &dyn Model, stays: &[Stay]) -> Vec<f64> {
+    let risks = stays
+        .par_iter()
+        .flat_map_iter(|stay| model.risks(&stay.rows));
+    risks.collect()
+}
+
+/// The sites' risks for every row, all by one version.
+pub async fn ask(judges: &[Judge<'_>]) -> Result<(Digest, Vec<f64>)> {
+    let total = judges.iter().map(|(_, stays)| stays.len() as u64).sum();
+    let bar = progress::bar("stays scored", Some(total));
     let (mut version, mut risks) = (None, Vec::new());
-    for stays in stays.chunks(STAYS_A_REQUEST) {
+    let requests = (judges.iter()).flat_map(|(site, stays)| {
+        stays
+            .chunks(STAYS_A_REQUEST)
+            .map(move |stays| (site, stays))
+    });
+    for (site, stays) in requests {
         let answer = retry(PATIENCE, || site.predict_stays(stays)).await?;
         if *version.get_or_insert(answer.model_version) != answer.model_version {
             return Err(Exit::TryAgain(
@@ -197,8 +222,8 @@ impl Records {
         })
     }
 
-    /// The model that the site of this name would serve.
-    fn retrained(&self, name: &str) -> Result<Arc<dyn Model>> {
+    /// The risks that the sites would give after training from nothing.
+    fn retrained(&self, judges: &[Judge]) -> Result<Vec<f64>> {
         let bar = progress::bar("records retrained", None);
         let contribute = |site: &Inspection| Ok(site.contribution(|rows| bar.inc(rows))?.parts);
         let contributions = self
@@ -206,12 +231,13 @@ impl Records {
             .par_iter()
             .map(contribute)
             .collect::<Result<Vec<_>>>()?;
-        let own = self.names.iter().position(|site| site == name);
-        let combined = self
-            .learner
-            .combiner()
-            .combine(&Members::among(&contributions, own));
-        combined.model.context("the sites have no records")
+        let (mut combiner, mut risks) = (self.learner.combiner(), Vec::new());
+        for (site, stays) in judges {
+            let own = self.names.iter().position(|name| name == site.name());
+            let model = combiner.combine(&Members::among(&contributions, own)).model;
+            risks.extend(score(&*model.context("the sites have no records")?, stays));
+        }
+        Ok(risks)
     }
 
     fn pooled(&self) -> Result<Arc<dyn Model>> {

@@ -82,7 +82,15 @@ pub fn run(args: Args) -> Result<()> {
         ..
     } = args;
     let ids = args.ids.unwrap_or_default();
-    let TrainingPlan { spec, layout } = args.plan.plan(None)?;
+    // A twin learns as its original does, which may have admitted more sites since its founding.
+    let founders = match &twin_of {
+        Some(original) => tamsin_node::SiteConfig::open(&original.join("site-1"))?
+            .trust
+            .sites
+            .len(),
+        None => sites.into(),
+    };
+    let TrainingPlan { spec, layout } = args.plan.plan(None, founders)?;
     let learner = tamsin_worker::learner(&spec, None)?;
     anyhow::ensure!(
         checkpoints != Some(Keep::Head) || learner.reversible().is_some(),

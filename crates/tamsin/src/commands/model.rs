@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tamsin_client::shapes::{Decision, Model, NamedPlan, Switch};
+use tamsin_client::shapes::{Decision, Model, NamedPlan, Network, Presence, Switch};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::TrainingPlan;
 use tamsin_worker::Identity;
@@ -85,7 +85,10 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Status(_) => now,
         Action::Score { score, .. } => return score::run(&site, &score, args.json).await,
         Action::Propose { plan, .. } => {
-            let plan = plan.plan(Some(now.serving.plan.into()))?.into();
+            let network: Network = retry(PATIENCE, || site.get("/v1/network")).await?;
+            let sites = network.sites.iter();
+            let hospitals = sites.filter(|site| site.state != Presence::Removed).count();
+            let plan = plan.plan(Some(now.serving.plan.into()), hospitals)?.into();
             made(retry(PATIENCE, || site.propose(&plan)).await?, args.json)?
         }
         Action::Switch { wait, force, .. } => {

@@ -38,7 +38,7 @@ pub async fn run(site: &Client, args: &ScoreArgs, json: bool) -> Result<()> {
     let site = &retry(PATIENCE, || site.with_further_columns()).await?;
     let cohort = read_cohort(site, &args.data)?;
     let candidate = ask_candidate(site, cohort.stays()).await?;
-    let (version, served) = ask(site, cohort.stays()).await?;
+    let (version, served) = ask(&[(site, cohort.stays())]).await?;
     let models = [("served", served), ("candidate", candidate.risks)].map(|(name, risks)| Scored {
         name: name.into(),
         risks,

@@ -233,6 +233,23 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
         };
         println!("{label:<width$}{state:<10}{enrolled:>12}{share:>10}{erasures_owed:>15}");
     }
+    print_sharing(statuses);
+}
+
+/// Neither of these is a fault, so they do not change the exit code.
+fn print_sharing(statuses: &[Status]) {
+    let sites = |which: fn(&&Status) -> bool| {
+        let label = |status: &Status| hospital_label(&status.site, status.name.as_ref());
+        let labels: Vec<_> = statuses.iter().filter(which).map(label).collect();
+        (!labels.is_empty()).then(|| labels.join(", "))
+    };
+    if let Some(sites) = sites(|status| status.too_small_to_hide) {
+        println!("\nToo small to hide a patient from the other hospitals: {sites}.");
+        println!("With `contribute = false` in site.toml, a site shares nothing and still serves.");
+    }
+    if let Some(sites) = sites(|status| !status.contributing) {
+        println!("\nServing without contributing: {sites}.");
+    }
 }
 
 fn erasures(count: u64) -> String {

@@ -45,8 +45,8 @@ pub struct PlanArgs {
 
 impl PlanArgs {
     /// These changes to `present`, or to the defaults. Another learner brings its own settings and
-    /// layout.
-    pub fn plan(&self, present: Option<TrainingPlan>) -> Result<TrainingPlan> {
+    /// layout, suited to this many `hospitals`.
+    pub fn plan(&self, present: Option<TrainingPlan>, hospitals: usize) -> Result<TrainingPlan> {
         let seed = self
             .seed
             .or(present.as_ref().map(|it| it.spec.seed))
@@ -69,11 +69,12 @@ impl PlanArgs {
                 anyhow::bail!("say how to start your learner with --worker")
             }
             (_, name, _) => {
-                tamsin_learn::default_spec(name.unwrap_or(tamsin_learn::DEFAULT_LEARNER), seed)?
+                let name = name.unwrap_or(tamsin_learn::DEFAULT_LEARNER);
+                tamsin_learn::suited_to(hospitals, tamsin_learn::default_spec(name, seed)?)
             }
         };
         (spec.seed, spec.features) = (seed, features);
-        self.settle_base(&mut spec, present.as_ref().map(|it| &it.spec))?;
+        self.settle_base(&mut spec, present.as_ref().map(|it| &it.spec), hospitals)?;
         amend(&mut spec.settings, &self.settings)?;
         // The hospitals keep their layout through a change, unless another one suits the new
         // learner.
@@ -93,7 +94,12 @@ impl PlanArgs {
 
     /// A learner that is named gets a base. Whatever the present model has of one is kept as it is,
     /// so that it need not be trained again.
-    fn settle_base(&self, spec: &mut ModelSpec, present: Option<&ModelSpec>) -> Result<()> {
+    fn settle_base(
+        &self,
+        spec: &mut ModelSpec,
+        present: Option<&ModelSpec>,
+        hospitals: usize,
+    ) -> Result<()> {
         let is_base = |spec: &ModelSpec| spec.learner == ModelSpec::BASE_LEARNER;
         let settings = match present {
             Some(present) if is_base(present) => Some(present.settings.clone()),
@@ -109,7 +115,8 @@ impl PlanArgs {
         }
         let is_asked_for =
             self.learner.is_some() || self.worker.is_some() || !self.base_settings.is_empty();
-        let shipped = tamsin_learn::default_spec(ModelSpec::BASE_LEARNER, spec.seed)?.settings;
+        let shipped = tamsin_learn::default_spec(ModelSpec::BASE_LEARNER, spec.seed)?;
+        let shipped = tamsin_learn::suited_to(hospitals, shipped).settings;
         spec.base = (settings.or(is_asked_for.then_some(shipped))).filter(|_| !self.no_base);
         (spec.base.iter_mut()).try_for_each(|base| amend(base, &self.base_settings))
     }

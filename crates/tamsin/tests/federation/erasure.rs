@@ -159,7 +159,7 @@ async fn a_hospital_may_be_empty_or_become_so() -> Result<()> {
     let only_the_first = region.settle().await?;
     assert_eq!(
         region.answers(region.site(3)).await?,
-        region.answers(region.site(1)).await?
+        region.answers(region.site(2)).await?
     );
 
     let (patients, mut stays) = (region.held_by(&[2]), region.stays(2));

@@ -86,10 +86,9 @@ async fn assert_twins(region: &Region, twin: &Cluster) -> Result<()> {
         twin.settle().await?,
         "the model differs from the twin's"
     );
-    assert_eq!(
-        region.answers(region.site(1)).await?,
-        region.answers(twin.site(2)).await?
-    );
+    for (site, its_twin) in region.sites().iter().zip(twin.sites()) {
+        assert_eq!(region.answers(site).await?, region.answers(its_twin).await?);
+    }
     for site in ["site-1", "site-2", "site-3"] {
         let (erased, never_held) = (checkpoints(region, site), checkpoints(twin, site));
         assert!(

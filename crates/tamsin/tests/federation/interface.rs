@@ -149,7 +149,7 @@ async fn a_prediction_is_the_same_by_any_route_and_leads_back_to_its_checkpoints
         ..stay.clone()
     };
     let batch = call(
-        second,
+        first,
         "/v1/predict/batch",
         Some((PARQUET, to_parquet(&backwards))),
         200,

@@ -30,6 +30,7 @@ mod resharding;
 mod scoring;
 mod sealing;
 mod secrecy;
+mod sharing;
 mod slow_clients;
 mod support;
 mod traces;

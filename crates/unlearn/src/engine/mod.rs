@@ -177,9 +177,11 @@ impl Engine {
         let status = self.inbox.status();
         let (checkpoints, checkpoint_bytes) = self.resources.checkpoint_store.usage();
         let rows_trained = self.resources.rows_trained.load(Ordering::Relaxed);
+        let plan = self.inbox.plan().filter(|_| self.resources.contribute);
         let index = self.resources.store.index.read();
         let (patients, records) = (index.entries.len() as u64, index.rows);
         Status {
+            too_small_to_hide: plan.is_some_and(|plan| plan.is_too_small(records)),
             patients,
             records,
             rows_trained,

@@ -99,6 +99,7 @@ impl Scheduler {
         let (site, threads, rows_trained) =
             (settings.site, settings.threads.max(1), AtomicU64::new(0));
         let resources = Arc::new(Resources {
+            contribute: settings.contribute,
             site,
             secret,
             store,

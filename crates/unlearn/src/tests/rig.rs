@@ -31,6 +31,7 @@ impl Setup {
 
     fn new(toy: Arc<Toy>, shards: u32, slices: u32) -> Self {
         let settings = Settings {
+            contribute: true,
             dir: "/data".into(),
             mirror: None,
             site: SiteId(3),

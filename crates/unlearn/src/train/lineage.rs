@@ -69,6 +69,8 @@ pub(crate) struct Lineage {
     aggregate: Option<Aggregate>,
     /// The heads of the last contribution.
     contributed: Vec<ShardHead>,
+    /// Whether the log has said that the site is too small to hide its patients.
+    has_warned: bool,
     /// The patients of [`Self::forget`] of whom something may be left.
     forgetting: BTreeMap<PendingId, Vec<Pseudonym>>,
 }
@@ -99,6 +101,7 @@ impl Lineage {
             unfinished,
             aggregate,
             contributed,
+            has_warned: false,
             forgetting,
         };
         lineage.unfinished = lineage
@@ -276,13 +279,30 @@ impl Lineage {
         let serving = (self.shards()).filter_map(|shard| self.in_service(shard, admit));
         let labels = serving.map(|head| head.label.clone()).collect();
         self.contributed = self.heads(admit).collect();
+        self.warn_if_too_small();
         let aggregate = self.aggregate.as_mut().expect("it was just updated");
         aggregate.portion.take_if(|it| it.heads != self.contributed);
-        let portion = aggregate.portion.get_or_insert_with(|| Portion {
-            heads: self.contributed.clone(),
-            parts: (aggregate.tally).parts(noise_seed(&self.resources.secret, &self.contributed)),
+        let portion = aggregate.portion.get_or_insert_with(|| {
+            let parts =
+                (aggregate.tally).parts(noise_seed(&self.resources.secret, &self.contributed));
+            Portion::new(self.contributed.clone(), parts, self.resources.contribute)
         });
         (portion.clone(), labels)
+    }
+
+    fn warn_if_too_small(&mut self) {
+        if !self.has_warned
+            && self.resources.contribute
+            && self
+                .plan
+                .is_too_small(self.resources.store.index.read().rows)
+        {
+            self.has_warned = true;
+            tracing::warn!(
+                "this hospital is too small to hide its patients from the others; \
+                 `contribute = false` in site.toml shares nothing, and still serves"
+            );
+        }
     }
 
     /// What it would contribute, if it is trained to the end and has forgotten everyone that it was

@@ -28,7 +28,7 @@ pub(super) struct History<'a> {
     pub damaged: Vec<&'a Damaged>,
     pub stuck: Vec<&'a str>,
     pub healed: Option<Micros>,
-    pub twin: Option<&'a [Answer]>,
+    pub twin: Option<&'a [Vec<Answer>]>,
     /// When each patient's erasure was first sent.
     pub asked: HashMap<Patient, Micros>,
     /// From when it may have been under way, by that request or through a link.

@@ -41,7 +41,7 @@ pub enum Promise {
     Fenced,
     /// The same records give the same checkpoint.
     Exact,
-    /// One version is one function, bit for bit, and gives probabilities.
+    /// At each site, one version is one function, bit for bit, and gives probabilities.
     OneFunction,
     /// Every version served can be traced to its checkpoints.
     Traceable,

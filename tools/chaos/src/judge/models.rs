@@ -68,7 +68,7 @@ fn versions_are_functions(history: &History, verdict: &mut Verdict) -> HashMap<D
         let mut hours = answer.risks.iter().rev().enumerate();
         let kept = hours.all(|(hours_ago, risk)| {
             let bits = *risks
-                .entry((answer.version, *question, hours_ago))
+                .entry((site, answer.version, *question, hours_ago))
                 .or_insert(risk.to_bits());
             bits == risk.to_bits() && (0.0..=1.0).contains(risk)
         });
@@ -257,7 +257,9 @@ fn the_end_is_the_twins(history: &History, verdict: &mut Verdict) {
             continue;
         };
         answered.insert(site);
-        let twin = history.twin.and_then(|answers| answers.get(*question));
+        let twin = history
+            .twin
+            .and_then(|sites| sites.get(site - 1)?.get(*question));
         let same = twin.is_some_and(|twin| {
             twin.version == answer.version && twin.risks.ends_with(&answer.risks)
         });

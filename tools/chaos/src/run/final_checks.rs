@@ -196,6 +196,14 @@ pub(super) async fn train_twin(
         patience,
     )
     .await?;
-    let ask = |question| retry(PATIENCE, move || patients.ask(twin.site(1), question, true));
-    Ok(Event::Twin(try_join_all((0..QUESTIONS).map(ask)).await?))
+    let mut answers = vec![Vec::new(); sites.len()];
+    for site in members {
+        let ask = |question| {
+            retry(PATIENCE, move || {
+                patients.ask(twin.site(site), question, true)
+            })
+        };
+        answers[site - 1] = try_join_all((0..QUESTIONS).map(ask)).await?;
+    }
+    Ok(Event::Twin(answers))
 }

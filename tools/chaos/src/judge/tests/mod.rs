@@ -32,6 +32,11 @@ fn predict(site: usize, sent: u64, model: u8, risk: f64) -> Value {
     )
 }
 
+/// What each of the twin's two sites answered.
+fn twin(model: u8, risks: [f64; 2]) -> Value {
+    json!({"twin": risks.map(|risk| json!([{"version": digest(model), "risks": [0.5, risk]}]))})
+}
+
 fn erase(sent: u64, patient: Value, id: &str) -> Value {
     call(
         2,
@@ -132,7 +137,7 @@ fn honest() -> Vec<Value> {
         lookup(101, Some("complete")),
         predict(1, 102, 2, 0.2),
         predict(2, 102, 2, 0.2),
-        json!({"twin": [{"version": digest(2), "risks": [0.5, 0.2]}]}),
+        twin(2, [0.2, 0.2]),
     ];
     for name in [1, 2, 3].map(digest) {
         let slots = json!({"sites": [{"site": "site-1", "contribution": name}]});
@@ -238,7 +243,7 @@ fn a_checkpoint_that_serves_although_a_certificate_retired_it() {
 fn a_version_that_is_two_functions_or_has_no_lineage() {
     check(
         &[],
-        &[predict(1, 52, 2, 0.2f64.next_up())],
+        &[predict(2, 52, 2, 0.2f64.next_up())],
         &[Promise::OneFunction],
     );
     check(&[], &[predict(1, 25, 3, 1.5)], &[Promise::OneFunction]);
@@ -337,10 +342,6 @@ fn a_federation_that_does_not_recover() {
 #[test]
 fn a_final_model_that_is_not_the_twins() {
     for (model, risk) in [(3, 0.2), (2, 0.3)] {
-        check(
-            &[],
-            &[json!({"twin": [{"version": digest(model), "risks": [risk]}]})],
-            &[Promise::Twin],
-        );
+        check(&[], &[twin(model, [0.2, risk])], &[Promise::Twin]);
     }
 }

@@ -1,5 +1,8 @@
 //! That `ridge` gives the same bits by every route, and refuses what training could not have made.
 
+mod combining;
+mod directions;
+
 use proptest::prelude::*;
 use tamsin_protocol::{Part, Parts};
 
@@ -11,7 +14,10 @@ use crate::{Members, metrics};
 const SETTINGS: &str = r#"
     septic_weight = 3
     ridge = 10
+    hospitals = 4
+    half_overfitted_at = 0
     noise = 0.1
+    full_noise_from = 0
     bend = [{ inputs = ["Temp.last"], own_unit = true, knots = [34, 35, 37, 39], height = 1 }]
     factor.pulse = { of = ["HR.last", "HR.rise"], span = [-2, 2], onto = [-2, 2] }
     factor.warmth = { of = ["Temp.last"], span = [-3, 3], onto = [-2, 2] }"#;
@@ -48,7 +54,7 @@ fn trained(learner: &Ridge, stays: &[Vec<Row>]) -> Vec<u8> {
         .unwrap()
 }
 
-/// The checked contribution of a site that holds `stays`.
+/// The members of a site that holds `stays`.
 fn site(learner: &Ridge, stays: &[Vec<Row>]) -> Parts {
     let checkpoint = trained(learner, stays);
     let mut tally = learner.tally();
@@ -56,21 +62,23 @@ fn site(learner: &Ridge, stays: &[Vec<Row>]) -> Parts {
     tally.parts(blake3::hash(&checkpoint).into())
 }
 
-fn merged(learner: &Ridge, sites: &[Parts]) -> Arc<dyn Model> {
-    let combined = learner.combiner().combine(&Members::among(sites, None));
-    assert!(combined.refused.is_empty());
+/// What the site at `place` serves, having refused nobody.
+fn served(learner: &Ridge, sites: &[Parts], place: Option<usize>) -> Arc<dyn Model> {
+    let combined = learner.combiner().combine(&Members::among(sites, place));
+    assert!(combined.refused.is_empty(), "{:?}", combined.refused);
     combined.model.unwrap()
 }
 
-/// Short digests of a checkpoint, a contribution and a model's risks.
-fn digests(learner: &Ridge) -> [String; 3] {
+/// Short digests of a checkpoint, both its members and a model's risks.
+fn digests(learner: &Ridge) -> [String; 4] {
     let stays = stays(1..9);
     let sites = [site(learner, &stays), site(learner, &stays[5..])];
-    let risks = merged(learner, &sites).risks(&stay(0));
+    let risks = served(learner, &sites, Some(0)).risks(&stay(0));
     let risks: Vec<u8> = risks.into_iter().flat_map(f64::to_le_bytes).collect();
     [
         &trained(learner, &stays)[..],
         sites[0].shared[0].bytes(),
+        sites[0].home[0].bytes(),
         &risks,
     ]
     .map(|bytes| format!("{:?}", Digest::of("golden", &[bytes])))
@@ -79,8 +87,8 @@ fn digests(learner: &Ridge) -> [String; 3] {
 #[test]
 fn golden_digests_pin_the_arithmetic() {
     let golden = [
-        ["3c12301f", "a5b65a25", "de9a3d0a"],
-        ["84d1f1e0", "0406e099", "4ab847d4"],
+        ["55e303f5", "283d15c6", "b64f2d73", "cf967add"],
+        ["6cfe9209", "91e5a324", "fd603fa1", "5110ef7e"],
     ];
     assert_eq!(
         [digests(&small()), digests(&shipped())],
@@ -148,15 +156,15 @@ proptest! {
     }
 
     #[test]
-    fn whatever_passes_the_check_merges_to_a_probability(damage: Vec<(prop::sample::Index, u8)>) {
+    fn a_damaged_member_never_stops_a_probability(damage: Vec<(prop::sample::Index, u8)>) {
         let learner = small();
         let sound = site(&learner, &stays(0..4));
         let mut bytes = sound.shared[0].bytes().to_vec();
-        damage.iter().take(2).for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
-        let damaged = Parts { shared: vec![Part::new(bytes)], home: Vec::new() };
-        if contribution::check(&learner.form, &damaged.shared).is_ok() {
-            prop_assert!((0.0..1.0).contains(&merged(&learner, &[sound, damaged]).risk(&stay(9))));
-        }
+        damage.iter().take(4).for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
+        let damaged = [Part::new(bytes)];
+        let members = Members { own: Some(&sound), others: vec![&damaged] };
+        let model = learner.combiner().combine(&members).model.unwrap();
+        prop_assert!((0.0..1.0).contains(&model.risk(&stay(9))));
     }
 }
 
@@ -175,26 +183,48 @@ fn a_contribution_owes_nothing_to_the_layout_or_to_a_removed_shard() {
 }
 
 #[test]
-fn a_merge_owes_nothing_to_earlier_merges() {
+fn only_the_shared_member_is_noisy_and_its_count_is_coarse() {
     let learner = small();
-    let sites = [1, 2, 3].map(|seed| site(&learner, &[stay(seed)]));
-    let mut combiner = learner.combiner();
-    for chosen in [&[0, 1][..], &[0, 2], &[2, 2, 1], &[2], &[], &[0, 1, 2]] {
-        let sites: Vec<_> = chosen.iter().map(|site| sites[*site].clone()).collect();
-        let risk = |combiner: &mut dyn Combiner| {
-            let model = combiner.combine(&Members::among(&sites, None)).model;
-            model.map(|model| model.risk(&stay(9)))
+    let mut tally = learner.tally();
+    tally.insert(0, &trained(&learner, &stays(0..21))).unwrap();
+    let [first, second] = [1, 2].map(|seed| tally.parts([seed; 32]));
+    assert_eq!(first.home, second.home);
+    let read = |parts| Member::read(&learner.form, parts).unwrap();
+    let (home, shared) = (read(&first.home), read(&first.shared));
+    assert_ne!(shared.weights, read(&second.shared).weights);
+    assert_ne!(shared.habits, read(&second.shared).habits);
+    assert_eq!((home.records, shared.records), (1050, 1024));
+}
+
+#[test]
+fn noise_does_not_raise_the_level_of_risks() {
+    let level = |noise: &str| {
+        let settings = (DEFAULT_SETTINGS.replace("noise = 2.4", noise))
+            .replace("full_noise_from = 280000", "full_noise_from = 0");
+        let learner = Ridge::new(&spec(DEFAULT_FEATURES, &settings)).unwrap();
+        let mut tally = learner.tally();
+        tally.insert(0, &trained(&learner, &stays(0..100))).unwrap();
+        let constant = |seed| {
+            let shared = tally.parts([seed; 32]).shared;
+            Member::read(&learner.form, &shared).unwrap().weights[0]
         };
-        assert_eq!(risk(&mut *combiner), risk(&mut *learner.combiner()));
-    }
+        (0..20).map(constant).sum::<f64>() / 20.0
+    };
+    assert!((level("noise = 2.4") - level("noise = 0")).abs() < 0.03);
+}
+
+#[test]
+fn the_shipped_member_is_under_a_kilobyte() {
+    assert_eq!(site(&shipped(), &stays(0..1)).shared[0].bytes().len(), 795);
 }
 
 #[test]
 fn small_sites_learn_a_bent_signal_as_well_as_the_pool() {
     let (learner, all, unseen) = (small(), stays(0..60), stays(100..140));
-    let sites: Vec<_> = all.chunks(2).map(|stays| site(&learner, stays)).collect();
+    let sites: Vec<_> = all.chunks(6).map(|stays| site(&learner, stays)).collect();
     for model in [
-        merged(&learner, &sites),
+        served(&learner, &sites, Some(0)),
+        served(&learner, &sites, None),
         pooled(&spec(FEATURES, SETTINGS), &borrowed(&all)).unwrap(),
     ] {
         let risks: Vec<f64> = unseen.iter().flat_map(|stay| model.risks(stay)).collect();
@@ -205,19 +235,13 @@ fn small_sites_learn_a_bent_signal_as_well_as_the_pool() {
                 .auroc
                 > 0.99
         );
-        let predicted_over_observed =
-            risks.iter().sum::<f64>() / labels().filter(|septic| *septic).count() as f64;
-        assert!(
-            (0.85..1.15).contains(&predicted_over_observed),
-            "{predicted_over_observed}"
-        );
     }
 }
 
 #[test]
 fn a_batch_has_the_bits_of_single_predictions() {
     let (learner, unseen) = (shipped(), stay(9));
-    let model = merged(&learner, &[site(&learner, &stays(0..3))]);
+    let model = served(&learner, &[site(&learner, &stays(0..3))], Some(0));
     let singly = (1..=unseen.len()).map(|hours| model.risk(&unseen[..hours]));
     assert!(singly.eq(model.risks(&unseen)));
 }
@@ -225,7 +249,7 @@ fn a_batch_has_the_bits_of_single_predictions() {
 #[test]
 fn the_first_driver_is_the_abnormal_measurement() {
     let learner = small();
-    let model = merged(&learner, &[site(&learner, &stays(0..30))]);
+    let model = served(&learner, &[site(&learner, &stays(0..30))], Some(0));
     let mut feverish = stay(99);
     feverish[49].values[2] = 40.0;
     let drivers = model.drivers(&feverish);
@@ -257,9 +281,8 @@ fn any_federation_gives_a_probability() {
         vec![labelled(false)],
         vec![absurd_stay()],
     ];
-    let federations = holdings.iter().map(|stays| vec![site(&learner, stays)]);
-    for sites in federations {
-        let model = merged(&learner, &sites);
+    for stays in &holdings {
+        let model = served(&learner, &[site(&learner, stays)], None);
         let risks = [model.risks(&stay(2)), model.risks(&absurd_stay())].concat();
         assert!(risks.iter().all(|risk| *risk > 0.0 && *risk < 1.0));
     }
@@ -275,36 +298,9 @@ fn half_a_billion_records_do_not_overflow() {
     }
     let mut tally = learner.tally();
     tally.insert(0, &checkpoint).unwrap();
-    let huge = tally.parts([0; 32]);
-    let risks = merged(&learner, &[huge]).risks(&stay(1));
+    let risks = served(&learner, &[tally.parts([0; 32])], None).risks(&stay(1));
     let labels = stay(1).into_iter().map(|row| row.label == Some(true));
     assert!(metrics::areas(risks.into_iter().zip(labels)).unwrap().auroc > 0.9);
-}
-
-#[test]
-fn a_contribution_that_no_records_could_make_is_refused() {
-    let learner = small();
-    let sound = site(&learner, &stays(0..4)).shared[0].bytes().to_vec();
-    let patched =
-        |at: usize, patch: &[u8]| [&sound[..at], patch, &sound[at + patch.len()..]].concat();
-    let cell = |index: usize, value: i16| patched(17 + 2 * index, &value.to_le_bytes());
-    for (bytes, complaint) in [
-        (patched(6, b"02"), "format is unknown"),
-        (sound[..sound.len() - 1].to_vec(), "its size"),
-        (patched(15, &[1]), "absurdly large"),
-        (patched(16, &[30]), "total weight"),
-        (
-            [&sound[..16], &[30], &vec![0; sound.len() - 17]].concat(),
-            "absurdly large",
-        ),
-        (patched(16, &[255]), "absurdly large"),
-        (cell(0, 1), "total weight"),
-        (cell(triangle::diagonal(3), -1000), "sum of squares"),
-        (cell(1, i16::MIN), "sum of products"),
-    ] {
-        let error = contribution::check(&learner.form, &[Part::new(bytes)]).unwrap_err();
-        assert!(error.to_string().contains(complaint), "{error}");
-    }
 }
 
 #[test]

@@ -1,0 +1,52 @@
+//! What each hospital shares, and what it makes of the others' members.
+
+use anyhow::Result;
+use tamsin_records::to_csv;
+use tamsin_testbed::Spec;
+
+use crate::support::{Region, stays, tamsin};
+
+#[tokio::test]
+async fn a_small_hospital_is_told_so_and_can_serve_without_contributing() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let (first, second) = (region.site(1), region.site(2));
+    let status = second.status().await?;
+    assert!(status.too_small_to_hide && status.contributing);
+    let told = tamsin(region.dir(), "status .").succeeds();
+    assert!(told.contains("other hospitals: site-1, site-2."), "{told}");
+    assert!(region.log("site-2").contains("too small to hide"));
+    let together = [region.answers(first).await?, region.answers(second).await?];
+
+    region.kill("site-2");
+    region.edit("site-2", "site.toml", |text| {
+        format!("contribute = false\n{text}")
+    })?;
+    region.start("site-2")?;
+    region.settle().await?;
+    let status = second.status().await?;
+    assert!(!status.too_small_to_hide && !status.contributing);
+    let apart = [region.answers(first).await?, region.answers(second).await?];
+    assert!(apart[0] != together[0] && apart[1] == together[1]);
+
+    // Its patients now reach its own model alone, and are erased from that as exactly.
+    region.forget(&region.held_by(&[2])).await?;
+    region.settle().await?;
+    assert_eq!(region.answers(first).await?, apart[0]);
+    assert_ne!(region.answers(second).await?, apart[1]);
+    tamsin(region.dir(), "audit site-2").succeeds();
+    Ok(())
+}
+
+#[tokio::test]
+async fn evaluate_has_each_hospital_score_the_records_that_are_named_after_it() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    for name in ["site-1.csv", "site-2.csv", "north.csv"] {
+        std::fs::write(region.dir().join(name), to_csv(&stays(100)))?;
+    }
+    let line = "evaluate . site-1.csv site-2.csv north.csv --retrain --resamples=40 --json";
+    let findings = tamsin(region.dir(), line).json();
+    let brier = |group: usize, model: usize| &findings["groups"][group]["models"][model]["brier"];
+    assert!(brier(1, 0) != brier(2, 0) && brier(1, 0) == brier(3, 0));
+    assert!((1..=3).all(|group| brier(group, 0) == brier(group, 1)));
+    Ok(())
+}
