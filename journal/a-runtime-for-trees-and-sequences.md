@@ -30,6 +30,27 @@ own dump, which also spares three converter packages and their random graph name
 says, and a shared member comes from another hospital: 192 bytes would stop every site. A home member comes from code that the hospital already runs. The price
 is that only feed-forward networks can be shared. Sharing a GRU would in any case put 80 of them in each prediction at 40 hospitals, some 30 ms.
 
+## What the examples are worth
+
+The public PhysioNet 2019 records in 4 hospitals of about 220,000 records, two from each source; each scores its own held-out patients. "Blended" is half and half in
+log-odds with the pooled `ridge` of 0.1, worked out offline, and no direction was declared yet. These are means of three splits, two of which also chose the settings.
+
+| | alone | blended |
+|---|---|---|
+| `ridge` | 84.15 | |
+| pooled LightGBM, the better of two settings, 900 trees | 84.50 | |
+| **`trees.py`: 400 trees of 32 leaves** | 83.67 | **84.56** |
+
+On the two splits, 8 leaves gave 84.60 blended, 4 gave 84.45, and 24 to 48 gave 84.7; random thresholds and 800 trees gave less. Each tree sees a twentieth of the hours
+without sepsis, so the trees start near the base rate and need no fitted intercept, which would be minus infinity at a hospital with no case. They take 20 core-seconds to grow,
+and alone they predict 0.75 of the observed rate. On the third split, a running federation's trees scored 84.25 blended, against the base's 83.67; constraining lactate made that 84.24.
+
+`gru.py` scores 80.7 alone on the first split, and 83.9 blended against the base's 84.7; six other choices of passes, rate, dropout and layout did no better.
+On this little data it shows how to write a sequence model, and is not one to serve.
+
+From a Python client over HTTPS, 1,600 real stays at 75 a second took 3.0 ms at the median and 7.6 at p99 with the trees, and 3.3 and 9.8 with the GRU.
+That was a development build, on the same VM at a load average of 80 to 100. In a batch a row took 210 us with the trees and 27 with the GRU.
+
 ## The same bits singly and in a batch
 
 Runtimes pick kernels by shape, so a stay's tenth hour can get other bits in a run of 10 hours than in one of 40.

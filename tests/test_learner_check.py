@@ -31,6 +31,7 @@ FLAWS = {
         ("shard that the worker trained before", "risks differ by up to"),
     ),
     "a layer that cannot be shared": ([UNUSUAL_LAYER], ("can serve", "LogSoftmax is not supported")),
+    "a false claim to be monotone": ([("shared = True", "monotone = True")], ("can serve", "not in Lactate")),
     "none, with that layer at home": ([UNUSUAL_LAYER, ("shared = True", "shared = False")], None),
 }
 

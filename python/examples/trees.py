@@ -32,12 +32,13 @@ class Trees(tamsin.Learner):
     # Trees are quick to grow, and best grown on all of a hospital's records at once.
     shared = False
     shards, slices = 1, 1
+    monotone = True
 
     def __init__(self, inputs: Sequence[str], seed: int) -> None:
         self.booster: lightgbm.Booster | None = None
 
     def train(self, data: tamsin.Slice, seed: int) -> None:
-        settings = SETTINGS | {"seed": seed % 2**31}
+        settings = SETTINGS | {"seed": seed % 2**31, "monotone_constraints": data.directions}
         records = lightgbm.Dataset(data.inputs, data.labels)
         trees = math.ceil(TREES / data.count)
         self.booster = lightgbm.train(settings, records, trees, init_model=self.booster)

@@ -25,7 +25,7 @@ use self::cohort::Group;
 pub use self::curves::Curves;
 pub use self::measures::Measure;
 use self::measures::{Ranking, Values};
-pub use self::pooled::train_pooled;
+pub use self::pooled::{train_pooled, train_whole};
 
 /// How to judge.
 #[derive(Clone, Copy, Debug, Serialize)]

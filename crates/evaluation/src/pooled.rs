@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use rayon::prelude::*;
-use tamsin_learn::{Error, Learner, Members, Model, metrics};
+use tamsin_learn::{Error, Learner, Members, Model, Seed, metrics};
 use tamsin_records::Row;
 
 /// One stay in this many, up to a limit, is kept from training to tell when to stop.
@@ -34,10 +34,7 @@ pub fn train_pooled(
     for portion in training.chunks(PORTION_STAYS).cycle().take(PORTIONS_MAX) {
         checkpoint = learner.train(checkpoint, portion, seed())?;
         progress(portion.iter().map(|stay| stay.len() as u64).sum());
-        let mut tally = learner.tally();
-        tally.insert(0, &checkpoint)?;
-        let parts = tally.parts(seed());
-        let Some(model) = learner.combiner().combine(&Members::alone(&parts)).model else {
+        let Some(model) = model_of(learner, &checkpoint, seed())? else {
             continue;
         };
 
@@ -65,6 +62,25 @@ pub fn train_pooled(
         }
     }
     best.ok_or_else(|| Error::Training("there are no records to train on".into()))
+}
+
+/// The model of one unsliced shard, for a learner that decides for itself how long to train. Trees,
+/// for one, would grow a whole forest on each portion of [`train_pooled`].
+pub fn train_whole(learner: &dyn Learner, stays: &[&[Row]]) -> Result<Arc<dyn Model>, Error> {
+    let checkpoint = learner.train(learner.start([1; 32])?, stays, [2; 32])?;
+    model_of(learner, &checkpoint, [3; 32])?
+        .ok_or_else(|| Error::Training("there are no records to pool".into()))
+}
+
+fn model_of(
+    learner: &dyn Learner,
+    checkpoint: &[u8],
+    noise: Seed,
+) -> Result<Option<Arc<dyn Model>>, Error> {
+    let mut tally = learner.tally();
+    tally.insert(0, checkpoint)?;
+    let parts = tally.parts(noise);
+    Ok(learner.combiner().combine(&Members::alone(&parts)).model)
 }
 
 type Stays<'a> = Vec<&'a [Row]>;

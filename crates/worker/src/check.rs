@@ -45,10 +45,7 @@ pub fn check(
     let slices = shard(ours);
     let reference = straight_through(&mut first, &slices, 1)?;
     let trials = Trials {
-        form: Form {
-            features: Arc::clone(features),
-            shared: identity.shared,
-        },
+        form: Form::new(&identity, features),
         probe: features.all(others[0]),
         slices,
         other_slices: shard(others),

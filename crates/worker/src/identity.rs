@@ -21,6 +21,8 @@ pub struct Identity {
     pub name: String,
     /// Whether its members go to every hospital, or stay at their own.
     pub shared: bool,
+    /// Whether it keeps the features' directions by itself.
+    pub monotone: bool,
     /// The layout that suits it.
     pub layout: Layout,
     /// A hash for each of the learner's source files, a version for each library, and a digest of

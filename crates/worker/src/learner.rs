@@ -27,11 +27,11 @@ impl WorkerLearner {
     pub fn new(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Self, Error> {
         let features = Arc::new(Features::parse(&spec.features)?);
         let wanted = Identity::in_spec(spec)?;
-        let shared = wanted.shared;
+        let form = Form::new(&wanted, &features);
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
             pool: Arc::new(Pool::new(wanted, &features, site_folder)),
-            form: Form { features, shared },
+            form,
         })
     }
 }

@@ -8,6 +8,7 @@
 
 mod check;
 mod checkpoint;
+mod directions;
 mod home;
 mod identity;
 mod launch;

@@ -159,9 +159,7 @@ impl Worker {
             )));
         }
         let identity = serde_json::from_value(greeting.identity).map_err(|error| {
-            Error::Training(format!(
-                "the learner's `shared`, `shards` or `slices` is wrong: {error}"
-            ))
+            Error::Training(format!("the learner's class attributes are wrong: {error}"))
         })?;
         Ok((worker, identity))
     }

@@ -10,6 +10,8 @@ use tamsin_onnx::Network;
 use tamsin_protocol::{Digest, Part};
 use tamsin_records::Row;
 
+use crate::directions;
+use crate::identity::Identity;
 use crate::session::Session;
 
 /// One shard's model, ready to run.
@@ -25,9 +27,18 @@ pub enum Scorer {
 pub struct Form {
     pub features: Arc<Features>,
     pub shared: bool,
+    monotone: bool,
 }
 
 impl Form {
+    pub fn new(learner: &Identity, features: &Arc<Features>) -> Self {
+        Self {
+            features: Arc::clone(features),
+            shared: learner.shared,
+            monotone: learner.monotone,
+        }
+    }
+
     /// Reads a model, and tries it on a normal patient and two abnormal ones.
     pub fn read(&self, onnx: &[u8]) -> Result<Scorer, String> {
         let width = self.features.width();
@@ -39,11 +50,13 @@ impl Form {
         };
         let inputs = [0.0, 1.0, -1.0].map(|input| vec![input; width]).concat();
         let outputs = scorer.score(&inputs, width, 0);
-        if outputs.into_iter().all(|it| probability(it).is_some()) {
-            Ok(scorer)
-        } else {
-            Err("a weight is not finite, or its output is not a probability".into())
+        if outputs.into_iter().any(|it| probability(it).is_none()) {
+            return Err("a weight is not finite, or its output is not a probability".into());
         }
+        if self.monotone {
+            directions::verify(&self.features, |row| scorer.score(row, width, 0)[0])?;
+        }
+        Ok(scorer)
     }
 }
 
@@ -102,7 +115,7 @@ impl Networks {
         };
         let members = parts.iter().map(member).collect::<Result<_, Error>>()?;
         Ok(Ensemble {
-            features: Arc::clone(&self.form.features),
+            form: self.form.clone(),
             members,
             ballot,
         })
@@ -110,7 +123,7 @@ impl Networks {
 }
 
 pub struct Ensemble {
-    features: Arc<Features>,
+    form: Form,
     members: Vec<Arc<Scorer>>,
     ballot: Ballot,
 }
@@ -118,9 +131,10 @@ pub struct Ensemble {
 impl Ensemble {
     /// The risks at a stay's rows from `first` on. A member that gives no probability for one
     /// abstains.
-    fn score(&self, inputs: &[f32], first: usize) -> Vec<f64> {
-        let width = self.features.width();
-        let score = |member: usize| self.members[member].score(inputs, width, first);
+    fn score(&self, mut inputs: Vec<f32>, first: usize) -> Vec<f64> {
+        directions::hide(&self.form.features, self.form.monotone, &mut inputs);
+        let width = self.form.features.width();
+        let score = |member: usize| self.members[member].score(&inputs, width, first);
         self.ballot.count(inputs.len() / width - first, score)
     }
 }
@@ -128,13 +142,13 @@ impl Ensemble {
 impl Model for Ensemble {
     fn risk(&self, stay: &[Row]) -> f64 {
         if self.members.iter().any(|it| it.reads_the_past()) {
-            self.score(&self.features.all(stay), stay.len() - 1)[0]
+            self.score(self.form.features.all(stay), stay.len() - 1)[0]
         } else {
-            self.score(&self.features.last(stay), 0)[0]
+            self.score(self.form.features.last(stay), 0)[0]
         }
     }
 
     fn risks(&self, stay: &[Row]) -> Vec<f64> {
-        self.score(&self.features.all(stay), 0)
+        self.score(self.form.features.all(stay), 0)
     }
 }

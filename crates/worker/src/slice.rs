@@ -9,6 +9,8 @@ use arrow_schema::{ArrowError, DataType, Field};
 use tamsin_learn::features::Features;
 use tamsin_records::Row;
 
+use crate::directions;
+
 /// The labelled records of some stays.
 pub struct Slice {
     pub rows: u64,
@@ -55,13 +57,20 @@ fn encode(
         ("label", Arc::new(Float32Array::from(labels))),
     ];
     let batch = RecordBatch::try_from_iter(columns)?;
-    let names = HashMap::from([(
-        "names".to_owned(),
-        features.names().collect::<Vec<_>>().join("\n"),
-    )]);
+    let directions = features.directions().map(directions::code);
+    let metadata = HashMap::from([
+        (
+            "names".to_owned(),
+            Vec::from_iter(features.names()).join("\n"),
+        ),
+        (
+            "directions".to_owned(),
+            Vec::from_iter(directions).join("\n"),
+        ),
+    ]);
     let mut writer = StreamWriter::try_new(
         Vec::new(),
-        &batch.schema().as_ref().clone().with_metadata(names),
+        &batch.schema().as_ref().clone().with_metadata(metadata),
     )?;
     writer.write(&batch)?;
     writer.into_inner()

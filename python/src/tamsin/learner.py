@@ -31,6 +31,8 @@ class Slice:
     """Which slice that is, counted from 0."""
     count: int
     """How many slices the shard has."""
+    directions: Sequence[int]
+    """For each input, 1 if risk must never fall as it rises, -1 if it must never rise, else 0."""
 
     def draw_rows(self, epochs: int, seed: int) -> NDArray[np.int64]:
         """Rows from all slices so far, as many as `epochs` passes over the step's own would take."""
@@ -67,6 +69,8 @@ class Learner(ABC):
 
     Only feed-forward networks can be shared, and every prediction then runs those of all hospitals.
     """
+    monotone: ClassVar[bool] = False
+    """Whether its models keep `Slice.directions`. If not, the inputs that have one are always 0."""
     shards: ClassVar[int] = 4
     """How many shards suit it at each hospital, unless `--shards` says otherwise."""
     slices: ClassVar[int] = 4

@@ -36,7 +36,10 @@ class Column:
 
 
 class Shard:
-    def __init__(self) -> None:
+    def __init__(self, monotone: bool = False) -> None:
+        # See crates/worker/src/directions.rs, which hides the same inputs when the model is served.
+        self.shown = ["0", "1", "-1"] if monotone else ["0"]
+        self.directions: list[int] = []
         self.inputs: list[str] = []
         self.columns = Column("float32"), Column("float32"), Column("uint32")
         self.stays = 0
@@ -48,8 +51,12 @@ class Shard:
 
         batch = pyarrow.ipc.open_stream(arrow).read_next_batch()
         self.inputs = batch.schema.metadata[b"names"].decode().split("\n")
+        codes = batch.schema.metadata[b"directions"].decode().split("\n")
+        self.directions = [int(code) if code in self.shown else 0 for code in codes]
+        inputs = batch["inputs"].values.to_numpy().reshape(-1, len(codes)).copy()
+        inputs[:, [code not in self.shown for code in codes]] = 0
         stays = batch["stay"].to_numpy() + self.stays
-        arrays = batch["inputs"].values.to_numpy(), batch["label"].to_numpy(), stays
+        arrays = inputs, batch["label"].to_numpy(), stays
         for column, array in zip(self.columns, arrays, strict=True):
             column.append(array.astype(column.dtype, copy=False))
         self.stays = int(stays[-1]) + 1
@@ -58,4 +65,6 @@ class Shard:
 
     def newest(self, number: int, count: int) -> Slice:
         inputs, labels, stays = (column.view() for column in self.columns)
-        return Slice(inputs.reshape(-1, len(self.inputs)), labels, stays, self.start, number, count)
+        return Slice(
+            inputs.reshape(-1, len(self.inputs)), labels, stays, self.start, number, count, self.directions
+        )

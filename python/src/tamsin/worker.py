@@ -48,7 +48,8 @@ def main() -> None:
     file = Path(sys.argv[1]).resolve()
     identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
     kind = load(file)
-    identity |= {"shared": kind.shared, "layout": {"shards": kind.shards, "slices": kind.slices}}
+    identity |= {"shared": kind.shared, "monotone": kind.monotone}
+    identity |= {"layout": {"shards": kind.shards, "slices": kind.slices}}
     trainer = Trainer(kind)
     send(replies, {"protocol": PROTOCOL, "identity": identity})
     while answer(trainer, file, replies):
@@ -72,7 +73,7 @@ def answer(trainer: "Trainer", file: Path, replies: BinaryIO) -> bool:
         case "read":
             trainer.shard.append(arrow)
         case "forget":
-            trainer.shard = Shard()
+            trainer.shard = Shard(trainer.kind.monotone)
         case _:
             try:
                 trained = trainer.train(request, state, arrow)
@@ -102,11 +103,11 @@ class Trainer:
 
     def __init__(self, kind: type[Learner]) -> None:
         self.kind = kind
-        self.shard = Shard()
+        self.shard = Shard(kind.monotone)
         self.rehearsed: Learner | None = None
 
     def train(self, request: dict[str, Any], state: bytes, arrow: bytes) -> tuple[bytes, bytes]:
-        shard = Shard().append(arrow) if request["do"] == "sample" else self.shard
+        shard = Shard(self.kind.monotone).append(arrow) if request["do"] == "sample" else self.shard
         if request["origin"] == "memory" and self.rehearsed is not None:
             learner = self.rehearsed
         else:

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tamsin_client::{Client, retry};
-use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled};
+use tamsin_evaluation::{Cohort, Scored, Settings, evaluate, train_pooled, train_whole};
 use tamsin_learn::{Learner, Members, Model};
 use tamsin_node::SiteConfig;
 use tamsin_protocol::{Digest, ModelSpec, TrainingPlan};
@@ -252,7 +252,10 @@ impl Records {
         let mut alone = self.spec.clone();
         alone.base = None;
         let learner = tamsin_worker::learner(&alone, self.folder.as_deref())?;
-        let members = train_pooled(&*learner, &stays, |rows| bar.inc(rows))?;
+        let members = match alone.learner.as_str() {
+            tamsin_worker::LEARNER => train_whole(&*learner, &stays)?,
+            _ => train_pooled(&*learner, &stays, |rows| bar.inc(rows))?,
+        };
         let Some(base) = self.spec.base_spec() else {
             return Ok(members);
         };

@@ -4,6 +4,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use tamsin_client::Client;
 use tamsin_protocol::Layout;
 use tamsin_records::{Row, Stay};
 use tamsin_testbed::Spec;
@@ -30,6 +31,23 @@ fn long_stay(region: &Region) -> Stay {
     stay
 }
 
+async fn risk_never_falls_as_lactate_rises(site: &Client, stay: &Stay) -> Result<()> {
+    let lactate = site.columns().named("Lactate").unwrap().index().unwrap();
+    let (mut stay, mut lower) = ([stay.clone()], Vec::new());
+    for value in [0.5, 1.0, 2.0, 4.0, 8.0, 16.0] {
+        stay[0].rows[10].values[lactate] = value;
+        let risks = site.predict_stays(&stay).await?.risks;
+        assert!(
+            risks
+                .iter()
+                .zip(lower)
+                .all(|(risk, lower): (_, f64)| *risk >= lower - 1e-6)
+        );
+        lower = risks;
+    }
+    Ok(())
+}
+
 async fn serves_at_home_and_forgets_exactly(example: &str, declared: Layout) -> Result<()> {
     let region = Region::launch(spec(example)).await?;
     let (site, stay) = (region.site(1), long_stay(&region));
@@ -41,6 +59,7 @@ async fn serves_at_home_and_forgets_exactly(example: &str, declared: Layout) -> 
         let single = site.predict(&stay.rows[..=row]).await?.risk;
         assert_eq!(single.to_bits(), risk.to_bits(), "row {row}");
     }
+    risk_never_falls_as_lactate_rises(site, &stay).await?;
     let before = region.answers(site).await?;
     assert_ne!(before, region.answers(region.site(2)).await?);
 
