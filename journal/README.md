@@ -52,6 +52,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 - [Checkpoints that know whom they saw](checkpoints-that-know-whom-they-saw.md): the end of the checkpoint too many.
 - [A disk that is not mounted](a-disk-that-is-not-mounted.md): its files seem to be gone, and are not.
+- [Purge first](purge-first.md): the disks are clean and attested at once, and a tainted run goes on in memory.
 - [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
 - [Certificates and the roster snapshot](certificates-and-the-roll-call.md): proving who did not hold the patient.
 - [Who a FHIR Patient is](who-a-fhir-patient-is.md): which identifiers to link, and the certificate of a person.

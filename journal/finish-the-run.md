@@ -1,6 +1,6 @@
 # Replay: finish the run, and spend checkpoints on shards
 
-*Partly overturned: an erasure no longer picks checkpoints by their slice, but by [whom each one saw](checkpoints-that-know-whom-they-saw.md). "Slot" here is a place for a checkpoint, not a site's place in a version.*
+*Partly overturned: an erasure no longer picks checkpoints by their slice, but by [whom each one saw](checkpoints-that-know-whom-they-saw.md). "Slot" here is a place for a checkpoint, not a site's place in a version. A run that is tainted now [goes on in memory only](purge-first.md).*
 
 **Problem.** A shard is replaying for one erasure when another arrives, for a patient whom the run has already read. The run's
 output is now useless. Going on looks like pure waste; starting over may never end.

@@ -75,6 +75,24 @@ fn the_base_is_subtracted_while_a_replay_has_the_only_thread() {
 }
 
 #[test]
+fn both_are_purged_at_once_and_the_erasure_waits_for_the_retraining_of_either() {
+    for is_base_broken in [false, true] {
+        let (setup, base) = blended();
+        let rig = Rig::holding(&setup, 0..80);
+        let toy = if is_base_broken { &base } else { &setup.toy };
+        toy.broken.store(true, Ordering::SeqCst);
+        rig.erase(&[5]);
+        rig.until("it is purged, and there is trouble", || {
+            let is_purged = rig.log.lock().purged.contains(&5);
+            is_purged && rig.engine.status().trouble.is_some()
+        });
+        assert!(!rig.people_on_disk().contains(&5) && !rig.is_retrained(5));
+        toy.broken.store(false, Ordering::SeqCst);
+        assert_eq!(rig.purge_of(5).retirements.len(), 2);
+    }
+}
+
+#[test]
 fn members_that_cannot_train_leave_the_base_in_service() {
     let (setup, _) = blended();
     setup.toy.broken.store(true, Ordering::SeqCst);

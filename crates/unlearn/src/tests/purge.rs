@@ -75,7 +75,7 @@ fn a_run_goes_on_in_memory_from_a_checkpoint_that_was_purged_before_it_could_rea
     site.settle();
     // Had the first run been begun again, both erasures would have had the second one's head.
     let head = |person| site.purges[&person].retirements[0].replacements.last();
-    assert_ne!(head(late), head(early));
+    assert_ne!(head(late), head(early), "the run was begun again");
 }
 
 #[test]
@@ -106,7 +106,8 @@ fn a_purge_waits_for_a_tainted_checkpoint_that_is_being_written() {
             disk.contents()
                 .iter()
                 .flat_map(|file| marked(file))
-                .all(|it| it != 5)
+                .all(|it| it != 5),
+            "the checkpoint was written after its purge"
         );
         finished
             .into_iter()
