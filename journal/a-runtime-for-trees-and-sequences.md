@@ -44,12 +44,13 @@ log-odds with the pooled `ridge` of 0.1, worked out offline, and no direction wa
 On the two splits, 8 leaves gave 84.60 blended, 4 gave 84.45, and 24 to 48 gave 84.7; random thresholds and 800 trees gave less. Each tree sees a twentieth of the hours
 without sepsis, so the trees start near the base rate and need no fitted intercept, which would be minus infinity at a hospital with no case. They take 20 core-seconds to grow,
 and alone they predict 0.75 of the observed rate. On the third split, a running federation's trees scored 84.25 blended, against the base's 83.67; constraining lactate made that 84.24.
+With today's base blended in by the sites themselves, it served **84.21** there, where pooled LightGBM scored 83.8 (83.85 at half its trees).
 
 `gru.py` scores 80.7 alone on the first split, and 83.9 blended against the base's 84.7; six other choices of passes, rate, dropout and layout did no better.
 On this little data it shows how to write a sequence model, and is not one to serve.
 
-From a Python client over HTTPS, 1,600 real stays at 75 a second took 3.0 ms at the median and 7.6 at p99 with the trees, and 3.3 and 9.8 with the GRU.
-That was a development build, on the same VM at a load average of 80 to 100. In a batch a row took 210 us with the trees and 27 with the GRU.
+From a Python client over HTTPS, 1,600 real stays at 75 a second took 3.0 ms at the median and 7.6 at p99 with the trees, and 3.3 and 9.8 with the GRU, each without a base.
+That was a development build, on the same VM at a load average of 80 to 100. The trees over the base took 2.9 and 9.4 at a load of 190. In a batch a row took 210 us with the trees and 27 with the GRU.
 
 ## The same bits singly and in a batch
 
