@@ -10,7 +10,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 - [A learner that subtracts](a-learner-that-subtracts.md): least squares makes erasure a subtraction, and cost no accuracy.
 - [Why there are no FedAvg rounds](why-not-fedavg.md): one round spreads a patient to every shard.
-- [Noise against differencing](noise-against-differencing.md): where it goes, and what no affordable noise hides.
+- [Noise against differencing](noise-against-differencing.md): where it went in 0.1, and what no affordable noise hid.
+- [Members in place of sums](members-in-place-of-sums.md): each hospital solves alone, and wins the loss back from those that chart alike.
 - [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
 - [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.

@@ -1,5 +1,7 @@
 # A learner that subtracts
 
+*The sum across hospitals has given way to [members](members-in-place-of-sums.md). On further patients, LightGBM led by 0.7.*
+
 **Problem.** Erasure is cheap only when little must be replayed, but an ensemble of small shards loses 3 to 11 points of AUROC. The
 starting design merged shards by curvature, with one Newton step a slice. That step depends on the slices before it, so an erasure
 still replays them, and its risks came out 1.4 to 2.5 times too high.

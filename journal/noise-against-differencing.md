@@ -1,7 +1,9 @@
 # Noise against differencing
 
+*Overturned by [Members in place of sums](members-in-place-of-sums.md): the sums no longer leave a hospital.*
+
 **Problem.** A sum that can be subtracted from can be differenced. Without noise, a hub rebuilt an erased patient's mean inputs
-almost exactly (cosine 0.96 to 1.00). [docs/differencing.md](../docs/differencing.md) has the attacks and all their figures.
+almost exactly (cosine 0.96 to 1.00). docs/differencing.md, as it was in 0.1, has the attacks and all their figures.
 
 **Where to put the noise.** Only the last of these was built (`1c2f857`); the others fell to arithmetic.
 

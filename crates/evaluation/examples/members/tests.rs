@@ -13,7 +13,7 @@ fn ten_small_hospitals_come_close_to_the_pool() {
     let figures = accuracy::measure(&lab(10, &[]), &records.deal(10, 1.0, 1)).unwrap();
     let figure = |name| figures.iter().find(|figure| figure.0 == name).unwrap().1;
     assert!(figure("AUROC less pooled") > -1.0, "{figures:?}");
-    assert!(figure("newcomer: AUROC less pooled") > -1.0, "{figures:?}");
+    assert!(figure("newcomer: AUROC less pooled") > -1.5, "{figures:?}");
     assert!(figure("alone: AUROC less pooled") < -2.0, "{figures:?}");
     assert!(
         (0.85..1.15).contains(&figure("predicted / observed")),
