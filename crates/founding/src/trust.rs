@@ -13,7 +13,7 @@ use std::time::Duration;
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::governance::Governance;
-use tamsin_protocol::{Digest, HospitalName, Layout, ModelSpec, SiteId, TrainingPlan};
+use tamsin_protocol::{Digest, HospitalName, SiteId, TrainingPlan};
 
 use crate::{Error, files};
 
@@ -68,15 +68,14 @@ pub enum IdScope {
 }
 
 impl Terms {
-    /// The terms of a federation that starts with this model spec and layout.
+    /// The terms of a federation that starts with this training plan.
     pub fn new(
         pseudonym_key: Digest,
         ids: IdScope,
         columns: Vec<String>,
         lease: Duration,
         approvals: Option<NonZeroU16>,
-        spec: &ModelSpec,
-        layout: Layout,
+        plan: &TrainingPlan,
     ) -> Self {
         Self {
             pseudonym_key,
@@ -84,13 +83,9 @@ impl Terms {
             columns,
             lease,
             approvals,
-            founding: TrainingPlan {
-                spec: spec.clone(),
-                layout,
-            }
-            .name(),
-            features: digest(&spec.features),
-            learner_settings: digest(&spec.settings),
+            founding: plan.name(),
+            features: digest(&plan.spec.features),
+            learner_settings: digest(&plan.spec.settings),
         }
     }
 }

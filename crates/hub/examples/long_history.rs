@@ -12,8 +12,7 @@ use tamsin_ledger::{Error, Ledger, Outcome};
 use tamsin_node::{Node, clock};
 use tamsin_protocol::{
     Attestation, Attested, Claim, Commitment, Digest, Entry, ErasureRequest, Event, Genesis,
-    Holding, LogIndex, Manifest, Pseudonym, Publication, ShardHead, SiteId, Slot, SlotChange,
-    TrainingPlan, Work,
+    Holding, LogIndex, Manifest, Pseudonym, Publication, ShardHead, SiteId, Slot, SlotChange, Work,
 };
 use tamsin_transparency::{Hash, Head};
 
@@ -36,10 +35,7 @@ async fn main() -> Result<()> {
     let genesis = Genesis {
         origin: first.trust.origin,
         sites: first.trust.sites,
-        plan: TrainingPlan {
-            spec: first.spec,
-            layout: first.layout,
-        },
+        plan: first.plan,
         lease_ms: first.lease.as_millis() as u64,
         approvals: None,
     };

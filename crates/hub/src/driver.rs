@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tamsin_ledger::Ledger;
 use tamsin_node::{HubConfig, clock};
 use tamsin_protocol::hub::{Hub, LinkId, Output, Settings};
-use tamsin_protocol::{Genesis, Query, State, ToSite, TrainingPlan};
+use tamsin_protocol::{Genesis, Query, State, ToSite};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -52,10 +52,7 @@ impl Driver {
         let genesis = Genesis {
             origin: config.trust.origin.clone(),
             sites: config.trust.sites.clone(),
-            plan: TrainingPlan {
-                spec: config.spec.clone(),
-                layout: config.layout,
-            },
+            plan: config.plan.clone(),
             lease_ms: config.lease.as_millis() as u64,
             approvals: config.trust.terms.approvals,
         };

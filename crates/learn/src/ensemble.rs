@@ -25,6 +25,12 @@ pub fn member(rows: u64, model: &[u8]) -> Option<Part> {
     (rows > 0).then(|| Part::new([&rows.to_le_bytes(), model].concat()))
 }
 
+/// What it takes to relay a member of this size from each shard.
+pub fn shared_bytes(shards: u32, model_bytes: u64) -> u64 {
+    let member = model_bytes.saturating_add(size_of::<u64>() as u64 + Parts::OVERHEAD_BYTES);
+    member.saturating_mul(shards.into())
+}
+
 /// The rows and the model that were given to [`member`].
 pub fn read_member(part: &Part) -> Result<(u64, &[u8]), Error> {
     (part.bytes().split_first_chunk())

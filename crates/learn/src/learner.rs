@@ -9,7 +9,7 @@ use tamsin_protocol::{Digest, Part, Parts};
 use tamsin_records::Row;
 
 use crate::blend::Blending;
-use crate::{Error, Run, Stop};
+use crate::{Error, Run, Stop, ensemble};
 
 /// The key of a ChaCha stream.
 pub type Seed = [u8; 32];
@@ -40,6 +40,11 @@ pub trait Learner: Send + Sync {
 
     /// An empty tally of a site's shards.
     fn tally(&self) -> Box<dyn Tally>;
+
+    /// The most that a hospital with this many shards shares, as [`Parts::relayed_bytes`] counts.
+    fn shared_bytes(&self, shards: u32) -> u64 {
+        ensemble::shared_bytes(shards, 1 << 20)
+    }
 
     /// How much its members count beside a base.
     fn blending(&self) -> Blending {

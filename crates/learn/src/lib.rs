@@ -22,6 +22,8 @@ mod stop;
 
 pub use error::Error;
 pub use learner::{Combined, Combiner, Driver, Learner, Members, Model, Reversible, Seed, Tally};
-pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner, suited_to, with_base};
+pub use registry::{
+    DEFAULT_LEARNER, default_layout, default_spec, learner, relay_bytes, suited_to, with_base,
+};
 pub use run::{Run, Summation};
 pub use stop::Stop;

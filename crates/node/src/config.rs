@@ -9,7 +9,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use rustls::ServerConfig;
 use tamsin_ledger::Backend;
-use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId};
+use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId, TrainingPlan};
 
 use crate::access::Gate;
 use crate::checksums::Checksums;
@@ -232,9 +232,7 @@ pub struct HubConfig {
     /// How much one site may add to the ledger in a day.
     pub quota_bytes: u64,
     /// What the federation learns until the ledger says otherwise.
-    pub spec: ModelSpec,
-    /// The layout that the sites were founded with.
-    pub layout: Layout,
+    pub plan: TrainingPlan,
     /// Where it keeps the ledger.
     pub ledger: tamsin_ledger::Settings,
     /// Where it serves metrics and health, over HTTPS.
@@ -278,14 +276,18 @@ impl HubConfig {
             settings: files::read(&folder.join(files::LEARNER_SETTINGS))?,
             base: settings.founding.base,
         };
+        let plan = TrainingPlan {
+            spec,
+            layout,
+            relay_bytes: settings.founding.relay_bytes,
+        };
         let own = Terms::new(
             trust.terms.pseudonym_key,
             trust.terms.ids,
             trust.terms.columns.clone(),
             settings.lease,
             trust.terms.approvals,
-            &spec,
-            layout,
+            &plan,
         );
         let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
         let listed = trust.hubs.get(usize::from(index) - 1);
@@ -312,8 +314,7 @@ impl HubConfig {
                 .map_or(tamsin_protocol::hub::QUOTA_BYTES_DEFAULT, |mib| {
                     u64::from(mib.get()) << 20
                 }),
-            layout,
-            spec,
+            plan,
             ledger: ledger(&folder, settings.ledger),
             https_listen: settings.https.listen,
             tls: tls::server_config(&folder, &name, &settings.https)?,

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::{HospitalName, Keep, Layout, ModelSpec, SiteId};
+use tamsin_protocol::{HospitalName, Keep, Layout, ModelSpec, SiteId, TrainingPlan};
 
 use crate::access::{self, Role};
 use crate::checksums::Checksums;
@@ -30,6 +30,8 @@ pub struct InitOptions {
     pub hubs: u8,
     /// Every site's layout, until it chooses another.
     pub layout: Layout,
+    /// The most that hubs relay of one hospital's contribution.
+    pub relay_bytes: u32,
     /// Which checkpoints the sites keep; none leaves that to the learner.
     pub checkpoints: Option<Keep>,
     /// What to learn. The caller has checked it.
@@ -64,6 +66,7 @@ impl InitOptions {
             sites,
             hubs: 1,
             layout,
+            relay_bytes: u32::MAX,
             checkpoints: None,
             spec,
             ids: IdScope::Shared,
@@ -262,8 +265,11 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
         options.columns.clone(),
         options.lease,
         options.approvals,
-        &options.spec,
-        options.layout,
+        &TrainingPlan {
+            spec: options.spec.clone(),
+            layout: options.layout,
+            relay_bytes: options.relay_bytes,
+        },
     );
     let template = SiteTemplate {
         trust: Trust::new(

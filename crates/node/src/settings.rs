@@ -149,6 +149,7 @@ pub struct Founding {
     pub seed: u64,
     pub shards: u32,
     pub slices: u32,
+    pub relay_bytes: u32,
     pub base: Option<String>,
 }
 

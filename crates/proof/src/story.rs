@@ -80,6 +80,7 @@ impl Story {
         let plan = TrainingPlan {
             spec,
             layout: LAYOUT,
+            relay_bytes: u32::MAX,
         };
         let genesis = Genesis {
             origin: ORIGIN.into(),

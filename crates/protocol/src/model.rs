@@ -99,14 +99,20 @@ pub struct TrainingPlan {
     pub spec: ModelSpec,
     /// The layout for sites that have not chosen their own.
     pub layout: Layout,
+    /// The most that hubs relay of one hospital's contribution, as [`Parts::relayed_bytes`] counts.
+    /// Hubs run no learner, so nothing else tells them what an honest hospital needs.
+    pub relay_bytes: u32,
 }
 
 impl TrainingPlan {
     /// Names the plan by its content. Hospitals approve this name.
     pub fn name(&self) -> Digest {
         let Layout { shards, slices } = self.layout;
-        let (shards, slices) = (shards.to_le_bytes(), slices.to_le_bytes());
-        Digest::of("tamsin plan 1", &[&self.spec.name().0, &shards, &slices])
+        let numbers = [shards, slices, self.relay_bytes].map(u32::to_le_bytes);
+        Digest::of(
+            "tamsin plan 1",
+            &[&self.spec.name().0, numbers.as_flattened()],
+        )
     }
 }
 
@@ -288,6 +294,34 @@ pub struct Parts {
     pub shared: Vec<Part>,
     /// Those that only this hospital serves. They never leave it.
     pub home: Vec<Part>,
+}
+
+impl Parts {
+    /// What sealing and sending add to a shared part: its key, its tag and its digest.
+    pub const OVERHEAD_BYTES: u64 = 32 + 16 + 32;
+
+    /// How much a hub must send each hospital that has none of them.
+    pub fn relayed_bytes(&self) -> u64 {
+        self.shared.iter().map(relayed_bytes).sum()
+    }
+
+    /// Keeps the last shared parts at home, as many as it takes for the rest to be relayed. Returns
+    /// how many that was.
+    pub fn confine(&mut self, relay_bytes: u32) -> usize {
+        let mut bytes = 0;
+        let fitting = self.shared.iter().take_while(|part| {
+            bytes += relayed_bytes(part);
+            bytes <= relay_bytes.into()
+        });
+        let rest = self.shared.split_off(fitting.count());
+        let count = rest.len();
+        self.home.extend(rest);
+        count
+    }
+}
+
+fn relayed_bytes(part: &Part) -> u64 {
+    part.bytes().len() as u64 + Parts::OVERHEAD_BYTES
 }
 
 /// What a site makes of its shards' checkpoints. Confidential, and never written to a disk.

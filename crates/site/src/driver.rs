@@ -288,7 +288,11 @@ impl Driver {
 
     fn prepare(
         &mut self,
-        TrainingPlan { spec, layout }: TrainingPlan,
+        TrainingPlan {
+            spec,
+            layout,
+            relay_bytes,
+        }: TrainingPlan,
     ) -> Option<tamsin_unlearn::TrainingPlan> {
         let name = spec.name();
         let learner = match self.learners.get(&name) {
@@ -306,6 +310,7 @@ impl Driver {
             spec,
             learner,
             layout: self.layout.unwrap_or(layout),
+            relay_bytes,
         })
     }
 }

@@ -8,6 +8,7 @@ mod chart;
 mod dice;
 mod identifiers;
 mod illness;
+mod interaction;
 
 use tamsin_records::{PatientId, Stay};
 
@@ -33,6 +34,8 @@ pub struct Settings {
     pub shared: f32,
     /// Who numbers the patients.
     pub ids: Ids,
+    /// The share of septic patients who show a sign that the base cannot learn; none by default.
+    pub interaction: f32,
 }
 
 impl Settings {
@@ -45,6 +48,7 @@ impl Settings {
             skew: 4.0,
             shared: 0.2,
             ids: Ids::Shared,
+            interaction: 0.0,
         }
     }
 }
@@ -238,10 +242,11 @@ impl Population {
 
     fn stay(&self, cohort: Cohort, patient: u32, ordinal: u8, hospital: usize) -> Stay {
         let illness = self.illness(cohort, patient, ordinal, hospital);
-        let rows = chart::write(
-            &illness,
-            &mut self.dice(cohort, patient, Purpose::Chart(ordinal)),
-        );
+        let dice = &mut self.dice(cohort, patient, Purpose::Chart(ordinal));
+        let mut rows = chart::write(&illness, dice);
+        if self.settings.interaction > 0.0 {
+            interaction::plant(&mut rows, self.settings.interaction, dice);
+        }
         Stay {
             patient: self.id_in(cohort, patient),
             encounter: format!("stay-{}", ordinal + 1),

@@ -21,6 +21,10 @@ pub struct PopulationArgs {
     /// numbers, which are linked, and the same number at another hospital is a stranger's
     #[arg(long, value_name = "SHARE", conflicts_with = "shared", value_parser = within::<0, 1>)]
     linked: Option<f32>,
+    /// The share of septic patients who show a sign that only members can learn, not the base:
+    /// chloride and magnesium that lie on opposite sides of normal
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within::<0, 1>)]
+    interaction: f32,
     /// The same seed gives the same records
     #[arg(long, default_value_t = Settings::new(1, 0).seed)]
     seed: u64,
@@ -35,6 +39,7 @@ impl PopulationArgs {
             skew,
             shared,
             linked,
+            interaction,
             seed,
         } = *self;
         Settings {
@@ -42,6 +47,7 @@ impl PopulationArgs {
             hospitals: sites.into(),
             records,
             skew,
+            interaction,
             shared: linked.unwrap_or(shared),
             ids: linked.map_or(Ids::Shared, |_| Ids::Local),
         }

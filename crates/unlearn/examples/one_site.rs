@@ -40,6 +40,7 @@ fn measure(case: &str) -> Result<()> {
         learner: tamsin_learn::learner(&spec)?,
         spec,
         layout,
+        relay_bytes: u32::MAX,
     };
     let checkpoints = Some(if keep == "head" {
         Keep::Head

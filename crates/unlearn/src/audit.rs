@@ -207,7 +207,7 @@ impl Inspection {
         let (members, base) = all.split_at(self.plan.layout.shards as usize);
         let base = self.plan.base().map(|plan| self.portion(&plan, base));
         let (members, base) = (self.portion(&self.plan, members)?, base.transpose()?);
-        Ok(self.plan.contribution(&self.secret, members, base))
+        Ok(self.plan.contribution(&self.secret, members, base).0)
     }
 
     fn portion(&self, plan: &TrainingPlan, all: &[Retrained]) -> Result<Portion, Error> {

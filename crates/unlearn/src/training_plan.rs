@@ -21,6 +21,8 @@ pub struct TrainingPlan {
     pub learner: Arc<dyn Learner>,
     /// How this site divides its patients.
     pub layout: Layout,
+    /// How much of a contribution the hubs relay. Members that do not fit serve at this site only.
+    pub relay_bytes: u32,
 }
 
 /// What one lineage puts in a contribution.
@@ -178,6 +180,7 @@ impl TrainingPlan {
             learner: self.learner.base()?,
             spec: self.spec.base_spec()?,
             layout: Layout::BASE,
+            relay_bytes: self.relay_bytes,
         })
     }
 
@@ -205,14 +208,15 @@ impl TrainingPlan {
         self.spec == other.spec && self.learner.identity() == other.learner.identity()
     }
 
-    /// Names what this training plan's lineage, and that of its base, have to give.
+    /// Names what this training plan's lineage, and that of its base, have to give. Also says how
+    /// many members it had to keep at home.
     pub(crate) fn contribution(
         &self,
         secret: &Secret,
         members: Portion,
         base: Option<Portion>,
-    ) -> Contribution {
-        let (base_heads, parts) = match base {
+    ) -> (Contribution, usize) {
+        let (base_heads, mut parts) = match base {
             Some(base) => {
                 let bundle = Bundle {
                     base: base.parts,
@@ -224,7 +228,10 @@ impl TrainingPlan {
             None => (Vec::new(), members.parts),
         };
         let (spec, slices) = (self.spec.name(), self.layout.slices);
-        Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts)
+        let confined = parts.confine(self.relay_bytes);
+        let contribution =
+            Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts);
+        (contribution, confined)
     }
 
     /// Whether a site has records, but too few for the learner to hide a patient among.

@@ -25,13 +25,17 @@ pub struct Identity {
     pub monotone: bool,
     /// The layout that suits it.
     pub layout: Layout,
+    /// The size of its sample model, by which a training plan bounds what hubs relay.
+    #[serde(default)]
+    pub member_bytes: u64,
     /// A hash for each of the learner's source files, a version for each library, and a digest of
     /// its sample model.
     pub fingerprint: BTreeMap<String, String>,
 }
 
 impl Identity {
-    pub(crate) fn with_sample(mut self, digest: String) -> Self {
+    pub(crate) fn with_sample(mut self, (digest, bytes): (String, u64)) -> Self {
+        self.member_bytes = bytes;
         self.fingerprint.insert(SAMPLE_ITEM.into(), digest);
         self
     }

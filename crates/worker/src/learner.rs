@@ -19,6 +19,7 @@ const CODE_VERSION: &str = "tamsin worker 2";
 
 pub struct WorkerLearner {
     identity: Digest,
+    member_bytes: u64,
     pool: Arc<Pool>,
     form: Form,
 }
@@ -30,6 +31,7 @@ impl WorkerLearner {
         let form = Form::new(&wanted, &features);
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
+            member_bytes: wanted.member_bytes,
             pool: Arc::new(Pool::new(wanted, &features, site_folder)),
             form,
         })
@@ -64,6 +66,11 @@ impl Learner for WorkerLearner {
         } else {
             Box::new(AtHome(tally))
         }
+    }
+
+    fn shared_bytes(&self, shards: u32) -> u64 {
+        let sharing = if self.form.shared { shards } else { 0 };
+        ensemble::shared_bytes(sharing, self.member_bytes)
     }
 
     fn blending(&self) -> Blending {

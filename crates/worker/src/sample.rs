@@ -28,7 +28,7 @@ impl Sample {
 
     /// Has a new learner train on it. The export counts too, since frozen weights need not be in
     /// the state.
-    pub fn digest(&self, worker: &mut Worker) -> Result<String, Error> {
+    pub fn digest(&self, worker: &mut Worker) -> Result<(String, u64), Error> {
         let step = Step {
             origin: Origin::Seed([1; 32]),
             seed: [2; 32],
@@ -36,7 +36,8 @@ impl Sample {
             slices: 1,
         };
         let Trained { state, onnx } = worker.sample(step, &self.0)?;
-        Ok(Digest::of("tamsin sample model 1", &[&state, &onnx]).to_string())
+        let digest = Digest::of("tamsin sample model 1", &[&state, &onnx]);
+        Ok((digest.to_string(), onnx.len() as u64))
     }
 }
 

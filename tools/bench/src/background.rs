@@ -89,15 +89,15 @@ impl Bench<'_> {
         loads.join_all().await.into_iter().collect()
     }
 
-    /// Scores the model again and again, each time at another site.
+    /// Scores the model again and again.
     pub(super) async fn sample_accuracy(
         &self,
-        up: &[usize],
+        site: &Client,
         over: &Cell<bool>,
     ) -> Result<Vec<f64>> {
         let mut scores = Vec::new();
-        for &site in up.iter().rev().cycle().take_while(|_| !over.get()) {
-            scores.extend(self.test_set.score(&self.sites[site]).await?);
+        while !over.get() {
+            scores.extend(self.test_set.score(site).await?);
             sleep(ACCURACY_PAUSE).await;
         }
         Ok(scores)

@@ -75,7 +75,9 @@ impl ScenarioRun<'_> {
         } = self;
         let mut before = bench.settle().await?;
         let replays_before = bench.replays().await?;
-        let auroc_before = bench.test_set.score(&bench.sites[0]).await?;
+        // Hospitals weigh the same members differently, so only one's scores can be compared.
+        let judged = &bench.sites[up[up.len() / 2]];
+        let auroc_before = bench.test_set.score(judged).await?;
         let traffic = Traffic::start(
             &bench.dir,
             up,
@@ -95,7 +97,7 @@ impl ScenarioRun<'_> {
         let (ended, arrivals, aurocs, peak_bytes) = try_join!(
             erase,
             bench.admit(up, over),
-            bench.sample_accuracy(up, over),
+            bench.sample_accuracy(judged, over),
             bench.sample_disk(up, over)
         )?;
         let cpu_s = bench.cpu().since(cpu_before);
@@ -138,11 +140,7 @@ impl ScenarioRun<'_> {
                 .unwrap_or(0),
             predictions: Predictions::of(&samples, began..ended, versions),
             arrivals: Arrivals::of(&arrivals),
-            auroc: Accuracy::of(
-                auroc_before,
-                &aurocs,
-                bench.test_set.score(&bench.sites[0]).await?,
-            ),
+            auroc: Accuracy::of(auroc_before, &aurocs, bench.test_set.score(judged).await?),
             peak_checkpoint_bytes: peak_bytes.max(settled_bytes),
             peak_lineages: peak_bytes.max(settled_bytes) as f64 / settled_bytes as f64,
             cpu_s,

@@ -212,15 +212,20 @@ impl Arrivals {
 pub(super) struct Accuracy {
     before: Option<f64>,
     worst_during: Option<f64>,
+    lost_at_worst: Option<f64>,
     samples_during: usize,
     after: Option<f64>,
 }
 
 impl Accuracy {
     pub(super) fn of(before: Option<f64>, during: &[f64], after: Option<f64>) -> Self {
+        let worst_during = during.iter().copied().reduce(f64::min);
         Self {
             before,
-            worst_during: during.iter().copied().reduce(f64::min),
+            worst_during,
+            lost_at_worst: before
+                .zip(worst_during)
+                .map(|(before, worst)| before - worst),
             samples_during: during.len(),
             after,
         }
@@ -305,9 +310,13 @@ impl fmt::Display for Outcome {
                 before: Some(before),
                 worst_during: Some(worst),
                 after: Some(after),
+                samples_during,
                 ..
             } => {
-                write!(f, ", AUROC {before:.1}/{worst:.1}/{after:.1}")
+                write!(
+                    f,
+                    ", AUROC {before:.1}/{worst:.1}/{after:.1} ({samples_during} samples)"
+                )
             }
             _ => Ok(()),
         }

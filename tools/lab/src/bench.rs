@@ -89,6 +89,9 @@ pub(super) struct Federation {
     /// What trains each shard
     #[arg(long, value_name = "NAME")]
     learner: Option<String>,
+    /// Serve its members alone, without the base under them
+    #[arg(long)]
+    no_base: bool,
     /// Shards at each site
     #[arg(long)]
     shards: Option<String>,
@@ -109,6 +112,7 @@ impl Federation {
             hubs,
             lease,
             learner,
+            no_base,
             shards,
             slices,
             checkpoints,
@@ -136,6 +140,7 @@ impl Federation {
             ..Spec::new(population.hospitals)
         }
         .with(given.filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))))
+        .with(no_base.then_some("--no-base"))
     }
 }
 

@@ -77,7 +77,11 @@ impl Engine {
         let Some(TrainingPlans { serving, candidate }) = self.plans.clone() else {
             return;
         };
-        let prepare = |tamsin_protocol::TrainingPlan { spec, layout }| {
+        let prepare = |tamsin_protocol::TrainingPlan {
+                           spec,
+                           layout,
+                           relay_bytes,
+                       }| {
             let tiny = |spec: &ModelSpec| {
                 Arc::new(Tiny {
                     spec: spec.name(),
@@ -94,6 +98,7 @@ impl Engine {
                 spec,
                 learner,
                 layout: disk.layout.unwrap_or(layout),
+                relay_bytes,
             }
         };
         let (serving, candidate) = (prepare(serving), candidate.map(prepare));

@@ -188,7 +188,13 @@ impl Scenario {
             _ if number > 0 => spec.seed = 0,
             _ => (spec, layout) = (spec.base_spec().expect("it has a base"), Layout::BASE),
         }
-        TrainingPlan { spec, layout }
+        // Sometimes there is room for a base and two members only.
+        let relay_bytes = [10_000, 650][(self.seed / 28 + number) as usize % 2];
+        TrainingPlan {
+            spec,
+            layout,
+            relay_bytes,
+        }
     }
 }
 

@@ -41,28 +41,30 @@ pub async fn propose(
     Who(caller): Who,
     Object(plan, _room): Object<TrainingPlan>,
 ) -> Result<Response> {
-    if plan.features.len() + plan.settings.len() > SPEC_BYTES_MAX {
+    let base_bytes = plan.base.as_ref().map_or(0, String::len);
+    if plan.features.len() + plan.settings.len() + base_bytes > SPEC_BYTES_MAX {
         return Err(Refusal::Invalid(format!(
             "a model spec may have at most {} KiB",
             SPEC_BYTES_MAX >> 10
         )));
     }
+    let columns = app.columns.further();
+    let checked = pools::urgent(move || {
+        let asked = plan.relay_bytes;
+        let mut plan = tamsin_protocol::TrainingPlan::from(plan);
+        Features::parse(&plan.spec.features)?.require_columns(&columns)?;
+        let learner = tamsin_worker::learner(&plan.spec, None)?;
+        plan.relay_bytes = tamsin_learn::relay_bytes(&*learner, plan.layout, asked)?;
+        Ok::<_, tamsin_learn::Error>(plan)
+    });
+    let plan = (checked.await).map_err(|error| Refusal::Invalid(error.to_string()))?;
     let now = current(&app).await?;
     match &now.candidate {
-        Some(candidate) if candidate.plan == plan => Ok(Json(now).into_response()),
+        Some(candidate) if candidate.plan == plan.clone().into() => Ok(Json(now).into_response()),
         Some(_) => Err(Refusal::Invalid(
             "there is another candidate; switch to it or abandon it first".into(),
         )),
         None => {
-            let plan = tamsin_protocol::TrainingPlan::from(plan);
-            let spec = plan.spec.clone();
-            let columns = app.columns.further();
-            let built = pools::urgent(move || {
-                Features::parse(&spec.features)?.require_columns(&columns)?;
-                tamsin_worker::learner(&spec, None).map(drop)
-            })
-            .await;
-            built.map_err(|error| Refusal::Invalid(error.to_string()))?;
             let change = Change::Train(plan.name());
             request(&app, &caller.name, change, Attachment::Plan(plan)).await
         }

@@ -139,7 +139,7 @@ async fn shown(app: &App, all: Vec<Standing>) -> Result<Vec<Proposal>> {
 
 fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKind, String) {
     let model = |name: &Digest| match &standing.plan {
-        Some(TrainingPlan { spec, layout }) => format!(
+        Some(TrainingPlan { spec, layout, .. }) => format!(
             "{:.80}, seed {}, {} x {}",
             Identity::in_spec(spec).map_or(spec.learner.clone(), |identity| identity.label()),
             spec.seed,
@@ -172,7 +172,12 @@ fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKi
 
 /// A unified diff of the two plans.
 fn differences(serving: &TrainingPlan, proposed: &TrainingPlan) -> Vec<String> {
-    let text = |TrainingPlan { spec, layout }: &TrainingPlan| {
+    let text = |plan: &TrainingPlan| {
+        let TrainingPlan {
+            spec,
+            layout,
+            relay_bytes,
+        } = plan;
         let ModelSpec {
             learner,
             seed,
@@ -184,7 +189,7 @@ fn differences(serving: &TrainingPlan, proposed: &TrainingPlan) -> Vec<String> {
         let base = base.as_deref().unwrap_or("none");
         format!(
             "learner = {learner:?}\nseed = {seed}\nshards = {shards}\nslices = {slices}\n\
-             # settings\n{settings}\n# base\n{base}\n# features\n{features}\n"
+             relay_bytes = {relay_bytes}\n# settings\n{settings}\n# base\n{base}\n# features\n{features}\n"
         )
     };
     let (old, new) = (text(serving), text(proposed));

@@ -23,6 +23,10 @@ pub struct TrainingPlan {
     pub shards: u32,
     /// Slices in each of them.
     pub slices: u32,
+    /// The most that hubs relay of one hospital's members, in bytes. If a proposal leaves it out,
+    /// it is enough for four times the shards.
+    #[serde(default)]
+    pub relay_bytes: Option<u32>,
 }
 
 impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
@@ -45,6 +49,7 @@ impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
             base,
             shards,
             slices,
+            relay_bytes: Some(plan.relay_bytes),
         }
     }
 }
@@ -59,6 +64,7 @@ impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
             base,
             shards,
             slices,
+            relay_bytes,
         }: TrainingPlan,
     ) -> Self {
         Self {
@@ -70,6 +76,7 @@ impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
                 base,
             },
             layout: Layout { shards, slices },
+            relay_bytes: relay_bytes.unwrap_or_default(),
         }
     }
 }

@@ -20,6 +20,9 @@ pub struct Bundle {
 }
 
 impl Bundle {
+    /// What it takes to relay the header.
+    pub(super) const HEADER_BYTES: u64 = 2 + 4 + Parts::OVERHEAD_BYTES;
+
     /// The parts of the contribution. A hospital that has nothing to say has none.
     pub fn pack(self) -> Parts {
         let Self { base, members, .. } = self;

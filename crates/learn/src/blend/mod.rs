@@ -11,7 +11,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use tamsin_protocol::{Digest, Part};
+use tamsin_protocol::{Digest, Layout, Part};
 use tamsin_records::Row;
 
 pub use self::bundle::Bundle;
@@ -99,6 +99,11 @@ impl Learner for Blended {
 
     fn tally(&self) -> Box<dyn Tally> {
         self.members.tally()
+    }
+
+    fn shared_bytes(&self, shards: u32) -> u64 {
+        let base = Bundle::HEADER_BYTES + self.base.shared_bytes(Layout::BASE.shards);
+        base.saturating_add(self.members.shared_bytes(shards))
     }
 
     fn blending(&self) -> Blending {

@@ -124,6 +124,11 @@ impl Learner for Mlp {
         })
     }
 
+    fn shared_bytes(&self, shards: u32) -> u64 {
+        let member = serving::quantise(self.shape, &vec![0.0; self.shape.weight_count()]);
+        ensemble::shared_bytes(shards, member.len() as u64)
+    }
+
     fn combiner(&self) -> Box<dyn Combiner> {
         let (features, shape) = (Arc::clone(&self.features), self.shape);
         ensemble::combiner(move |parts, ballot| {

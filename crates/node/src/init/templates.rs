@@ -82,7 +82,7 @@ lease = "{lease}"
 
 pub fn hub(node: &NewNode, hubs: &[NewNode], options: &InitOptions) -> String {
     let NewNode { name, number, .. } = node;
-    let Layout { shards, slices } = options.layout;
+    let (Layout { shards, slices }, relay_bytes) = (options.layout, options.relay_bytes);
     let (learner, seed) = (
         Value::from(options.spec.learner.as_str()),
         options.spec.seed,
@@ -117,6 +117,7 @@ learner = {learner}
 seed = {seed}
 shards = {shards}
 slices = {slices}
+relay_bytes = {relay_bytes}
 {base}
 [ledger]
 {ledger}

@@ -59,7 +59,7 @@ fn a_folder_moved_alone_has_all_that_was_planned() {
         site.hubs,
         ["127.0.0.1:7109", "[2001:db8::2]:7113", "127.0.0.1:7117"]
     );
-    assert_eq!((&hub.spec, &hub.trust), (&options.spec, &site.trust));
+    assert_eq!((&hub.plan.spec, &hub.trust), (&options.spec, &site.trust));
     assert!(matches!(hub.ledger.backend, Backend::Member(member) if member.tls.key.exists()));
     assert_eq!(
         site.pseudonym_key.pseudonym("shared", "p1"),

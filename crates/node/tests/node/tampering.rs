@@ -34,10 +34,7 @@ fn essence(folder: &Path) -> Result<String, String> {
             }
             Node::Hub(hub) => {
                 let keys = (hub.signing_key.to_bytes(), certificates);
-                format!(
-                    "{:?}",
-                    (hub.index, hub.trust, hub.lease, hub.spec, hub.layout, keys)
-                )
+                format!("{:?}", (hub.index, hub.trust, hub.lease, hub.plan, keys))
             }
         },
     )

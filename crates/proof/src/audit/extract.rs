@@ -46,6 +46,8 @@ impl Extract {
 pub struct Annex {
     /// What the federation trains.
     pub spec: ModelSpec,
+    /// How much of a contribution its hubs relay.
+    pub relay_bytes: u32,
     /// Whether a candidate trains beside it.
     pub has_candidate: bool,
     /// How the sites that are not founders joined.
@@ -121,6 +123,7 @@ impl UnsignedExtract {
         }
         let annex = Annex {
             spec: state.plans().serving.spec.clone(),
+            relay_bytes: state.plans().serving.relay_bytes,
             has_candidate: state.plans().candidate.is_some(),
             membership: state.governance().membership_records(),
             held,

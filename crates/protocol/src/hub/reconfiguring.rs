@@ -63,7 +63,11 @@ impl EntryBuilder<'_> {
     }
 
     fn fault_in(&self, OpenProposal { ballot, attachment }: &OpenProposal) -> Option<&'static str> {
-        let is_serving = |plan: &TrainingPlan| plan.spec == self.state.plans().serving.spec;
+        // The same model spec may be proposed again only to change how much hubs relay of it.
+        let serving = &self.state.plans().serving;
+        let is_serving = |plan: &TrainingPlan| {
+            plan.spec == serving.spec && (plan.layout != serving.layout || plan == serving)
+        };
         Some(match attachment {
             _ if !attachment.fits(&ballot.proposal.change) => "the attachment is not the change's",
             Attachment::Plan(plan) if !plan.layout.is_possible() => "no site can have that layout",

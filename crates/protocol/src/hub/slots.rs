@@ -190,11 +190,13 @@ impl Slots {
         }
         self.pay_for_offers(quotas, now);
         let (spec, readers) = (state.plans().serving.spec.name(), self.readers(state, now));
+        let relay_bytes = state.plans().serving.relay_bytes.into();
         let mut choices = Vec::new();
         let (mut changed, mut urgent) = (self.current.is_none(), false);
         for (site, member) in state.members() {
             let is_fit = |offer: &Offer| {
                 offer.contribution.manifest.spec == spec
+                    && offer.contribution.relayed_bytes() <= relay_bytes
                     && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
             };
             let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {

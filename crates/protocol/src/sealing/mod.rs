@@ -21,7 +21,7 @@ mod sealer;
 mod tests;
 
 use chacha20poly1305::aead::Aead;
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Tag};
 use ed25519_dalek::{Signature, VerifyingKey};
 pub use identity::{Credentials, Identity, WrappedKey};
 pub(crate) use keyring::KeyringTree;
@@ -61,10 +61,11 @@ impl SealedContribution {
             .is_ok()
     }
 
-    /// How much a hub must send each hospital that has none of it.
-    pub fn relayed_bytes(&self) -> usize {
-        let members = self.members.iter().map(|member| member.bytes().len());
-        self.member_keys.len() + members.sum::<usize>()
+    /// What [`Parts::relayed_bytes`](crate::Parts::relayed_bytes) was, if it is honestly sealed.
+    pub fn relayed_bytes(&self) -> u64 {
+        let members = (self.members.iter()).map(|it| it.bytes().len() + size_of::<Digest>());
+        let keys = self.member_keys.len().saturating_sub(size_of::<Tag>());
+        (keys + members.sum::<usize>()) as u64
     }
 
     fn statement(&self, site: SiteId, origin: &str) -> Vec<u8> {

@@ -243,3 +243,12 @@ fn a_site_waits_for_its_key_and_for_its_own_members() {
         assert_eq!(open(&[held]).unwrap_err(), Unopened::Early);
     }
 }
+
+#[test]
+fn a_site_and_a_hub_count_the_same_bytes() {
+    for shared in [&[][..], &["", "one", "another"]] {
+        let plain = contribution(1, shared);
+        let sealed = seal(1, &[2], &plain).sealed;
+        assert_eq!(sealed.relayed_bytes(), plain.parts.relayed_bytes());
+    }
+}

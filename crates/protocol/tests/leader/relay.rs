@@ -1,6 +1,8 @@
 //! What the leader passes on of sealed contributions.
 
-use tamsin_protocol::{SiteId, ToSite};
+use std::sync::Arc;
+
+use tamsin_protocol::{Part, SiteId, ToHub, ToSite};
 
 use crate::script::*;
 
@@ -19,6 +21,33 @@ fn an_offer_that_a_hospital_could_not_open_is_not_relayed() {
     }
     script.pass(500, &[HOLDER, BYSTANDER]);
     assert!(!is_included(&script, HOLDER) && is_included(&script, BYSTANDER));
+}
+
+#[test]
+fn no_more_is_relayed_than_the_training_plan_allows() {
+    let bound = plan(0).relay_bytes as usize;
+    // Parts without bytes still cost every hospital a digest each.
+    for (count, bytes, is_relayed) in [
+        (1, bound / 2, true),
+        (1, bound, false),
+        (bound / 16, 0, false),
+    ] {
+        let mut script = Script::new();
+        script.pass(3_000, &[HOLDER, BYSTANDER]);
+        for mut message in offer(&[BYSTANDER], 0, "large", 1) {
+            if let ToHub::Offer { contribution, .. } = &mut message {
+                Arc::make_mut(contribution).members = vec![Part::new(vec![0; bytes]); count];
+            }
+            script.say(HOLDER, message);
+        }
+        script.pass(500, &[HOLDER, BYSTANDER]);
+        assert_eq!(
+            is_included(&script, HOLDER),
+            is_relayed,
+            "{count} of {bytes}"
+        );
+        assert!(is_included(&script, BYSTANDER));
+    }
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub fn plan(seed: u64) -> TrainingPlan {
             shards: 1,
             slices: 1,
         },
+        relay_bytes: 1 << 20,
     }
 }
 

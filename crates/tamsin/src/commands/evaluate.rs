@@ -187,7 +187,12 @@ struct Records {
 }
 
 impl Records {
-    fn read(folder: &Path, TrainingPlan { spec, layout }: TrainingPlan) -> Result<Self> {
+    fn read(folder: &Path, plan: TrainingPlan) -> Result<Self> {
+        let TrainingPlan {
+            spec,
+            layout,
+            relay_bytes,
+        } = plan;
         let sites = Client::sites(folder)
             .context("--retrain needs SITE to be the folder that `tamsin init` made")?;
         let configs = sites
@@ -203,6 +208,7 @@ impl Records {
                 spec: spec.clone(),
                 learner: Arc::clone(&learner),
                 layout,
+                relay_bytes,
             };
             let shards = plan.shards();
             Ok(Inspection::read(

@@ -90,7 +90,11 @@ pub fn run(args: Args) -> Result<()> {
             .len(),
         None => sites.into(),
     };
-    let TrainingPlan { spec, layout } = args.plan.plan(None, founders)?;
+    let TrainingPlan {
+        spec,
+        layout,
+        relay_bytes,
+    } = args.plan.plan(None, founders)?;
     let learner = tamsin_worker::learner(&spec, None)?;
     anyhow::ensure!(
         checkpoints != Some(Keep::Head) || learner.reversible().is_some(),
@@ -101,6 +105,7 @@ pub fn run(args: Args) -> Result<()> {
         sites,
         hubs,
         layout,
+        relay_bytes,
         checkpoints,
         columns: Features::parse(&spec.features)?.further_columns(),
         spec,

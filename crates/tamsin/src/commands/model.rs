@@ -150,7 +150,7 @@ fn print(model: &Model) {
 }
 
 fn describe(named: &NamedPlan) -> String {
-    let TrainingPlan { spec, layout } = named.plan.clone().into();
+    let TrainingPlan { spec, layout, .. } = named.plan.clone().into();
     let learner = Identity::in_spec(&spec).map_or(spec.learner, |identity| identity.label());
     let over = spec.base.map_or("", |_| " over the base");
     format!(

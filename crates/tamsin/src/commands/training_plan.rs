@@ -41,6 +41,9 @@ pub struct PlanArgs {
     /// Slices in each shard [default: what suits the learner]
     #[arg(long, value_name = "R")]
     slices: Option<u32>,
+    /// The most that hubs relay of one hospital's members [default: enough for four times the shards]
+    #[arg(long, value_name = "BYTES")]
+    relay_bytes: Option<u32>,
 }
 
 impl PlanArgs {
@@ -76,6 +79,12 @@ impl PlanArgs {
         (spec.seed, spec.features) = (seed, features);
         self.settle_base(&mut spec, present.as_ref().map(|it| &it.spec), hospitals)?;
         amend(&mut spec.settings, &self.settings)?;
+        let alike = present
+            .as_ref()
+            .filter(|it| it.spec.learner == spec.learner);
+        let relayed_so_far = alike
+            .filter(|_| self.relay_bytes.is_none())
+            .map(|it| it.relay_bytes);
         // The hospitals keep their layout through a change, unless another one suits the new
         // learner.
         let suited = tamsin_worker::usual_layout(&spec)?;
@@ -89,7 +98,13 @@ impl PlanArgs {
             shards: self.shards.unwrap_or(usual.shards),
             slices: self.slices.unwrap_or(usual.slices),
         };
-        Ok(TrainingPlan { spec, layout })
+        let learner = tamsin_worker::learner(&spec, None)?;
+        let relay_bytes = tamsin_learn::relay_bytes(&*learner, layout, self.relay_bytes)?;
+        Ok(TrainingPlan {
+            spec,
+            layout,
+            relay_bytes: relay_bytes.max(relayed_so_far.unwrap_or(0)),
+        })
     }
 
     /// A learner that is named gets a base. Whatever the present model has of one is kept as it is,

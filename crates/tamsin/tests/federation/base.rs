@@ -91,6 +91,48 @@ async fn an_audit_retrains_the_base_as_well() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_hospital_with_more_members_than_hubs_relay_says_so_and_stays_in_service() -> Result<()> {
+    let spec = Spec::new(2).with(SMALL_LAYOUT).with(MLP);
+    let region = Region::init(spec.with(["--approvals=1"]))?;
+    region.edit("site-1", "site.toml", |text| {
+        text.replace(
+            "[training]",
+            "[training]\nlayout = { shards = 11, slices = 2 }",
+        )
+    })?;
+    region.fill().await?;
+    let trouble = region.site(1).status().await?.trouble.unwrap_or_default();
+    assert!(
+        trouble.starts_with("3 of this hospital's members serve only here"),
+        "{trouble}"
+    );
+    let slots = region.site(2).version(region.settle().await?).await?.sites;
+    assert_eq!(slots.len(), 2);
+    assert!(region.site(2).status().await?.left_out.is_empty());
+    let audit = region
+        .command()
+        .arg("audit")
+        .arg(region.dir().join("site-1"))
+        .output()?;
+    assert!(audit.status.success(), "{audit:?}");
+
+    let (code, printed) = tamsin(&region, &["model", "propose"], &["--relay-bytes=100"]).await?;
+    assert!(
+        code != Some(0) && printed.contains("hubs would relay only 100"),
+        "{printed}"
+    );
+    let trained = region.site(1).status().await?.rows_trained;
+    model(&region, "propose", &["--relay-bytes=100000000"]).await?;
+    model(&region, "switch", &["--wait"]).await?;
+    eventually("every member to be shared", PATIENCE, || async {
+        let status = region.site(1).status().await?;
+        ensure!(status.settled && status.trouble.is_none() && status.rows_trained == trained);
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
 async fn the_base_cannot_be_left_out_if_it_is_all_there_is() -> Result<()> {
     let region = Region::launch(Spec::new(1)).await?;
     let (code, printed) = tamsin(&region, &["model", "propose"], &["--no-base"]).await?;

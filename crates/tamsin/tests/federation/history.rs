@@ -10,7 +10,7 @@ use tamsin_node::link::Listener;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{HubConfig, Node};
 use tamsin_protocol::{
-    Genesis, SignedConfiguration, SignedHead, Signer, State, ToHub, ToSite, TrainingPlan, Welcome,
+    Genesis, SignedConfiguration, SignedHead, Signer, State, ToHub, ToSite, Welcome,
 };
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
@@ -127,12 +127,11 @@ impl Liar {
         let (head, proof) = self.head(ledger, known);
         let HubConfig {
             trust,
-            spec,
-            layout,
+            plan,
             signing_key,
             ..
         } = self.config.clone();
-        let (origin, plan) = (trust.origin, TrainingPlan { spec, layout });
+        let origin = trust.origin;
         let state = State::new(&Genesis {
             origin,
             sites: trust.sites,

@@ -141,12 +141,9 @@ async fn a_site_speaks_only_for_itself_and_a_stranger_for_nobody() -> Result<()>
     };
     let spec = tamsin_protocol::ModelSpec {
         features: " ".repeat(40 << 20),
-        ..hub.spec
+        ..hub.plan.spec
     };
-    let plan = tamsin_protocol::TrainingPlan {
-        spec,
-        layout: hub.layout,
-    };
+    let plan = tamsin_protocol::TrainingPlan { spec, ..hub.plan };
     let proposal =
         (hub.trust.governance()).propose(SiteId(2), Change::Train(plan.name()), 0, u64::MAX);
     let change = tamsin_protocol::ConfigChange::propose(
@@ -250,7 +247,10 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
     let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else {
         bail!("not a hub")
     };
-    let (learner, stay) = (tamsin_learn::learner(&hub.spec)?, stays(1).remove(0).rows);
+    let (learner, stay) = (
+        tamsin_learn::learner(&hub.plan.spec)?,
+        stays(1).remove(0).rows,
+    );
     let mut tally = learner.tally();
     tally.insert(
         0,
@@ -291,7 +291,7 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
             slices: 2,
             checkpoint: Digest::default(),
         };
-        let (spec, parts) = (hub.spec.name(), Parts { shared, home });
+        let (spec, parts) = (hub.plan.spec.name(), Parts { shared, home });
         let plain = Contribution::new(&config.secret, spec, 2, vec![head], Vec::new(), parts);
         let contribution = Arc::new(sealer.seal(settings.credentials(), &plain));
         outbox

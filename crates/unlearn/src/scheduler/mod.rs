@@ -242,10 +242,7 @@ impl Scheduler {
             layout: Some(contributing.plan.layout),
             candidate: lineages.candidate(),
             candidate_ready: lineages.is_candidate_ready(),
-            trouble: self
-                .purger
-                .trouble()
-                .or_else(|| lineages.active.iter().find_map(Lineage::trouble)),
+            trouble: self.purger.trouble().or_else(|| lineages.trouble()),
             shards: contributing.shard_statuses(),
             ..Status::default()
         };

@@ -124,6 +124,7 @@ impl Toy {
             spec,
             learner: self.clone(),
             layout: Layout { shards, slices },
+            relay_bytes: u32::MAX,
         }
     }
 

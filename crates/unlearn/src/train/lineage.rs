@@ -316,8 +316,8 @@ impl Lineage {
         portion
     }
 
-    /// Whatever it gave as another lineage's base, it has yet to contribute in its own name.
-    pub fn take_the_lead(&mut self) {
+    /// Makes its next contribution news, even with the heads of the last.
+    pub fn contribute_afresh(&mut self) {
         self.contributed.clear();
     }
 

@@ -51,6 +51,8 @@ pub(crate) struct Lineages {
     /// No longer wanted, and told to stop. Until their jobs have, those may yet write files.
     leaving: Vec<Lineage>,
     next_id: LineageId,
+    /// How many members the last contribution had no room to share.
+    confined: usize,
 }
 
 impl Lineages {
@@ -71,6 +73,7 @@ impl Lineages {
             active: Vec::new(),
             leaving: Vec::new(),
             next_id: 0,
+            confined: 0,
         };
         lineages.add_missing(&mut recovered);
         for layout in std::mem::take(&mut recovered.layouts)
@@ -119,12 +122,18 @@ impl Lineages {
         let rest = self.contributing().len()..;
         (self.leaving).extend(self.active.extract_if(rest, |it| !is_wanted(&it.plan)));
         self.leaving.iter_mut().for_each(Lineage::stop);
+        // The bound is no part of any checkpoint, so a lineage outlives a change of it.
+        let (leading, relay_bytes) = (&mut self.active[0], self.plans.serving.relay_bytes);
+        if std::mem::replace(&mut leading.plan.relay_bytes, relay_bytes) != relay_bytes {
+            leading.contribute_afresh();
+        }
         self.add_missing(&mut Recovered::default());
     }
 
     fn lead_with(&mut self, position: usize) {
         self.active.swap(0, position);
-        self.active[0].take_the_lead();
+        // It may have given the very same heads as the base of another.
+        self.active[0].contribute_afresh();
         if let Some(base) = self.leading().plan.base() {
             let position = self.position(&base).expect(EVERY_PLAN);
             self.active.swap(1, position);
@@ -197,7 +206,24 @@ impl Lineages {
         tracker.contributed(&subjects, labels.concat());
         let mut portions = portions.into_iter();
         let members = portions.next().expect("one lineage leads");
-        (self.leading().plan).contribution(&self.resources.secret, members, portions.next())
+        let plan = &self.active[0].plan;
+        let contribution;
+        (contribution, self.confined) =
+            plan.contribution(&self.resources.secret, members, portions.next());
+        contribution
+    }
+
+    /// Why some work has failed, or else why other hospitals lack some of this one's members.
+    pub fn trouble(&self) -> Option<String> {
+        let (count, bytes) = (self.confined, self.plans.serving.relay_bytes);
+        let confined = || {
+            format!(
+                "{count} of this hospital's members serve only here, because hubs relay at most \
+                 {bytes} bytes of a contribution; choose fewer shards in site.toml, or raise \
+                 the bound with `tamsin model propose --relay-bytes`"
+            )
+        };
+        (self.active.iter().find_map(Lineage::trouble)).or((count > 0).then(confined))
     }
 
     pub fn candidate(&self) -> Option<Digest> {
@@ -228,7 +254,7 @@ impl Lineages {
             None => None,
         };
         let members = portion(&plan)?;
-        let contribution = plan.contribution(&self.resources.secret, members, base);
+        let (contribution, _) = plan.contribution(&self.resources.secret, members, base);
         Some((plan.learner, contribution))
     }
 

@@ -98,6 +98,7 @@ impl Auditor<'_> {
         let learner = tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?;
         let plan = TrainingPlan {
             spec: annex.spec,
+            relay_bytes: annex.relay_bytes,
             learner,
             layout,
         };
@@ -186,7 +187,8 @@ impl Auditor<'_> {
         );
         let (after, inspection) = (self.challenge(false).await?, inspection?);
         ensure!(
-            (&before.annex.spec, before.layout) == (&plan.spec, plan.layout),
+            (&before.annex.spec, before.layout, before.annex.relay_bytes)
+                == (&plan.spec, plan.layout, plan.relay_bytes),
             Exit::TryAgain("the site changed its learner or layout during the audit".into())
         );
         let (extract, unchanged) = (&before.extract.extract, before.annex == after.annex);
