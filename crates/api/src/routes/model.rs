@@ -110,7 +110,12 @@ pub async fn switch(
     Object(switch, _room): Object<Switch>,
 ) -> Result<Response> {
     let now = current(&app).await?;
-    if now.serving.spec == switch.spec {
+    // A candidate has the serving model spec if it changes only how much hubs relay.
+    let is_candidate = now
+        .candidate
+        .as_ref()
+        .is_some_and(|it| it.spec == switch.spec);
+    if now.serving.spec == switch.spec && !is_candidate {
         return Ok(Json(now).into_response());
     }
     let Some(candidate) = now.candidate.filter(|it| it.spec == switch.spec) else {

@@ -33,7 +33,8 @@ hubs = {hubs}
 # How long it may serve without hearing from a hub. Fixed at the founding.
 lease = "{lease}"
 
-# Predictions are refused while a smaller share of the federation's records is serving.
+# Predictions are refused while a smaller share of the federation's records is serving. Where there is a
+# base, only that counts, and tainted members never cause a refusal.
 # min_serving_share = 0.05
 
 # With this, it shares nothing that it learns, and still serves from its own and the others' members.
