@@ -24,6 +24,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 
 - [Subtract or replay](subtract-or-replay.md): two ways to train, and the default layout.
 - [Finish the run](finish-the-run.md): never restart a replay, and spend checkpoints on shards.
+- [Planning over a base](planning-over-a-base.md): what `tamsin plan` asks now, and why no layout saves members from a storm.
 - [Zeros in place](zeros-in-place.md): erasing records durably, on disks that fail.
 - [Reading records](reading-records.md): parsers, and the choice of allocator.
 - [Further columns](further-columns.md): a fixed row with spare places, named at founding.

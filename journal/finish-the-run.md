@@ -38,7 +38,7 @@ from 1 slice to 4 takes the wait from 40 h to 29 h, and 16 only to 25 h.
 I had assumed that small shards were what cost `mlp` its accuracy. At 20 shards it is the slices: 82.2 in one slice, against
 82.4 pooled and 78.6 in fifty. Yet `mlp` keeps 20 x 50 as its default. At 20 x 1 and 20 x 4 a storm leaves 0% and 3% of the data
 serving, so predictions would be refused; 100 x 4 scores 79.2 and leaves 40%, but every prediction would run five times as many
-networks. [docs/slow-models.md](../docs/slow-models.md) has all the tables, and the check against a real run.
+networks. [docs/slow-models.md](../docs/slow-models.md) has today's tables; a base has since [changed the question](planning-over-a-base.md).
 
 **One slot for each slice.** A load outdates checkpoints without tainting them. The plain design keeps the old chain beside the
 new one, which doubles the disk and needs a record of whom each has seen. But whatever its history, the checkpoint after slice

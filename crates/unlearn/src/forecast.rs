@@ -1,34 +1,43 @@
 //! What erasures will cost a model that is too slow to try them on: the production [`ReplayQueue`]
 //! on simulated time.
 //!
-//! Hospitals are alike, slices are equal, and a slice costs its share of a full retrain and nothing
-//! else. Loads are left out, since they hold an erasure up by one slice at most.
+//! Only completion is forecast, because neither the fence nor the purge waits for a replay.
+//! Hospitals are alike and slices are equally large. Loads are left out, since they hold an erasure
+//! up by one slice at most. `tests/forecast.rs` holds all this against the whole scheduler.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
-use serde::Serialize;
 use tamsin_protocol::Layout;
 
 use crate::placement::Placement;
 use crate::train::replay_queue::{PendingId, ReplayQueue};
 
-/// The least share of data serving is found to within one part in this many of the time that
-/// requests span.
+/// The least share serving is found to within one part in this many of the time that requests span.
 const SAMPLES: usize = 4096;
 
 /// A federation, its training speed and its requests.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Scenario {
     /// How many hospitals.
     pub hospitals: u32,
     /// How each divides its patients.
     pub layout: Layout,
-    /// How many shards each trains at once.
-    pub threads: u32,
-    /// How long each takes to train all its records, with all its threads busy.
+    /// Whether the members serve over a base. A shard is then whole or out of service, whereas
+    /// without one it serves from its last clean checkpoint.
+    pub has_base: bool,
+    /// How many shards each hospital trains at once, on however many machines.
+    pub cores: u32,
+    /// How long one core takes to train all of a hospital's records.
     pub full_retrain_hours: f64,
+    /// How long it takes only to read them. A run that resumes reads the earlier slices first.
+    pub full_read_hours: f64,
+    /// Whether a slice's training grows with all the slices that it draws on, as it does if every
+    /// step is a pass over them. Otherwise all slices take equally long.
+    pub slices_grow: bool,
     /// How many hospitals hold a patient, on average.
     pub hospitals_a_patient: f64,
     /// Requests to the whole federation, at random moments.
@@ -43,8 +52,8 @@ pub struct Scenario {
     pub seed: u64,
 }
 
-/// How a [`Scenario`] turned out.
-#[derive(Clone, Copy, Debug, Serialize)]
+/// How a [`Scenario`] turned out. Its shares are of the members' data, and leave out any base.
+#[derive(Clone, Copy, Debug)]
 pub struct Forecast {
     /// The median wait from request to completion at every holder.
     pub median_wait_hours: f64,
@@ -52,21 +61,26 @@ pub struct Forecast {
     pub p99_wait_hours: f64,
     /// The longest wait.
     pub longest_wait_hours: f64,
-    /// The least share of the federation's data that was serving at any moment.
+    /// The share that was serving, on average while requests came. Over a base, this is how much of
+    /// the time a member served.
+    pub mean_serving: f64,
+    /// The least share that was serving at any moment.
     pub least_serving: f64,
-    /// The least share of its own data that any one hospital served at any moment.
+    /// The least share of its own that any one hospital served at any moment.
     pub least_serving_at_a_hospital: f64,
-    /// All the training, in full retrains.
+    /// All the slices that were trained, in full retrains.
     pub replayed: f64,
-    /// The most times that any one shard was replayed.
-    pub most_replays: u32,
 }
 
-/// One request, as one of its holders sees it.
-struct Arrival {
-    hour: f64,
-    pending_id: PendingId,
-    at: Placement,
+/// One request of a [`Scenario`].
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    /// When it comes.
+    pub hour: f64,
+    /// Where each of its holders has the patient.
+    pub at: Placement,
+    first_holder: u32,
+    holders: u32,
 }
 
 /// What all the hospitals add to.
@@ -76,58 +90,72 @@ struct Totals {
     /// For each sample of time, the sum of the fewest slices that each hospital served in it.
     served: Vec<u64>,
     least_served_at_a_hospital: u64,
+    /// How long slices were out of service while requests came, summed.
+    unserved_hours: f64,
     slices_trained: u64,
-    most_replays: u32,
 }
 
 impl Scenario {
+    /// The consortium that Tamsin was made for, with a model that takes one core three days.
+    pub const CONSORTIUM: Self = Self {
+        hospitals: 40,
+        layout: Layout {
+            shards: 20,
+            slices: 50,
+        },
+        has_base: true,
+        cores: 1,
+        full_retrain_hours: 72.0,
+        full_read_hours: 0.0,
+        slices_grow: false,
+        hospitals_a_patient: 1.3,
+        requests_a_day: 2000.0,
+        days: 14.0,
+        storm_requests: 5000,
+        storm_hours: 1.0,
+        seed: 0,
+    };
+
     /// Simulates it.
     pub fn forecast(&self) -> Forecast {
-        let (hours, arrivals) = self.requests();
+        let requests = self.requests();
+        let mut arrivals = vec![VecDeque::new(); self.hospitals as usize];
+        for (pending_id, request) in (0..).zip(&requests) {
+            for holder in (request.first_holder..).take(request.holders as usize) {
+                arrivals[(holder % self.hospitals) as usize].push_back(pending_id);
+            }
+        }
         let mut totals = Totals {
-            waits_hours: vec![0.0; hours.len()],
+            waits_hours: vec![0.0; requests.len()],
             served: vec![0; SAMPLES],
             least_served_at_a_hospital: self.slices(),
+            unserved_hours: 0.0,
             slices_trained: 0,
-            most_replays: 0,
         };
-        arrivals
-            .into_iter()
-            .for_each(|arrivals| self.run_hospital(arrivals, &hours, &mut totals));
-        let Totals {
-            mut waits_hours,
-            served,
-            least_served_at_a_hospital,
-            slices_trained,
-            most_replays,
-        } = totals;
-        waits_hours.sort_by(f64::total_cmp);
+        for arrivals in arrivals {
+            self.run_hospital(arrivals, &requests, &mut totals);
+        }
+
+        totals.waits_hours.sort_by(f64::total_cmp);
         let wait = |share: f64| {
-            let rank = (share * waits_hours.len() as f64).ceil() as usize;
-            waits_hours
-                .get(rank.saturating_sub(1))
-                .copied()
-                .unwrap_or(0.0)
+            let rank = (share * requests.len() as f64).ceil() as usize;
+            *(totals.waits_hours.get(rank.saturating_sub(1))).unwrap_or(&0.0)
         };
-        let all_slices = self.slices() as f64 * f64::from(self.hospitals);
+        let slices = self.slices() as f64;
+        let all_slices = slices * f64::from(self.hospitals);
         Forecast {
             median_wait_hours: wait(0.5),
             p99_wait_hours: wait(0.99),
             longest_wait_hours: wait(1.0),
-            least_serving: served.into_iter().min().unwrap_or(0) as f64 / all_slices,
-            least_serving_at_a_hospital: least_served_at_a_hospital as f64 / self.slices() as f64,
-            replayed: slices_trained as f64 / all_slices,
-            most_replays,
+            mean_serving: 1.0 - totals.unserved_hours / (all_slices * self.span_hours()),
+            least_serving: *totals.served.iter().min().unwrap_or(&0) as f64 / all_slices,
+            least_serving_at_a_hospital: totals.least_served_at_a_hospital as f64 / slices,
+            replayed: totals.slices_trained as f64 / all_slices,
         }
     }
 
-    /// A hospital's slices.
-    fn slices(&self) -> u64 {
-        u64::from(self.layout.shards) * u64::from(self.layout.slices)
-    }
-
-    /// When each request comes, in order, and what each hospital sees of them.
-    fn requests(&self) -> (Vec<f64>, Vec<VecDeque<Arrival>>) {
+    /// Its requests, in order of time.
+    pub fn requests(&self) -> Vec<Request> {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let mut unit = move || (random.next_u64() >> 11) as f64 / (1u64 << 53) as f64;
         let mut hours: Vec<f64> = (0..(self.requests_a_day * self.days) as u64)
@@ -136,138 +164,164 @@ impl Scenario {
         hours
             .extend((0..self.storm_requests).map(|_| 12.0 * self.days + unit() * self.storm_hours));
         hours.sort_by(f64::total_cmp);
-        let mut arrivals: Vec<_> = (0..self.hospitals).map(|_| VecDeque::new()).collect();
-        for (pending_id, &hour) in (0..).zip(&hours) {
+        let request = |hour| {
             let mut below = |bound: u32| (unit() * f64::from(bound)) as u32;
-            let at = Placement {
-                shard: below(self.layout.shards),
-                slice: below(self.layout.slices),
-            };
-            let first = below(self.hospitals);
-            let holders = ((self.hospitals_a_patient + unit()) as u32).clamp(1, self.hospitals);
-            for holder in first..first + holders {
-                arrivals[(holder % self.hospitals) as usize].push_back(Arrival {
-                    hour,
-                    pending_id,
-                    at,
-                });
+            Request {
+                hour,
+                at: Placement {
+                    shard: below(self.layout.shards),
+                    slice: below(self.layout.slices),
+                },
+                first_holder: below(self.hospitals),
+                holders: ((self.hospitals_a_patient + unit()) as u32).clamp(1, self.hospitals),
             }
-        }
-        (hours, arrivals)
+        };
+        hours.into_iter().map(request).collect()
     }
 
-    fn run_hospital(&self, mut arrivals: VecDeque<Arrival>, hours: &[f64], totals: &mut Totals) {
-        let slice_hours = self.full_retrain_hours * f64::from(self.threads) / self.slices() as f64;
-        let sample_hours =
-            (24.0 * self.days).max(12.0 * self.days + self.storm_hours) / SAMPLES as f64;
-        let mut replay_queue = ReplayQueue::new(self.layout, |_| self.layout.slices);
-        // Slices take equally long, so they end in the order in which they began.
-        let mut training = VecDeque::<(f64, u32)>::new();
-        let (mut served, mut sample) = (self.slices(), 0);
-        let mut least_served = vec![served; SAMPLES];
+    /// How long the learner trains on a slice, once it has been read.
+    pub fn training_hours(&self, slice: u32) -> f64 {
+        let mean = self.full_retrain_hours / self.slices() as f64;
+        let growth = f64::from(2 * (slice + 1)) / f64::from(self.layout.slices + 1);
+        if self.slices_grow {
+            mean * growth
+        } else {
+            mean
+        }
+    }
+
+    /// For how long requests come.
+    fn span_hours(&self) -> f64 {
+        (24.0 * self.days).max(12.0 * self.days + self.storm_hours)
+    }
+
+    /// A hospital's slices.
+    fn slices(&self) -> u64 {
+        u64::from(self.layout.shards) * u64::from(self.layout.slices)
+    }
+
+    /// How many of a shard's slices are in service.
+    fn served(&self, queue: &ReplayQueue, shard: u32) -> u64 {
+        let kept = queue.kept(shard);
+        u64::from(kept) * u64::from(!self.has_base || kept == self.layout.slices)
+    }
+
+    fn run_hospital(
+        &self,
+        mut arrivals: VecDeque<PendingId>,
+        requests: &[Request],
+        totals: &mut Totals,
+    ) {
+        let request = |pending_id: PendingId| requests[pending_id as usize];
+        let mut queue = ReplayQueue::new(self.layout, |_| self.layout.slices);
+        let mut cores = Cores::new(self);
+        let mut service = Service::new(self);
         loop {
-            let next_end = training.front().map_or(f64::INFINITY, |&(hour, _)| hour);
-            let arrival = arrivals.pop_front_if(|arrival| arrival.hour <= next_end);
-            let event = arrival
-                .as_ref()
-                .map(|arrival| (arrival.hour, arrival.at.shard));
-            let Some((now, shard)) = event.or_else(|| training.pop_front()) else {
+            let arrival = arrivals.pop_front_if(|&mut id| request(id).hour <= cores.next_end());
+            let event = arrival.map(request).map(|it| (it.hour, it.at.shard));
+            let Some((now, shard)) = event.or_else(|| cores.end()) else {
                 break;
             };
-            let (sampled, kept) = (sample, replay_queue.kept(shard));
-            sample = ((now / sample_hours) as usize).min(SAMPLES - 1);
-            least_served[sampled + 1..sample + 1].fill(served);
-            if let Some(Arrival { pending_id, at, .. }) = arrival {
-                replay_queue.roll_back(at);
-                replay_queue.await_replay(at, pending_id);
+            let before = self.served(&queue, shard);
+            if let Some(pending_id) = arrival {
+                queue.roll_back(request(pending_id).at);
+                queue.await_replay(request(pending_id).at, pending_id);
             } else {
-                let trained = replay_queue.finish(shard);
+                let trained = queue.finish(shard);
+                cores.is_carried[shard as usize] = trained.continues;
                 totals.slices_trained += 1;
-                for pending_id in trained
-                    .cleared
-                    .into_iter()
-                    .map(|pending_id| pending_id as usize)
-                {
-                    totals.waits_hours[pending_id] =
-                        totals.waits_hours[pending_id].max(now - hours[pending_id]);
+                for pending_id in trained.cleared {
+                    let wait = &mut totals.waits_hours[pending_id as usize];
+                    *wait = wait.max(now - request(pending_id).hour);
                 }
             }
-            served = served + u64::from(replay_queue.kept(shard)) - u64::from(kept);
-            least_served[sample] = least_served[sample].min(served);
-            totals.least_served_at_a_hospital = totals.least_served_at_a_hospital.min(served);
-            while training.len() < self.threads as usize
-                && let Some(at) = replay_queue.begin(true, |_| true)
-            {
-                training.push_back((now + slice_hours, at.shard));
-            }
+            let served = service.served + self.served(&queue, shard) - before;
+            service.change(now, served, totals);
+            cores.fill(&mut queue, now);
         }
-        totals
-            .served
-            .iter_mut()
-            .zip(least_served)
-            .for_each(|(sum, least)| *sum += least);
-        totals.most_replays = (0..self.layout.shards)
-            .map(|shard| replay_queue.replays(shard))
-            .fold(totals.most_replays, u32::max);
+        std::iter::zip(&mut totals.served, service.least).for_each(|(sum, least)| *sum += least);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// The slices that one hospital is training.
+struct Cores<'a> {
+    scenario: &'a Scenario,
+    /// When each ends, and its shard.
+    ends: BinaryHeap<Reverse<(Duration, u32)>>,
+    /// By shard, whether its run has the earlier slices in memory.
+    is_carried: Vec<bool>,
+}
 
-    fn slow_model(shards: u32, slices: u32) -> Scenario {
-        Scenario {
-            hospitals: 40,
-            layout: Layout { shards, slices },
-            threads: 1,
-            full_retrain_hours: 72.0,
-            hospitals_a_patient: 1.3,
-            requests_a_day: 2000.0,
-            days: 14.0,
-            storm_requests: 5000,
-            storm_hours: 1.0,
-            seed: 1,
+impl<'a> Cores<'a> {
+    fn new(scenario: &'a Scenario) -> Self {
+        Self {
+            scenario,
+            ends: BinaryHeap::new(),
+            is_carried: vec![false; scenario.layout.shards as usize],
         }
     }
 
-    #[test]
-    fn a_lone_request_waits_for_the_slices_from_its_own_on() {
-        let lone = Scenario {
-            hospitals: 1,
-            requests_a_day: 0.0,
-            storm_requests: 1,
-            ..slow_model(2, 4)
-        }
-        .forecast();
-        assert!([1.0, 2.0, 3.0, 4.0].contains(&(8.0 * lone.replayed)));
-        assert!((lone.longest_wait_hours - 72.0 * lone.replayed).abs() < 1e-9);
-        assert_eq!(
-            (lone.least_serving, lone.most_replays),
-            (1.0 - lone.replayed, 1)
-        );
+    fn next_end(&self) -> f64 {
+        (self.ends.peek()).map_or(f64::INFINITY, |Reverse((end, _))| hours(*end))
     }
 
-    #[test]
-    fn a_flood_into_one_shard_starves_nobody() {
-        let flood = Scenario {
-            hospitals: 1,
-            ..slow_model(1, 50)
-        }
-        .forecast();
-        assert!(flood.longest_wait_hours <= 2.0 * 72.0, "{flood:?}");
+    fn end(&mut self) -> Option<(f64, u32)> {
+        (self.ends.pop()).map(|Reverse((end, shard))| (hours(end), shard))
     }
 
-    #[test]
-    fn small_shards_bear_a_three_day_model_and_large_ones_do_not() {
-        let (small, large) = (slow_model(250, 4).forecast(), slow_model(20, 50).forecast());
-        assert!(
-            small.longest_wait_hours < 30.0 && small.least_serving_at_a_hospital > 0.6,
-            "{small:?}"
-        );
-        assert!(
-            large.longest_wait_hours > 60.0 && large.least_serving < 0.2,
-            "{large:?}"
-        );
+    /// Gives the free cores what the queue has for them.
+    fn fill(&mut self, queue: &mut ReplayQueue, now: f64) {
+        let scenario = self.scenario;
+        while self.ends.len() < scenario.cores as usize
+            && let Some(Placement { shard, slice }) = queue.begin(true, |_| true)
+        {
+            let unread = if self.is_carried[shard as usize] {
+                1
+            } else {
+                slice + 1
+            };
+            let reading = scenario.full_read_hours * f64::from(unread) / scenario.slices() as f64;
+            let end = 3600.0 * (now + reading + scenario.training_hours(slice));
+            let end = Duration::try_from_secs_f64(end).unwrap_or(Duration::MAX);
+            self.ends.push(Reverse((end, shard)));
+        }
     }
+}
+
+/// How many slices one hospital has in service, as time goes by.
+struct Service {
+    all: u64,
+    served: u64,
+    since_hour: f64,
+    span_hours: f64,
+    /// By sample of time.
+    least: Vec<u64>,
+}
+
+impl Service {
+    fn new(scenario: &Scenario) -> Self {
+        let all = scenario.slices();
+        Self {
+            all,
+            served: all,
+            since_hour: 0.0,
+            span_hours: scenario.span_hours(),
+            least: vec![all; SAMPLES],
+        }
+    }
+
+    fn change(&mut self, now: f64, served: u64, totals: &mut Totals) {
+        let now = now.clamp(self.since_hour, self.span_hours);
+        let sample = |hour| ((hour / self.span_hours * SAMPLES as f64) as usize).min(SAMPLES - 1);
+        let (last, this) = (sample(self.since_hour), sample(now));
+        self.least[last + 1..this + 1].fill(self.served);
+        self.least[this] = self.least[this].min(served);
+        totals.unserved_hours += (self.all - self.served) as f64 * (now - self.since_hour);
+        totals.least_served_at_a_hospital = totals.least_served_at_a_hospital.min(served);
+        (self.served, self.since_hour) = (served, now);
+    }
+}
+
+fn hours(time: Duration) -> f64 {
+    time.as_secs_f64() / 3600.0
 }

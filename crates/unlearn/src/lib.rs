@@ -46,7 +46,7 @@ mod tests;
 pub use audit::{Inspection, Retrained};
 pub use engine::Engine;
 pub use error::Error;
-pub use forecast::{Forecast, Scenario};
+pub use forecast::{Forecast, Request, Scenario};
 pub use job::StagedJob;
 pub use load::{Patient, StoredLoad};
 pub use placement::{Placement, Whereabouts};

@@ -160,21 +160,56 @@ fn the_getting_started_guide_works_as_written() -> Result<()> {
 
 #[test]
 fn the_demonstration_tells_the_whole_story() {
-    assert!(
-        tamsin(Path::new("."), "demo")
-            .succeeds()
-            .contains("All of that took")
-    );
+    let told = tamsin(Path::new("."), "demo").succeeds();
+    for part in [
+        "purged",
+        "were kept",
+        "and refused none",
+        "All of that took",
+    ] {
+        assert!(told.contains(part), "{told}");
+    }
+}
+
+fn plan(flags: &str) -> Ran {
+    tamsin(
+        Path::new("."),
+        &format!("plan --full-retrain 3days {flags}"),
+    )
 }
 
 #[test]
-fn plan_names_a_layout_or_says_that_none_keeps_both_promises() {
-    let plan = |flags: &str| {
-        tamsin(
-            Path::new("."),
-            &format!("plan --full-retrain 3days --max-cores 1 {flags}"),
-        )
-    };
+fn plan_names_machines_and_says_how_much_the_members_serve() {
+    let answer = plan("--learner mlp --deadline 12h --json").json();
+    let number = |pointer: &str| answer.pointer(pointer).unwrap().as_f64().unwrap();
+    assert_eq!(answer["meets_both_promises"], true);
+    assert!(number("/recommended/longest_wait_hours") <= 12.0);
+    assert!(number("/recommended/cores") > 1.0);
+    assert_eq!(number("/most_for_members/machines"), 4.0);
+    assert!((0.5..0.9).contains(&number("/most_for_members/mean_serving")));
+    assert!(number("/most_for_members/weight/mean") > number("/recommended/weight/mean"));
+}
+
+#[test]
+fn plan_says_when_a_storm_would_cost_more_than_a_point() {
+    let printed = |flags: &str| plan(&format!("--sites 1 --records 300k {flags}")).succeeds();
+    for (flags, said) in [
+        ("--learner other", "Measure what the members add"),
+        (
+            "--members-stay-home",
+            "seldom clean.\nWith 20 shards or fewer",
+        ),
+        ("--members-add 0.9", "meets both promises"),
+        ("--members-add 2", "No layout meets both"),
+    ] {
+        let printed = printed(&format!("--requests-a-day 65 --storm 160 {flags}"));
+        assert!(printed.contains(said), "{printed}");
+    }
+}
+
+#[test]
+fn without_a_base_plan_names_a_layout_or_says_that_none_keeps_both_promises() {
+    let plan = |flags: &str| plan(&format!("--no-base --max-cores 1 {flags}"));
     let merged = plan("--learner ridge-every-slice --deadline 30h --json").json();
     assert_eq!(
         merged["recommended"]["layout"],

@@ -10,6 +10,7 @@ mod churn;
 mod damage;
 mod exactness;
 mod faults;
+mod forecast;
 mod purge;
 mod records;
 mod replay;

@@ -1,5 +1,6 @@
 //! `tamsin demo`.
 
+mod erasure;
 mod serve;
 mod story;
 
@@ -13,6 +14,14 @@ use crate::interrupt::unless_interrupted;
 
 const HOSPITALS: usize = 5;
 const RECORDS: u64 = 250_000;
+/// Networks over the base, which learn slowly enough that a replay can be seen.
+const MODEL: [&str; 5] = [
+    "--learner=mlp",
+    "--shards=2",
+    "--slices=10",
+    "--setting=epochs=20",
+    "--setting=learning_rate=0.0002",
+];
 
 /// Show the whole story on this machine: found, load, train, serve, erase, verify
 ///
@@ -31,7 +40,7 @@ pub async fn run(args: Args) -> Result<()> {
         std::env::current_exe()?,
         Spec {
             print_logs: false,
-            ..Spec::new(HOSPITALS)
+            ..Spec::new(HOSPITALS).with(MODEL)
         },
     )?;
     let population = Arc::new(Population::new(Settings::new(HOSPITALS, RECORDS)));

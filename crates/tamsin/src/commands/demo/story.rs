@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tamsin_client::retry;
 use tamsin_client::shapes::State;
-use tamsin_launcher::{LocalFederation, PATIENCE, complete, erase, load, load_population};
+use tamsin_launcher::{LocalFederation, PATIENCE, complete, erase, load_population};
 use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{PatientId, Stay};
 use tamsin_synth::Population;
@@ -20,10 +20,10 @@ use super::{HOSPITALS, RECORDS};
 const HELD_OUT: u32 = 500;
 const STORM: u32 = 300;
 
-struct Story<'a> {
-    cluster: &'a LocalFederation,
-    population: &'a Arc<Population>,
-    held_out: Vec<Stay>,
+pub(super) struct Story<'a> {
+    pub cluster: &'a LocalFederation,
+    pub population: &'a Arc<Population>,
+    pub held_out: Vec<Stay>,
 }
 
 pub async fn tell(cluster: &LocalFederation, population: &Arc<Population>) -> Result<()> {
@@ -50,12 +50,12 @@ pub async fn tell(cluster: &LocalFederation, population: &Arc<Population>) -> Re
     Ok(())
 }
 
-fn chapter(title: &str) -> Instant {
+pub(super) fn chapter(title: &str) -> Instant {
     println!("\n{}", console::style(title).bold());
     Instant::now()
 }
 
-fn short(version: Digest) -> String {
+pub(super) fn short(version: Digest) -> String {
     version.to_string()[..12].into()
 }
 
@@ -75,6 +75,7 @@ impl Story<'_> {
             "   Loaded and trained on {records} hourly records of {patients} synthetic patients in {:.1?}.",
             started.elapsed()
         );
+        println!("   The model is a linear base, with a network over it for each shard.");
         println!(
             "   All serve version {version}. AUROC on patients it never saw: {:.3}.",
             self.auroc().await?
@@ -110,51 +111,6 @@ impl Story<'_> {
             drivers.join(", ")
         );
         Ok(())
-    }
-
-    async fn erase_one(&self) -> Result<Pseudonym> {
-        chapter("3. A patient asks to be erased");
-        let (patient, holders) = self.traveller(|holders| holders.len() == 3 && holders[0] != 0)?;
-        let names: Vec<_> = holders
-            .iter()
-            .map(|&at| self.cluster.sites()[at].name())
-            .collect();
-        println!(
-            "   They were seen at {}, and ask at site-1, which never saw them.",
-            names.join(", ")
-        );
-        let started = Instant::now();
-        let mut id = Pseudonym::default();
-        for (state, meaning) in [
-            (State::Accepted, "the request now survives any crash"),
-            (State::Fenced, "no prediction anywhere owes them anything"),
-            (
-                State::Complete,
-                "purged and retrained at every hospital that held them",
-            ),
-        ] {
-            id = self.reach(&patient, state).await?;
-            println!(
-                "   {:>5} ms  {state:<9} {meaning}",
-                started.elapsed().as_millis()
-            );
-        }
-        let stays: Vec<_> = self
-            .population
-            .stays_at(holders[0])
-            .filter(|stay| stay.patient == patient)
-            .collect();
-        let resent = load(&self.cluster.sites()[holders[0]], &stays).await?;
-        ensure!(
-            resent.stored == 0 && resent.suppressed > 0,
-            "the erased patient's records were taken back"
-        );
-        let version = short(self.settle().await?);
-        println!(
-            "   All serve version {version}. Their {} records were sent again, and kept out.",
-            resent.suppressed
-        );
-        Ok(id)
     }
 
     async fn verify(&self, id: Pseudonym) -> Result<()> {
@@ -197,7 +153,10 @@ impl Story<'_> {
     async fn outage(&self) -> Result<()> {
         chapter("6. A hospital is down when one of its patients asks");
         let (site, away) = (self.cluster.site(1), self.cluster.site(HOSPITALS).name());
-        let (patient, _) = self.traveller(|holders| holders == [0, HOSPITALS - 1])?;
+        let (patient, _) = (self
+            .travellers(|holders| holders == [0, HOSPITALS - 1])
+            .next())
+        .context("no patient travels so")?;
         self.cluster.kill(away);
         println!("   Killed {away}.");
         let id = self.reach(&patient, State::Fenced).await?;
@@ -213,7 +172,7 @@ impl Story<'_> {
         );
         let answer = retry(PATIENCE, || site.predict(&self.held_out[0].rows)).await?;
         println!(
-            "   Predictions go on, from {} of {} shards.",
+            "   Predictions go on, from the bases and {} of {} networks.",
             answer.shards_serving, answer.shards_total
         );
         self.cluster.start(away)?;
@@ -233,21 +192,26 @@ impl Story<'_> {
         ])
     }
 
-    async fn settle(&self) -> Result<Digest> {
+    pub(super) async fn settle(&self) -> Result<Digest> {
         self.cluster.settle_among(self.cluster.sites()).await
     }
 
-    /// The first patient whose hospitals are as `wanted`, and those hospitals.
-    fn traveller(&self, wanted: impl Fn(&[usize]) -> bool) -> Result<(PatientId, Vec<usize>)> {
-        let mut all = (0..self.population.patients())
-            .map(|patient| (patient, self.population.hospitals_of(patient)));
-        let (patient, holders) = all
-            .find(|(_, holders)| wanted(holders))
-            .context("no patient travels so")?;
-        Ok((self.population.id(patient), holders))
+    /// The patients whose hospitals are as `wanted`, and those hospitals.
+    pub(super) fn travellers(
+        &self,
+        wanted: impl Fn(&[usize]) -> bool,
+    ) -> impl Iterator<Item = (PatientId, Vec<usize>)> {
+        (0..self.population.patients() - STORM)
+            .map(|patient| {
+                (
+                    self.population.id(patient),
+                    self.population.hospitals_of(patient),
+                )
+            })
+            .filter(move |(_, holders)| wanted(holders))
     }
 
-    async fn reach(&self, patient: &PatientId, state: State) -> Result<Pseudonym> {
+    pub(super) async fn reach(&self, patient: &PatientId, state: State) -> Result<Pseudonym> {
         let receipts = retry(PATIENCE, || {
             self.cluster.site(1).erase(slice::from_ref(patient), state)
         })
