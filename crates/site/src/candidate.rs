@@ -6,10 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_learn::{Learner, Members, Model};
-use tamsin_protocol::sealing::{Sample, Sampling, Stamp};
-use tamsin_protocol::{
-    Answer, Contribution, Digest, Part, Query, SiteId, encoded_bytes, version_name,
-};
+use tamsin_protocol::sealing::{Sampling, Stamp};
+use tamsin_protocol::{Answer, Contribution, Digest, Part, Query, SiteId, version_name};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -125,7 +123,7 @@ impl Site {
             let (stamp, _, contribution) = self.own_sample().await?;
             let sample = self.with_rules(move |rules| rules.seal_sample(stamp, &contribution));
             let sample = Box::new(sample.await?);
-            if encoded_bytes(&sample) <= Sample::BYTES_MAX {
+            if sample.fits() {
                 self.whether(Sampling::Give(sample)).await?;
             }
         }

@@ -18,7 +18,7 @@ mod opener;
 mod sample;
 mod sealer;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Tag};

@@ -12,7 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Credentials, Keyring, KeyringTree, Opener, SealedContribution, Sealer};
 use crate::model::version_name;
-use crate::{Contribution, Digest, LogIndex, Part, SiteId, State, Version};
+use crate::{Contribution, Digest, LogIndex, Part, SiteId, State, Version, encoded_bytes};
+
+/// What a member or a copy of a key counts for besides its bytes. However short it is, its reader
+/// must hash it.
+const PART_OVERHEAD_BYTES: usize = 1 << 10;
 
 /// How far a site had come when it began to make a sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +55,12 @@ impl Sample {
     /// It travels in one message, which leases wait behind.
     pub const BYTES_MAX: usize = 8 << 20;
 
+    /// Whether it is small enough to be sent, and to be opened between two requests for a lease.
+    pub fn fits(&self) -> bool {
+        let parts = self.members.len() + self.keyring.0.len();
+        encoded_bytes(self) + parts * PART_OVERHEAD_BYTES <= Self::BYTES_MAX
+    }
+
     pub(crate) fn seal(
         own: Credentials,
         readers: BTreeMap<SiteId, VerifyingKey>,
@@ -75,6 +85,9 @@ impl Sample {
         site: SiteId,
         others: &BTreeMap<SiteId, VerifyingKey>,
     ) -> Option<(Digest, Arc<[Part]>)> {
+        if !self.fits() {
+            return None;
+        }
         self.contribution.members = self.members.into_iter().map(Part::new).collect();
         let (spec, name) = (self.stamp.candidate, self.contribution.manifest.name(site));
         let cover = self.contribution.cover(site);

@@ -17,7 +17,7 @@ fn key(site: u16) -> SigningKey {
     SigningKey::from_bytes(&[site as u8; 32])
 }
 
-fn settings(site: u16) -> Settings {
+pub(crate) fn settings(site: u16) -> Settings {
     Settings {
         incarnation: Incarnation {
             site: SiteId(site),
@@ -37,7 +37,7 @@ fn hospitals(sites: &[u16]) -> BTreeMap<SiteId, VerifyingKey> {
     sites.iter().map(entry).collect()
 }
 
-fn contribution(site: u16, shared: &[&'static str]) -> Arc<Contribution> {
+pub(crate) fn contribution(site: u16, shared: &[&'static str]) -> Arc<Contribution> {
     let parts = Parts {
         shared: shared.iter().map(|&text| Part::new(text)).collect(),
         home: vec![Part::new("stays at home")],
@@ -55,13 +55,13 @@ fn contribution(site: u16, shared: &[&'static str]) -> Arc<Contribution> {
 
 /// All that a hub has of one site.
 #[derive(Clone)]
-struct Held {
+pub(crate) struct Held {
     site: SiteId,
     sealed: SealedContribution,
     keyring: Arc<Keyring>,
 }
 
-fn seal(site: u16, readers: &[u16], contribution: &Contribution) -> Held {
+pub(crate) fn seal(site: u16, readers: &[u16], contribution: &Contribution) -> Held {
     let mut sealer = Sealer::new(settings(site).credentials(), hospitals(readers));
     Held {
         site: SiteId(site),
@@ -78,7 +78,7 @@ fn resign(mut held: Held) -> Held {
     held
 }
 
-fn version(held: &[Held]) -> Version {
+pub(crate) fn version(held: &[Held]) -> Version {
     let parts = |held: &Held| {
         [
             vec![held.sealed.cover(held.site)],
@@ -251,4 +251,21 @@ fn a_site_and_a_hub_count_the_same_bytes() {
         let sealed = seal(1, &[2], &plain).sealed;
         assert_eq!(sealed.relayed_bytes(), plain.parts.relayed_bytes());
     }
+}
+
+/// A site opens a sample between two requests for a lease, so it may not take long.
+#[test]
+fn a_sample_of_countless_empty_members_is_not_opened() {
+    let opens = |count| {
+        let stamp = Stamp {
+            candidate: SPEC,
+            epoch: 0,
+            applied: 0,
+        };
+        let plain = contribution(2, &vec![""; count]);
+        let sample = Sample::seal(settings(2).credentials(), hospitals(&[1]), stamp, &plain);
+        assert!(crate::encoded_bytes(&sample) <= Sample::BYTES_MAX);
+        (sample.open(settings(1).credentials(), SiteId(2), &hospitals(&[2]))).is_some()
+    };
+    assert!(opens(1_000) && !opens(100_000));
 }

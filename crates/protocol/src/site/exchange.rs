@@ -9,8 +9,8 @@ use super::interface::Settings;
 use crate::sealing::{KeyCopy, Members, Opener, Sealer, Unopened};
 use crate::{Contribution, LogIndex, SiteId, ToHub, Version};
 
-/// A hub includes one of a site's last few offers. Should it name an older one, the site waits for
-/// the next version.
+/// A hub includes the same offer as before, or one of the last few. Should it name another, the site
+/// waits for the next version.
 const OFFERS_KEPT: usize = 32;
 
 /// It outlives a session, so that a new leader costs no new keys and no second decrypting.
@@ -52,7 +52,8 @@ impl Exchange {
             .retain(|old| old.manifest != contribution.manifest);
         self.offered.push_back(contribution);
         if self.offered.len() > OFFERS_KEPT {
-            self.offered.pop_front();
+            // The oldest stays: a hub goes on including it while the site is over its quota.
+            self.offered.remove(1);
         }
         keys.into_iter().chain([offer])
     }
@@ -75,5 +76,27 @@ impl Exchange {
         let superseded = self.offered.iter().position(is_included);
         self.offered.drain(..superseded.unwrap_or(0));
         Ok(members)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Part;
+    use crate::sealing::tests::{contribution, seal, settings, version};
+
+    #[test]
+    fn the_offer_that_versions_go_on_including_is_never_forgotten() {
+        let (mut exchange, settings) = (Exchange::default(), settings(1));
+        let paid = contribution(1, &["paid for"]);
+        let held = [seal(1, &[], &paid)];
+        _ = exchange.offer(&settings, BTreeMap::new(), 0, paid);
+        for number in 0..2 * OFFERS_KEPT {
+            let opened = exchange.open(&settings, &BTreeMap::new(), &version(&held));
+            assert!(opened.is_ok(), "after {number} more offers");
+            let mut unpaid = Contribution::clone(&contribution(1, &[]));
+            unpaid.manifest.home = Part::new(number.to_string()).digest();
+            _ = exchange.offer(&settings, BTreeMap::new(), 0, unpaid.into());
+        }
     }
 }

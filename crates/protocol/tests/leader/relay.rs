@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::{Part, SiteId, ToHub, ToSite};
+use tamsin_protocol::sealing::SealedContribution;
+use tamsin_protocol::{Digest, Part, SiteId, ToHub, ToSite};
 
 use crate::script::*;
 
@@ -94,4 +95,30 @@ fn only_the_ledgers_version_has_a_provenance() {
         }
     }
     assert!(versions > 0);
+}
+
+/// Whether a version has the holder's offer, once `spoil` has been at it.
+fn is_relayed(spoil: impl Fn(&mut SealedContribution)) -> bool {
+    let mut script = Script::new();
+    script.pass(3_000, &[HOLDER, BYSTANDER]);
+    let mut name = None;
+    for mut message in offer(&[BYSTANDER], 0, "spoilt", 1) {
+        if let ToHub::Offer { contribution, .. } = &mut message {
+            spoil(Arc::make_mut(contribution));
+            name = Some(contribution.manifest.name(SiteId(HOLDER)));
+        }
+        script.say(HOLDER, message);
+    }
+    script.pass(500, &[HOLDER, BYSTANDER]);
+    assert!(is_included(&script, BYSTANDER));
+    let holder = script.hub.state().member(SiteId(HOLDER)).unwrap();
+    holder.slot.contribution == name
+}
+
+#[test]
+fn an_offer_of_another_model_or_with_impossible_counts_is_not_relayed() {
+    assert!(is_relayed(|_| ()));
+    assert!(!is_relayed(|it| it.manifest.spec = Digest::default()));
+    assert!(!is_relayed(|it| it.manifest.slices = u32::MAX));
+    assert!(!is_relayed(|it| it.manifest.shards[0].slices = u32::MAX));
 }
