@@ -30,3 +30,7 @@ checks. Both seeds go on to a recovery that brings the link back.
 Of the next 200,000, seed 300414 was judged too soon in another way. A removed hospital's last scrub had found rot 176 ms earlier, and
 the report was still in the queue between the engine and the rules. A run had waited for the scrub; it now waits for its report too.
 After that, seeds 500,000 to 699,999 all passed.
+
+**Pinned seeds did not last.** These nine seeds were kept as tests. Any change to what the simulator draws makes a seed another run, and after
+approvals and sealing, none of them failed with its bug put back. Scripts have taken their place: `losses.rs` in `crates/protocol/tests/leader`, and a test
+in the simulator's `world.rs`. A run also no longer ends while a removed hospital is between sessions, which had excused it from reporting a loss.

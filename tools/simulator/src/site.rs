@@ -79,13 +79,13 @@ pub(crate) struct SiteProcess {
     pub engine: Engine,
     /// By hub.
     links: Vec<Option<LinkId>>,
-    greeted_by: Option<LinkId>,
+    pub greeted_by: Option<LinkId>,
     installed: Vec<Installed>,
     has_served: bool,
     /// The patients whom a welcome has shown as confirmed while the disk had nothing of them.
     pub shown_lost: Patients,
     saves: VecDeque<Save>,
-    reports: VecDeque<Report>,
+    pub reports: VecDeque<Report>,
     waiting: BTreeMap<CallId, Waiting>,
 }
 

@@ -219,6 +219,8 @@ impl<'t> World<'t> {
                 Some(format!("{id} still has {kept:?}"))
             } else if process.is_out_of_date(&self.env) {
                 Some(format!("{id} has yet to notice that its link is closed"))
+            } else if oracle.ledger.member(id).is_some() && !process.site.is_connected() {
+                Some(format!("{id} has no session"))
             } else if process.is_scrubbing() {
                 Some(format!("{id} has yet to scrub its records"))
             } else if is_member(site) && (!settled || serving != Some(everyone)) {
@@ -235,8 +237,10 @@ impl<'t> World<'t> {
         let oracle = &self.env.oracle;
         for (site, (process, disk)) in self.sites.iter_mut().zip(&self.disks).enumerate() {
             let lost = oracle.accountable[site] - disk.held - oracle.ever.accepted;
+            // A newcomer whose admission was lost has no ledger to set its disk against.
+            let is_stranger = oracle.ledger.member(site_id(site)).is_none();
             let admits = |process: &mut SiteProcess| {
-                !process.site.is_connected() || process.site.records_missing()
+                (is_stranger && !process.site.is_connected()) || process.site.records_missing()
             };
             if !lost.is_empty() && !process.as_mut().is_some_and(admits) {
                 return Err(Violation::SilentLoss(site_id(site), lost));
@@ -251,5 +255,29 @@ impl<'t> World<'t> {
             erasures,
             ..self.env.counts
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_unlearn::Report;
+
+    use super::*;
+
+    /// Whether a run that had ended would go on, after `disturb` has been at its first site.
+    fn goes_on(disturb: impl Fn(&mut Env, &mut SiteProcess)) -> bool {
+        let mut world = World::new(Scenario::of(0), None);
+        world.run().unwrap();
+        disturb(&mut world.env, world.sites[0].as_mut().unwrap());
+        world.unfinished().is_some()
+    }
+
+    /// Otherwise a site would be judged on a rollback, or on rot, of which it has yet to hear.
+    #[test]
+    fn a_run_goes_on_while_news_is_on_its_way_to_a_site() {
+        assert!(!goes_on(|_, _| ()));
+        assert!(goes_on(|env, site| env.close(site.greeted_by.unwrap())));
+        let damage = || Report::Damaged(Vec::new());
+        assert!(goes_on(|_, site| site.reports.push_back(damage())));
     }
 }

@@ -52,30 +52,6 @@ fn ten_thousand_seeds_keep_every_promise() {
     assert!(counts.joint_decisions > 1_000, "{counts:?}");
 }
 
-/// Each of these once ended with a site that lacked records and did not say so.
-#[test]
-fn a_site_remembers_a_loss_that_it_learns_of_outside_an_ordinary_session() {
-    let removed_and_halted = [33_124, 34_889, 41_374];
-    let (recovering, disconnected) = ([30_552, 30_751], [106_336]);
-    for seed in [&removed_and_halted[..], &recovering, &disconnected].concat() {
-        run_all(seed..seed + 1);
-    }
-}
-
-/// In these the ledger loses a link just before the faults end, and the site is slow to notice.
-#[test]
-fn a_run_goes_on_until_every_site_has_seen_the_last_rollback() {
-    for seed in [278_565, 296_855] {
-        assert!(run_all(seed..seed + 1).recoveries > 0);
-    }
-}
-
-/// Here a removed hospital's last scrub finds rot, and its report is slow to arrive.
-#[test]
-fn a_run_goes_on_until_the_last_scrub_is_heard() {
-    run_all(300_414..300_415);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {

@@ -104,3 +104,9 @@ fn a_link_takes_a_sites_own_approval_and_no_other() {
         assert_eq!([1, 2].map(is_from), [true, false]);
     }
 }
+
+#[test]
+fn a_hospital_cannot_propose_its_own_removal() {
+    let (_, reply) = Script::founded(3).propose(HOLDER, removal(HOLDER));
+    assert!(matches!(reply, Some(Reply::Forbidden(why)) if why.contains("removed by another")));
+}

@@ -3,11 +3,11 @@
 
 mod approvals;
 mod erasure;
-mod forfeits;
 mod grants;
 mod large_persons;
 mod limits;
 mod links;
+mod losses;
 mod lying_hub;
 mod purges;
 mod recovery;

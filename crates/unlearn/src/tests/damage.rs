@@ -248,6 +248,17 @@ fn either_folder_restores_the_other() {
 }
 
 #[test]
+fn records_that_rot_before_they_are_trained_leave_the_contribution_whole() {
+    let setup = Setup::replayed(1, 1);
+    let mut site = Stepped::holding(&setup, 0..3);
+    site.load([3], 0);
+    site.erase([]);
+    damage(&site.disk, "/data/records", 3);
+    site.settle();
+    assert_eq!(site.contribution.unwrap(), setup.twin_of(0..3).contribution);
+}
+
+#[test]
 fn a_file_that_holds_another_checkpoint_than_its_name_says_is_not_taken_up() {
     both_ways(1, 1, |setup| {
         let mut site = Stepped::holding(&setup, 0..20);

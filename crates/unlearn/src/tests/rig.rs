@@ -303,9 +303,13 @@ impl Rig {
             (rows, share(&contribution.manifest)),
             (self.engine.status().records, 1.0)
         );
-        let chains = (0..contribution.manifest.shards.len() as u32)
+        let chains: Vec<_> = (0..contribution.manifest.shards.len() as u32)
             .map(|shard| self.engine.chain(shard))
             .collect();
+        for (head, chain) in contribution.manifest.shards.iter().zip(&chains) {
+            let last = chain.last().map(|entry| entry.digest);
+            assert_eq!(Some(head.checkpoint), last, "the contribution is stale");
+        }
         Outcome {
             contribution,
             chains,
