@@ -77,7 +77,7 @@ def main(data, cache):
         aurocs = {name: 100 * np.mean([roc_auc_score(test.SepsisLabel, row) for row in rows]) for name, rows in risks.items()}
         table[f"folds {first} and {first + 1}"] = aurocs
     table = pd.DataFrame(table)
-    print(table.assign(mean=table.mean(axis=1)).round(2))
+    print(table.assign(mean=table.mean(axis=1)).round(2).to_string())
 
 
 if __name__ == "__main__":

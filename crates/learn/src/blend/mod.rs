@@ -46,7 +46,7 @@ impl Blending {
 
     /// For members that stay at their hospital.
     pub const HOME: Self = Self {
-        weight: 0.5,
+        weight: 0.35,
         full_at_records: 200_000,
         shared: false,
     };
