@@ -14,6 +14,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Members in place of sums](members-in-place-of-sums.md): each hospital solves alone, and wins the loss back from those that chart alike.
 - [The `mlp` learner](mlp-ensemble.md): tiny slices, and serving 800 networks.
 - [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
+- [A base that always serves](a-base-that-always-serves.md): replayed members over the subtracted base, their share, and what hubs relay.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
 - [A runtime for trees and sequence models](a-runtime-for-trees-and-sequences.md): RTen at home, and our interpreter for what other hospitals send.
 - [Pin a learner's effect](pin-the-effect.md): other pretrained weights had the same fingerprint.
