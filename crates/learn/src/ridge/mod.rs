@@ -37,6 +37,7 @@ pub use self::inspector::Inspector;
 pub use self::member::Member;
 use self::model::Scorer;
 use self::settings::Settings;
+pub use self::settings::narrowed_to;
 use crate::ensemble::BASE_RATE;
 use crate::features::{Direction, Features};
 use crate::{Combiner, Error, Learner, Model, Reversible, Run, Seed, Summation, Tally};

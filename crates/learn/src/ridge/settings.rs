@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
+use toml::{Table, Value};
 
 use crate::Error;
+use crate::features::Features;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -74,4 +76,26 @@ impl Settings {
 
 pub(super) fn refusal(why: impl std::fmt::Display) -> Error {
     Error::ModelSpec(format!("ridge's settings: {why}"))
+}
+
+/// These settings without the bends and factors of inputs that `features` lacks, so that members
+/// with features of their own still get a base. Settings that fit are returned as they are.
+pub fn narrowed_to(features: &Features, text: &str) -> Result<String, Error> {
+    let whole: Table = toml::from_str(text).map_err(|error| Error::ModelSpec(error.to_string()))?;
+    let is_input = |name: &Value| features.names().any(|it| Some(it) == name.as_str());
+    let mut settings = whole.clone();
+    if let Some(Value::Array(bends)) = settings.get_mut("bend") {
+        let lists = (bends.iter_mut()).filter_map(|bend| bend.get_mut("inputs")?.as_array_mut());
+        lists.for_each(|inputs| inputs.retain(is_input));
+    }
+    if let Some(Value::Table(factors)) = settings.get_mut("factor") {
+        factors.retain(|_, factor| {
+            let inputs = factor.get("of").and_then(Value::as_array);
+            inputs.is_none_or(|inputs| inputs.iter().all(is_input))
+        });
+    }
+    Ok(match settings == whole {
+        true => text.into(),
+        false => settings.to_string(),
+    })
 }

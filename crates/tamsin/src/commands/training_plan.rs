@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use tamsin_learn::features::Features;
+use tamsin_learn::ridge;
 use tamsin_protocol::{Layout, ModelSpec, TrainingPlan};
 use tamsin_worker::Launch;
 
@@ -132,7 +134,9 @@ impl PlanArgs {
             self.learner.is_some() || self.worker.is_some() || !self.base_settings.is_empty();
         let shipped = tamsin_learn::default_spec(ModelSpec::BASE_LEARNER, spec.seed)?;
         let shipped = tamsin_learn::suited_to(hospitals, shipped).settings;
-        spec.base = (settings.or(is_asked_for.then_some(shipped))).filter(|_| !self.no_base);
+        let settings = (settings.or(is_asked_for.then_some(shipped))).filter(|_| !self.no_base);
+        let features = Features::parse(&spec.features)?;
+        spec.base = (settings.map(|it| ridge::narrowed_to(&features, &it))).transpose()?;
         (spec.base.iter_mut()).try_for_each(|base| amend(base, &self.base_settings))
     }
 }
