@@ -54,7 +54,7 @@ pub struct Annex {
     pub membership: Vec<Record>,
     /// The patients that the site may hold, or has yet to attest for, in order.
     pub held: Vec<Pseudonym>,
-    /// The patients that it has attested are gone, in order.
+    /// The patients that it has attested are gone from its files, retrained or not, in order.
     pub erased: Vec<Pseudonym>,
 }
 
@@ -114,12 +114,10 @@ impl UnsignedExtract {
             .and_then(|(log_index, name)| Some((log_index, name?)));
         let (mut held, mut erased) = (Vec::new(), Vec::new());
         for (pseudonym, listing) in state.listings(site) {
-            if listing == RosterStatus::Attested {
-                &mut erased
-            } else {
-                &mut held
+            match listing {
+                RosterStatus::Held(_) | RosterStatus::Owed => held.push(pseudonym),
+                RosterStatus::Purged | RosterStatus::Attested => erased.push(pseudonym),
             }
-            .push(pseudonym);
         }
         let annex = Annex {
             spec: state.plans().serving.spec.clone(),

@@ -76,6 +76,22 @@ fn the_verdict_is_worked_out_from_the_findings() {
 }
 
 #[test]
+fn a_patient_counts_as_erased_from_the_purge_on_though_the_retraining_may_take_days() {
+    let mut story = Story::new();
+    story.enrol(ISSUER, 0..2);
+    story.request([0]);
+    let is_erased = |story: &Story| {
+        let nonce = Digest([7; 32]);
+        let (_, annex): (SignedExtract, Annex) =
+            story.prove(Wanted::Extract { nonce }, &story.roster_snapshot(&SITES));
+        [0, 1].map(|number| annex.is_erased(&patient(number)))
+    };
+    assert_eq!(is_erased(&story), [false, false]);
+    story.claim(ISSUER, tamsin_protocol::Claim::Purged);
+    assert_eq!(is_erased(&story), [true, false]);
+}
+
+#[test]
 fn a_site_can_neither_skip_a_shard_nor_change_what_the_ledger_had() {
     assert!(passes(|reading| reading.replays[1] = reading.replays[0]).is_err());
     assert!(
