@@ -83,9 +83,9 @@ impl Mlp {
         let settings = Settings::parse(&spec.settings)?;
         // A network cannot be held to a direction, so it does not see what has one.
         let features = Features::parse(&spec.features)?.undirected();
-        if features.width() > INPUTS_MAX {
+        if !(1..=INPUTS_MAX).contains(&features.width()) {
             return Err(Error::ModelSpec(format!(
-                "mlp takes at most {INPUTS_MAX} inputs"
+                "mlp takes 1 to {INPUTS_MAX} inputs, not counting those that have a direction"
             )));
         }
         Ok(Self {

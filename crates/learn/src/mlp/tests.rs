@@ -176,6 +176,14 @@ fn a_contribution_that_training_could_not_have_made_is_refused() {
 }
 
 #[test]
+fn features_that_all_have_a_direction_are_refused() {
+    let features = "format = 1\n[[signal]]\nname = 'Lactate'\nnormal = [0.5, 2.0]\n\
+                    risk = 'never_falls'\nsummaries = ['last']";
+    assert!(mlp(&features.replace("never_falls", "free"), SETTINGS).is_ok());
+    assert!(mlp(features, SETTINGS).is_err());
+}
+
+#[test]
 fn wrong_settings_are_refused() {
     for (right, wrong) in [
         ("32", "20"),
