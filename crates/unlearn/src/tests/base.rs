@@ -138,6 +138,25 @@ fn the_contribution_that_fences_carries_no_member_that_the_last_one_lacked() {
 }
 
 #[test]
+fn a_base_is_subtracted_from_even_if_the_site_kept_every_slice_of_it_while_it_served_alone() {
+    let (setup, _) = blended();
+    let alone = Setup {
+        plan: base_of(&setup),
+        ..setup.clone()
+    };
+    let rig = Rig::holding(&alone, 0..80);
+    let before = (rig.settle(), rig.engine.status().checkpoints);
+    rig.engine.follow(base_of(&setup), Some(setup.plan.clone()));
+    assert_eq!(rig.settle(), before.0);
+    rig.engine.follow(setup.plan.clone(), None);
+    assert_eq!(rig.settle(), setup.twin_of(0..80));
+    assert_eq!(rig.engine.status().checkpoints, 3 * 4 + 4);
+
+    rig.engine.follow(base_of(&setup), None);
+    assert_eq!((rig.settle(), rig.engine.status().checkpoints), before);
+}
+
+#[test]
 fn members_come_and_go_without_the_base_being_trained_again() {
     let (setup, base) = blended();
     let alone = Setup {

@@ -58,6 +58,7 @@ pub(crate) struct TaskOutcome {
 pub(crate) struct Lineage {
     pub id: LineageId,
     pub plan: TrainingPlan,
+    keep: Keep,
     pub trainer: Box<dyn Trainer>,
     /// By shard, the jobs that have not come back.
     running: BTreeMap<u32, Stop>,
@@ -94,6 +95,7 @@ impl Lineage {
         let mut lineage = Self {
             id,
             plan,
+            keep,
             trainer,
             running,
             resources,
@@ -109,6 +111,11 @@ impl Lineage {
             .filter(|&shard| !lineage.serves_all_of(shard))
             .collect();
         lineage
+    }
+
+    /// Whether it trains these very checkpoints, and keeps the same ones of them.
+    pub fn is_of(&self, plan: &TrainingPlan, keep: Keep) -> bool {
+        self.plan.is_same(plan) && self.keep == keep
     }
 
     pub fn shard_of(&self, pseudonym: Pseudonym) -> u32 {

@@ -19,6 +19,9 @@ use crate::erasure::retirement::RetirementTracker;
 use crate::resources::Resources;
 use crate::training_plan::TrainingPlan;
 
+/// A base is there to be subtracted from, whatever the site keeps of other lineages.
+const BASE_KEEP: Keep = Keep::Head;
+
 const EVERY_PLAN: &str = "every training plan has a lineage, and so has its base";
 
 /// What the site has been told to train.
@@ -29,13 +32,12 @@ pub(crate) struct TrainingPlans {
 }
 
 impl TrainingPlans {
-    /// One for each lineage that they need, with which checkpoints it keeps. A base is there to be
-    /// subtracted from, whatever the site keeps of other lineages.
+    /// One for each lineage that they need, with which checkpoints it keeps.
     fn lineages(&self, keep: Keep) -> Vec<(TrainingPlan, Keep)> {
         let plans = || [&self.serving].into_iter().chain(&self.candidate);
         let bases = plans().filter_map(TrainingPlan::base);
         (plans().map(|plan| (plan.clone(), keep)))
-            .chain(bases.map(|base| (base, Keep::Head)))
+            .chain(bases.map(|base| (base, BASE_KEEP)))
             .collect()
     }
 }
@@ -107,7 +109,7 @@ impl Lineages {
     /// Puts the lineages that should contribute first, and dismisses those that are not wanted.
     pub fn arrange(&mut self) {
         let serving = &self.plans.serving;
-        let target = self.position(serving).expect(EVERY_PLAN);
+        let target = self.position(serving, self.keep).expect(EVERY_PLAN);
         if target > 0
             && (self.active[target].is_whole() || !self.active[0].plan.is_same_model(serving))
         {
@@ -118,9 +120,9 @@ impl Lineages {
             let rest = self.contributing().len()..;
             (self.leaving).extend(self.active.extract_if(rest, |it| before.contains(&it.id)));
         }
-        let is_wanted = |plan: &TrainingPlan| self.wanted.iter().any(|(it, _)| plan.is_same(it));
+        let is_wanted = |it: &Lineage| self.wanted.iter().any(|(plan, keep)| it.is_of(plan, *keep));
         let rest = self.contributing().len()..;
-        (self.leaving).extend(self.active.extract_if(rest, |it| !is_wanted(&it.plan)));
+        (self.leaving).extend(self.active.extract_if(rest, |it| !is_wanted(it)));
         self.leaving.iter_mut().for_each(Lineage::stop);
         // The bound is no part of any checkpoint, so a lineage outlives a change of it.
         let (leading, relay_bytes) = (&mut self.active[0], self.plans.serving.relay_bytes);
@@ -135,7 +137,7 @@ impl Lineages {
         // It may have given the very same heads as the base of another.
         self.active[0].contribute_afresh();
         if let Some(base) = self.leading().plan.base() {
-            let position = self.position(&base).expect(EVERY_PLAN);
+            let position = self.position(&base, BASE_KEEP).expect(EVERY_PLAN);
             self.active.swap(1, position);
         }
     }
@@ -234,26 +236,27 @@ impl Lineages {
     }
 
     pub fn is_candidate_ready(&self) -> bool {
-        let is_whole = |plan: &_| {
-            self.position(plan)
+        let is_whole = |plan: &_, keep| {
+            self.position(plan, keep)
                 .is_some_and(|it| self.active[it].is_whole())
         };
-        (self.plans.candidate.as_ref())
-            .is_some_and(|plan| is_whole(plan) && plan.base().as_ref().is_none_or(is_whole))
+        (self.plans.candidate.as_ref()).is_some_and(|plan| {
+            is_whole(plan, self.keep) && plan.base().is_none_or(|base| is_whole(&base, BASE_KEEP))
+        })
     }
 
     /// The candidate's learner, and what the site would contribute to it; see [`Lineage::sample`].
     pub fn sample(&mut self, now: Timestamp) -> Option<(Arc<dyn Learner>, Contribution)> {
-        let plan = self.plans.candidate.clone()?;
-        let mut portion = |plan: &TrainingPlan| {
-            let position = self.position(plan)?;
+        let (plan, keep) = (self.plans.candidate.clone()?, self.keep);
+        let mut portion = |plan: &TrainingPlan, keep| {
+            let position = self.position(plan, keep)?;
             self.active[position].sample(now)
         };
         let base = match plan.base() {
-            Some(base) => Some(portion(&base)?),
+            Some(base) => Some(portion(&base, BASE_KEEP)?),
             None => None,
         };
-        let members = portion(&plan)?;
+        let members = portion(&plan, keep)?;
         let (contribution, _) = plan.contribution(&self.resources.secret, members, base);
         Some((plan.learner, contribution))
     }
@@ -272,17 +275,17 @@ impl Lineages {
             .sum()
     }
 
-    fn position(&self, plan: &TrainingPlan) -> Option<usize> {
+    fn position(&self, plan: &TrainingPlan, keep: Keep) -> Option<usize> {
         self.active
             .iter()
-            .position(|lineage| lineage.plan.is_same(plan))
+            .position(|lineage| lineage.is_of(plan, keep))
     }
 
     fn add_missing(&mut self, recovered: &mut Recovered) {
         while let Some((plan, keep)) = self
             .wanted
             .iter()
-            .find(|(plan, _)| self.position(plan).is_none())
+            .find(|(plan, keep)| self.position(plan, *keep).is_none())
         {
             let lineage = self.begin(plan.clone(), *keep, recovered);
             self.active.push(lineage);
