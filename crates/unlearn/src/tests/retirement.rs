@@ -1,7 +1,10 @@
 //! Whatever happens, and in whatever order, an erasure names the checkpoints that saw the patient
-//! and no others.
+//! and no others, and the site ends with what training from nothing gives.
+
+use std::sync::atomic::Ordering;
 
 use proptest::prelude::*;
+use tamsin_learn::blend;
 
 use super::rig::Setup;
 use super::stepped::Stepped;
@@ -19,6 +22,8 @@ enum Event {
     Settle,
     Follow(usize, Option<usize>),
     Rot(prop::sample::Index),
+    /// Whether the learner fails from now on, and whether the base's does.
+    Break(bool, bool),
     Kill,
     LosePower(u64),
     Backup,
@@ -37,9 +42,10 @@ fn event() -> impl Strategy<Value = Event> {
         8 => prop::collection::vec(any::<prop::sample::Index>(), 1..8).prop_map(Event::Work),
         2 => Just(Event::Wait),
         2 => Just(Event::Settle),
-        2 => (0..3usize, prop::option::of(0..3usize))
+        2 => (0..PLANS, prop::option::of(0..PLANS))
             .prop_map(|(serving, candidate)| Event::Follow(serving, candidate)),
         1 => any::<prop::sample::Index>().prop_map(Event::Rot),
+        1 => any::<(bool, bool)>().prop_map(|(members, base)| Event::Break(members, base)),
         1 => Just(Event::Kill),
         1 => any::<u64>().prop_map(Event::LosePower),
         1 => Just(Event::Backup),
@@ -47,11 +53,37 @@ fn event() -> impl Strategy<Value = Event> {
     ]
 }
 
-fn play(setup: &Setup, events: Vec<Event>) {
-    let mut other_spec = setup.plan.clone();
+const PLANS: usize = 3;
+
+/// The site's training plan, the same in another layout, and another model spec.
+fn without_a_base(site: &Stepped) -> [TrainingPlan; PLANS] {
+    let Setup { plan, toy, .. } = &site.setup;
+    let mut other_spec = plan.clone();
     other_spec.spec.seed += 1;
-    let plans: [TrainingPlan; 3] = [setup.plan.clone(), setup.toy.plan(1, 4), other_spec];
+    [plan.clone(), toy.plan(1, 4), other_spec]
+}
+
+/// Members in two layouts over one base, and that base alone.
+fn over_a_base(site: &Stepped) -> [TrainingPlan; PLANS] {
+    let [first, second, _] = without_a_base(site).map(|mut plan| {
+        plan.spec.base = Some(String::new());
+        plan.learner = blend::over(site.base.clone(), plan.learner);
+        plan
+    });
+    let base = first.base().unwrap();
+    [first, second, base]
+}
+
+fn break_learners(site: &Stepped, members: bool, base: bool) {
+    site.setup.toy.broken.store(members, Ordering::SeqCst);
+    site.base.broken.store(base, Ordering::SeqCst);
+}
+
+fn play(setup: &Setup, plans: fn(&Stepped) -> [TrainingPlan; PLANS], events: Vec<Event>) {
     let mut site = Stepped::new(setup);
+    let plans = plans(&site);
+    site.follow(plans[0].clone(), None);
+    let has_rot = events.iter().any(|event| matches!(event, Event::Rot(_)));
     let mut backup = site.disk.after_kill();
     for event in events {
         match event {
@@ -68,7 +100,11 @@ fn play(setup: &Setup, events: Vec<Event>) {
                 }
             }
             Event::Wait => _ = site.wait(),
-            Event::Settle => site.settle(),
+            Event::Settle => {
+                break_learners(&site, false, false);
+                site.settle();
+            }
+            Event::Break(members, base) => break_learners(&site, members, base),
             Event::Follow(serving, candidate) => {
                 site.follow(
                     plans[serving].clone(),
@@ -93,7 +129,13 @@ fn play(setup: &Setup, events: Vec<Event>) {
             Event::Restore => site.restart(Some(backup.after_kill())),
         }
     }
+    break_learners(&site, false, false);
     site.settle();
+    // Records that have rotted unnoticed are still in the model, and an audit cannot read them.
+    if has_rot {
+        site.restart(None);
+    }
+    site.audit();
 }
 
 proptest! {
@@ -101,17 +143,23 @@ proptest! {
 
     #[test]
     fn a_replayed_erasure_retires_exactly_what_saw_the_patient(events in history()) {
-        play(&Setup::replayed(2, 3), events);
+        play(&Setup::replayed(2, 3), without_a_base, events);
     }
 
     #[test]
     fn a_subtracted_erasure_retires_exactly_what_saw_the_patient(events in history()) {
-        play(&Setup::subtracted(2, 3), events);
+        play(&Setup::subtracted(2, 3), without_a_base, events);
     }
 
     #[test]
     fn so_does_one_that_could_subtract_and_keeps_every_slice(events in history()) {
-        play(&Setup::subtracted(2, 3).keeping(Keep::EverySlice), events);
+        play(&Setup::subtracted(2, 3).keeping(Keep::EverySlice), without_a_base, events);
+    }
+
+    #[test]
+    fn and_one_from_members_over_a_base(events in history(), every_slice: bool) {
+        let keep = if every_slice { Keep::EverySlice } else { Keep::Head };
+        play(&Setup::replayed(2, 3).keeping(keep), over_a_base, events);
     }
 }
 

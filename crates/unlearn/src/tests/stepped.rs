@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tamsin_memory_disk::MemoryDisk;
-use tamsin_protocol::{Contribution, Digest, Purge};
+use tamsin_protocol::{Contribution, Digest, Parts, Purge};
 use tamsin_store::Disk;
 use tamsin_store::Secret;
 
@@ -18,10 +18,12 @@ use super::rig::Setup;
 use super::toy::{Person, Toy, marked, patient, pseudonym};
 use crate::checkpoint::digest_of;
 use crate::checkpoint::file::state_in;
-use crate::{Job, Report, Scheduler, Timestamp, TrainingPlan};
+use crate::{Inspection, Job, Report, Scheduler, Timestamp, TrainingPlan};
 
 pub struct Stepped {
     pub setup: Setup,
+    /// A second learner, for training plans that have a base.
+    pub base: Arc<Toy>,
     pub disk: Arc<MemoryDisk>,
     pub scheduler: Scheduler,
     pub jobs: Vec<Job>,
@@ -31,6 +33,8 @@ pub struct Stepped {
     pub purged: BTreeSet<Person>,
     pub purges: BTreeMap<Person, Purge>,
     pub erased: BTreeSet<Person>,
+    /// The first batch of this process that had each of them.
+    batches: BTreeMap<Person, u64>,
     /// Whom each checkpoint saw that there has ever been.
     saw: BTreeMap<Digest, BTreeSet<Person>>,
     /// What each erasure has to name.
@@ -47,10 +51,14 @@ pub struct Stepped {
 impl Stepped {
     pub fn new(setup: &Setup) -> Self {
         let disk = Arc::<MemoryDisk>::default();
-        setup.toy.keeps_made.store(true, Ordering::SeqCst);
+        let base = Toy::new(true);
+        for toy in [&setup.toy, &base] {
+            toy.keeps_made.store(true, Ordering::SeqCst);
+        }
         let mut stepped = Self {
             scheduler: Scheduler::open(disk.clone(), &setup.settings).unwrap(),
             setup: setup.clone(),
+            base,
             disk,
             jobs: Vec::new(),
             contribution: None,
@@ -58,6 +66,7 @@ impl Stepped {
             purged: BTreeSet::new(),
             purges: BTreeMap::new(),
             erased: BTreeSet::new(),
+            batches: BTreeMap::new(),
             saw: BTreeMap::new(),
             due: BTreeMap::new(),
             due_after_kill: BTreeMap::new(),
@@ -129,6 +138,7 @@ impl Stepped {
             &contributed & &files
         };
         for &person in people.iter().filter(|&&person| self.erased.insert(person)) {
+            self.batches.insert(person, self.batch + 1);
             let saw_them = |digest: &&Digest| {
                 self.saw
                     .get(digest)
@@ -157,6 +167,7 @@ impl Stepped {
             ControlFlow::Break(finished) => self.scheduler.finish(finished),
         }
         self.learn_from(&self.setup.toy.clone());
+        self.learn_from(&self.base.clone());
         for new in self.files().difference(&before) {
             let erased = self
                 .saw
@@ -208,6 +219,16 @@ impl Stepped {
         assert!(self.erased.iter().eq(self.purges.keys()));
     }
 
+    /// Settles, and requires what training the records on the disk from nothing gives.
+    pub fn audit(&mut self) {
+        self.settle();
+        let (disk, plan) = (self.disk.after_kill(), self.plans.0.clone());
+        let shards = plan.shards();
+        let audit = Inspection::read_on(disk, &self.setup.settings, plan, &shards).unwrap();
+        let retrained = audit.contribution(|_| ()).unwrap();
+        assert_eq!(self.contribution.as_deref(), Some(&retrained));
+    }
+
     /// The checkpoints that are whole on the disk.
     fn files(&self) -> BTreeSet<Digest> {
         let secret = Secret(self.setup.settings.secret);
@@ -232,7 +253,17 @@ impl Stepped {
         self.reports.extend(step.reports.iter().cloned());
         for report in step.reports {
             match report {
-                Report::Contribution { contribution, .. } => self.contribution = Some(contribution),
+                Report::Contribution {
+                    batch,
+                    contribution,
+                } => {
+                    let Parts { shared, home } = &contribution.parts;
+                    let mut seen = shared.iter().chain(home).flat_map(|it| marked(it.bytes()));
+                    let is_fenced =
+                        |person: &_| self.batches.get(person).is_some_and(|&it| it <= batch);
+                    assert_eq!(seen.find(is_fenced), None, "a contribution is tainted");
+                    self.contribution = Some(contribution.clone());
+                }
                 Report::Purged(purges) => {
                     for purge in purges {
                         self.purged.extend(self.judge(&purge));
