@@ -104,6 +104,11 @@ impl Told {
         self.complete &= patients;
     }
 
+    /// Who is purged, and who is complete: the two claims that every holder has done its part.
+    pub fn claims(self) -> [Patients; 2] {
+        [self.purged, self.complete]
+    }
+
     /// The patients who are further on here than in `other`.
     fn beyond(self, other: Self) -> Patients {
         (self.accepted - other.accepted)
@@ -138,10 +143,11 @@ pub(crate) struct Oracle {
     /// takes part.
     pub restored: Vec<Patients>,
     /// By site: patients whose enrolment the ledger has lost with no copy at hand, and has yet to
-    /// be told of again.
-    pub forgotten: Vec<Patients>,
-    /// By site: those of them whose erasure has ever counted as purged meanwhile.
-    pub missed: Vec<Patients>,
+    /// be told of again. Each of [`Told::claims`] has its own, so that what excuses an early
+    /// `purged_at` excuses no `complete`.
+    pub forgotten: Vec<[Patients; 2]>,
+    /// By site: those of them of whom the ledger has ever made that claim meanwhile.
+    pub missed: Vec<[Patients; 2]>,
     /// By site: whether it was removed, in any history.
     pub removed: Vec<bool>,
     /// By site: whether an operator has ever said to recover without it.
@@ -173,8 +179,8 @@ impl Oracle {
             accountable: vec![Patients::default(); scenario.sites],
             enrolled: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
-            forgotten: vec![Patients::default(); scenario.sites],
-            missed: vec![Patients::default(); scenario.sites],
+            forgotten: vec![Default::default(); scenario.sites],
+            missed: vec![Default::default(); scenario.sites],
             heard: false,
             removed: vec![false; scenario.sites],
             given_up: vec![false; scenario.sites],
@@ -245,24 +251,22 @@ impl Oracle {
         );
         if !self.rolled_back {
             // A hub that starts on an empty disk doubts the rosters of the sites that it cannot
-            // hear. `purged_at` is then withheld, and what it said must stay true.
-            let is_withheld = !self.ledger.erasures().unknown_rosters().is_empty();
+            // hear. `purged_at` is then withheld, and what it said must stay true. It is back as
+            // soon as they are known.
             self.withheld |= doubted;
-            self.forbid(
-                if is_withheld {
-                    reopened
-                } else {
-                    reopened | doubted
-                },
-                Violation::Reopened,
-            );
+            self.forbid(reopened, Violation::Reopened);
+            if self.ledger.erasures().unknown_rosters().is_empty() {
+                self.forbid(self.promised.purged - after.purged, Violation::Reopened);
+            }
         } else {
             self.promised.purged -= doubted;
         }
         self.promised.complete -= reopened;
-        for (missed, &forgotten) in self.missed.iter_mut().zip(&self.forgotten) {
-            *missed |=
-                forgotten & ((after.purged - before.purged) | (after.complete - before.complete));
+        for (missed, forgotten) in self.missed.iter_mut().zip(&self.forgotten) {
+            for claim in 0..missed.len() {
+                missed[claim] |=
+                    forgotten[claim] & (after.claims()[claim] - before.claims()[claim]);
+            }
         }
         counts.early_purges += u64::from(
             ((after.purged - before.purged) - after.complete)
@@ -368,8 +372,9 @@ impl Oracle {
                 .attestations(pseudonym)
                 .any(|(attester, _)| attester == site_id(site))
             {
-                let omitted = (self.confirmed[site] - self.forgotten[site])
-                    & [pseudonym].into_iter().collect();
+                let [_, forgotten] = self.forgotten[site];
+                let omitted =
+                    (self.confirmed[site] - forgotten) & [pseudonym].into_iter().collect();
                 self.forbid(omitted, |patients| {
                     Violation::HolderOmitted(site_id(site), patients)
                 });
@@ -400,9 +405,11 @@ impl Oracle {
         statuses: impl Iterator<Item = &'a ErasureStatus> + Clone,
         mut before: Told,
     ) {
-        let answer = Told::of(statuses);
+        let answer = Told::of(statuses.clone());
+        let doubting = (statuses.filter(|it| !it.unknown.is_empty())).map(|it| it.pseudonym);
         before.keep(pseudonyms.iter().copied().collect());
-        before.purged -= self.withheld;
+        // Only an open erasure that names whom it has yet to hear may have lost its `purged_at`.
+        before.purged -= self.withheld & doubting.collect();
         self.forbid(answer.beyond(self.ever), Violation::WrongStatus);
         // A recovered request takes its steps again.
         if !self.rolled_back {
@@ -416,8 +423,12 @@ impl Oracle {
         // Not before now: a job that was under way may yet write a checkpoint, which the purge then
         // deletes.
         self.restored[site] &= disk.traces();
-        let lingering = disk.traces() & self.promised.purged & self.in_ledger().purged;
-        self.forbid(lingering - self.forgotten[site], |patients| {
+        let mut gone = self.promised;
+        if self.rolled_back {
+            gone.purged &= self.in_ledger.purged;
+            gone.complete &= self.in_ledger.complete;
+        }
+        self.forbid(disk.traces() & self.gone_from(site, gone), |patients| {
             Violation::UnpurgedBackup(site_id(site), patients)
         });
     }
@@ -427,11 +438,16 @@ impl Oracle {
         self.forbid(exposed & self.promised.fenced, |patients| {
             Violation::ServesFenced(site_id(site), patients)
         });
-        let gone = self.promised.purged | self.promised.complete;
-        let kept = (disk.traces() & gone) - self.restored[site] - self.forgotten[site];
+        let kept = (disk.traces() & self.gone_from(site, self.promised)) - self.restored[site];
         self.forbid(kept, |patients| {
             Violation::KeepsErased(site_id(site), patients)
         });
+    }
+
+    /// Whom a site may have no trace of, if `told` is true.
+    fn gone_from(&self, site: usize, told: Told) -> Patients {
+        let [before_purge, before_completion] = self.forgotten[site];
+        (told.purged - before_purge) | (told.complete - before_completion)
     }
 
     pub fn require(&mut self, verdict: Result<(), LinkViolation>) {

@@ -57,17 +57,20 @@ impl World<'_> {
         let oracle = &mut self.env.oracle;
         oracle.owed_configuration =
             witness.and_then(|site| self.disks[site].recovery_log.configuration().cloned());
-        // What counted as purged too early, and was opened again in the entries now lost, does so
+        // What was claimed too early, and was opened again in the entries now lost, is claimed
         // once more.
-        let purged = oracle.in_ledger().purged;
-        (0..self.sites.len())
-            .for_each(|site| oracle.forgotten[site] |= oracle.missed[site] & purged);
+        for (claim, made) in oracle.in_ledger().claims().into_iter().enumerate() {
+            for (forgotten, missed) in oracle.forgotten.iter_mut().zip(&oracle.missed) {
+                forgotten[claim] |= missed[claim] & made;
+            }
+        }
         if witness.is_none() {
             oracle.promised = oracle.in_ledger();
             for site in (0..self.sites.len())
                 .filter(|&site| in_place && oracle.ledger.knows_roster(site_id(site)))
             {
-                oracle.forgotten[site] |= oracle.enrolled[site];
+                oracle.forgotten[site] =
+                    oracle.forgotten[site].map(|it| it | oracle.enrolled[site]);
             }
         }
         self.release_lost_promises();
@@ -135,7 +138,10 @@ impl World<'_> {
         let (ledger, mut remembered) = (&oracle.ledger, oracle.in_ledger().accepted);
         let mut at_hand = remembered;
         let (promised, kept) = (oracle.promised, oracle.in_ledger());
-        let lost = (promised.purged - kept.purged) | (promised.complete - kept.complete);
+        let lost = [
+            promised.purged - kept.purged,
+            promised.complete - kept.complete,
+        ];
         let recovering = oracle.witness.is_some() || ledger.is_halted();
         let is_known = |id: SiteId| {
             let mut members = (0..self.disks.len()).filter(|&site| ledger.belongs(site_id(site)));
@@ -176,9 +182,10 @@ impl World<'_> {
                 .iter()
                 .chain([disk])
                 .fold(oracle.confirmed[site], |all, disk| all | disk.traces());
-            let relearned = listed - lost;
-            oracle.forgotten[site] =
-                (oracle.forgotten[site] - relearned) | (written - saved - listed);
+            for (forgotten, lost) in oracle.forgotten[site].iter_mut().zip(lost) {
+                let relearned = listed - lost;
+                *forgotten = (*forgotten - relearned) | (written - saved - listed);
+            }
         }
         oracle.acknowledged &= remembered;
         oracle.promised.keep(at_hand);
