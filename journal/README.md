@@ -16,6 +16,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Cumulative slices](cumulative-slices.md): a step draws on every slice so far, and slicing stops costing accuracy.
 - [A base that always serves](a-base-that-always-serves.md): replayed members over the subtracted base, their share, and what hubs relay.
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
+- [Ray only places workers](ray.md): keeping records out of Ray, telling slow from hung, and eight machines against one.
+- [Each hospital pins its own hardware](unlike-hardware.md): one model spec for processors and GPUs, and what a GPU showed.
 - [A runtime for trees and sequence models](a-runtime-for-trees-and-sequences.md): RTen at home, and our interpreter for what other hospitals send.
 - [Pin a learner's effect](pin-the-effect.md): other pretrained weights had the same fingerprint.
 - [Changing the model](changing-the-model.md): a candidate must not be able to hurt other hospitals.

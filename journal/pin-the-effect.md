@@ -1,5 +1,7 @@
 # Pin a learner's effect, not a list of its files
 
+*Overturned in part: the bits are now pinned by each site, so [hospitals may differ in hardware](unlike-hardware.md).*
+
 **The problem.** The fingerprint covered source files and library versions. A learner that loaded other pretrained
 weights had the same one, so a site trained on, under the same model spec and checkpoint names, and gave other bits. Its
 shards no longer equalled a retrain from scratch. Data files, environment variables and modules on `PYTHONPATH` did the same.

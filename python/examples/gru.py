@@ -32,10 +32,11 @@ class Gru(TorchLearner):
     shared = False
     shards, slices = 2, 8
     window = 96
+    gpus = 0.25  # At hospitals that have any.
 
     def __init__(self, inputs: Sequence[str], seed: int) -> None:
         super().__init__(inputs, seed)
-        self.network = Network(len(inputs))
+        self.network = Network(len(inputs)).to(self.device)
         self.optimizer = torch.optim.AdamW(self.network.parameters(), lr=0.001, weight_decay=0.1)
 
     def stateful(self) -> list[Stateful]:
@@ -43,7 +44,7 @@ class Gru(TorchLearner):
 
     def train(self, data: Slice, seed: int) -> None:
         torch.manual_seed(seed)  # For the dropout.
-        for inputs, labels, is_real in batches_of_stays(data, EPOCHS, BATCH_STAYS, seed):
+        for inputs, labels, is_real in batches_of_stays(data, EPOCHS, BATCH_STAYS, seed, self.device):
             logits = self.network(inputs)
             loss = nn.functional.binary_cross_entropy_with_logits(logits[is_real], labels[is_real])
             self.optimizer.zero_grad()

@@ -16,17 +16,18 @@ class Network(nn.Module):
 
     def forward(self, stays):
         hours = stays.shape[1]
-        mask = nn.Transformer.generate_square_subsequent_mask(hours)
-        embedded = self.embedding(stays) + self.position(torch.arange(hours))
+        mask = nn.Transformer.generate_square_subsequent_mask(hours, device=stays.device)
+        embedded = self.embedding(stays) + self.position(torch.arange(hours, device=stays.device))
         return self.output(self.encoder(embedded, mask=mask, is_causal=True))[..., 0]
 
 
 class Transformer(TorchLearner):
     window = WINDOW
+    gpus = 1
 
     def __init__(self, inputs, seed):
         super().__init__(inputs, seed)
-        self.network = Network(len(inputs))
+        self.network = Network(len(inputs)).to(self.device)
         self.optimizer = torch.optim.Adam(self.network.parameters())
 
     def stateful(self):
@@ -34,7 +35,7 @@ class Transformer(TorchLearner):
 
     def train(self, data, seed):
         torch.manual_seed(seed)
-        for batch in batches_of_stays(data, 1, 8, seed):
+        for batch in batches_of_stays(data, 1, 8, seed, self.device):
             inputs, labels, is_real = (column[:, :WINDOW] for column in batch)
             logits = self.network(inputs)
             loss = nn.functional.binary_cross_entropy_with_logits(logits[is_real], labels[is_real])

@@ -1,7 +1,7 @@
 //! What can go wrong in a learner.
 
 /// Why a learner could not do as asked. The text never holds a measurement.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The model spec names no known learner, or its features or settings are wrong.
     #[error("bad model spec: {0}")]
@@ -12,6 +12,10 @@ pub enum Error {
     /// Training failed and may be tried again.
     #[error("training failed: {0}")]
     Training(String),
+    /// A worker's hardware is of another kind than the site's checkpoints come from, so it would
+    /// give other bits through nobody's fault.
+    #[error("unlike hardware: {0}")]
+    UnlikeHardware(String),
     /// Whoever asked for the training has stopped it.
     #[error("training was stopped")]
     Stopped,

@@ -17,7 +17,8 @@ pub type Seed = [u8; 32];
 /// Turns slices of records into checkpoints, checkpoints into contributions, and those into a
 /// model.
 pub trait Learner: Send + Sync {
-    /// Covers the model spec and the version of the code; the root of every checkpoint's name.
+    /// Covers the model spec, the version of the code, and the hardware if the bits depend on that;
+    /// the root of every checkpoint's name.
     fn identity(&self) -> Digest;
 
     /// The checkpoint before any slice. `seed` differs from shard to shard.
@@ -31,6 +32,12 @@ pub trait Learner: Send + Sync {
         let mut run = self.run(1);
         run.read(stays.iter().map(|stay| stay.to_vec()).collect());
         run.train(checkpoint, seed, &Stop::default())
+    }
+
+    /// Present if it trains on other machines than the site's: how many runs they have room for
+    /// now, and at least one. It decides when a slice is trained, and never what comes of it.
+    fn cluster_capacity(&self) -> Option<usize> {
+        None
     }
 
     /// Present if this learner can take a stay back out of a checkpoint.

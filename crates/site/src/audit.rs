@@ -51,9 +51,8 @@ impl Site {
         let before = self.status_once_settled(patience).await?;
         let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
         let after = self.status().await?;
-        let layout = after
-            .engine
-            .layout
+        let (layout, learner) = (after.engine.layout)
+            .zip(after.engine.learner)
             .ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
         if pause_loads {
             *pause = Some((nonce, closed));
@@ -70,6 +69,7 @@ impl Site {
             extract,
             annex,
             layout,
+            learner,
             settled: before.settled && after.settled,
         })
     }

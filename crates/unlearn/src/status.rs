@@ -22,6 +22,8 @@ pub struct Status {
     pub checkpoint_bytes: u64,
     /// The layout of the lineage that contributes; the old one until a change of layout is through.
     pub layout: Option<Layout>,
+    /// The identity of its learner.
+    pub learner: Option<Digest>,
     /// There is a candidate, and each of its shards has been trained to the end.
     pub candidate_ready: bool,
     /// The name of that candidate's model spec, ready or not.

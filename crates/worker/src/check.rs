@@ -1,18 +1,20 @@
 //! Finds out whether a learner is exact, by training the same slices in ways that must agree.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::Serialize;
-use tamsin_learn::Error;
 use tamsin_learn::features::Features;
+use tamsin_learn::{Error, Stop};
 use tamsin_records::Row;
 
 use crate::identity::Identity;
 use crate::launch::Launch;
-use crate::process::{Audience, Origin, Step, Trained, Worker};
+use crate::link::Audience;
+use crate::process::{Origin, Step, Trained, Worker};
 use crate::sample::Sample;
 use crate::serving::Form;
 use crate::slice::Slice;
+use crate::source::Source;
 
 const SLICES: usize = 3;
 
@@ -25,6 +27,17 @@ pub struct Finding {
     pub fault: Option<String>,
 }
 
+/// What the trials found, and of whom.
+#[derive(Debug, Serialize)]
+pub struct Checked {
+    /// Its sample is there only if it passed.
+    pub identity: Identity,
+    /// What it was tried on.
+    pub hardware: String,
+    /// One for each trial, up to the first that failed.
+    pub findings: Vec<Finding>,
+}
+
 /// Runs the trials on `stays`, which must be synthetic, and stops at the first that fails.
 ///
 /// Each trial adds one way to go wrong to those before it, so that the first failure points at its
@@ -33,7 +46,7 @@ pub fn check(
     launch: &Launch,
     features: &Arc<Features>,
     stays: &[&[Row]],
-) -> Result<(Identity, Vec<Finding>), Error> {
+) -> Result<Checked, Error> {
     let shard = |stays: &[&[Row]]| -> Vec<Slice> {
         stays
             .chunks(stays.len().div_ceil(SLICES))
@@ -41,62 +54,85 @@ pub fn check(
             .collect()
     };
     let (ours, others) = stays.split_at(stays.len() / 2);
-    let (identity, [mut first, mut second, mut third, mut fourth]) = start_together(launch)?;
-    let slices = shard(ours);
-    let reference = straight_through(&mut first, &slices, 1)?;
+    let shards = Shards {
+        source: Source::new(launch, Audience::Author, None)?,
+        hardware: OnceLock::new(),
+        ours: shard(ours),
+        other: shard(others),
+    };
+    // No worker waits for another, so a cluster with room for one will do.
+    let (first, again, after_another) = std::thread::scope(|scope| {
+        let again = scope.spawn(|| straight_through(&mut shards.worker()?, &shards.ours, 1));
+        let after_another = scope.spawn(|| shards.after_another(&mut shards.worker()?));
+        let first = shards.worker().and_then(|mut worker| {
+            let reference = straight_through(&mut worker, &shards.ours, 1)?;
+            let identity = worker.greeting().identity.clone();
+            Ok((identity, reference, shards.after_another(&mut worker)))
+        });
+        let [again, after_another] =
+            [again, after_another].map(|thread| thread.join().expect("training never panics"));
+        (first, again, after_another)
+    });
+    let (mut identity, reference, after_both) = first?;
     let trials = Trials {
         form: Form::new(&identity, features),
         probe: features.all(others[0]),
-        slices,
-        other_slices: shard(others),
         reference,
     };
 
-    type Trial<'a> = &'a mut dyn FnMut() -> Result<Option<String>, Error>;
-    let steps: [(_, Trial); 4] = [
-        ("exports a model that sites can serve", &mut || {
-            Ok(trials.serve())
-        }),
-        ("trains the same in two processes", &mut || {
-            trials.train_again(&mut second)
-        }),
-        (
-            "is not swayed by the shard that the worker trained before",
-            &mut || trials.follow_another_shard([&mut first, &mut third]),
-        ),
-        ("resumes from a checkpoint in a fresh process", &mut || {
-            trials.resume(&mut fourth)
-        }),
-    ];
     let mut findings: Vec<Finding> = Vec::new();
-    for (trial, run) in steps {
-        if findings.iter().all(|finding| finding.fault.is_none()) {
-            findings.push(Finding {
-                trial,
-                fault: run()?,
-            });
+    let mut passes = |trial, fault: Option<String>| {
+        findings.push(Finding { trial, fault });
+        findings.iter().all(|finding| finding.fault.is_none())
+    };
+    if passes("exports a model that sites can serve", trials.serve())
+        && passes("trains the same in two processes", trials.repeat(&again?))
+        && passes(
+            "is not swayed by the shard that the worker trained before",
+            trials.follow([&after_both?, &after_another?]),
+        )
+    {
+        let mut fresh = shards.worker()?;
+        let fault = trials.resume(&mut fresh, &shards.ours)?;
+        if passes("resumes from a checkpoint in a fresh process", fault) {
+            identity.sample = Sample::new(trials.form).on_processor(&mut fresh)?;
         }
     }
-    // Last of all, so that the trials found their workers fresh.
-    Ok((
-        identity.with_sample(Sample::new(features).digest(&mut second)?),
+    Ok(Checked {
+        identity,
+        hardware: shards.hardware.into_inner().unwrap_or_default(),
         findings,
-    ))
+    })
 }
 
-/// Starting a worker takes far longer than its trial.
-fn start_together<const N: usize>(launch: &Launch) -> Result<(Identity, [Worker; N]), Error> {
-    let started = std::thread::scope(|scope| {
-        let starting: [_; N] =
-            std::array::from_fn(|_| scope.spawn(|| Worker::start(launch, Audience::Author)));
-        starting.map(|thread| thread.join().expect("starting a worker never panics"))
-    });
-    let (workers, mut identities): (Vec<_>, Vec<_>) =
-        started.into_iter().collect::<Result<_, _>>()?;
-    Ok((
-        identities.remove(0),
-        workers.try_into().ok().expect("all of them started"),
-    ))
+/// What the trials train, and where.
+struct Shards {
+    source: Source,
+    /// That of the first worker to start.
+    hardware: OnceLock<String>,
+    ours: Vec<Slice>,
+    other: Vec<Slice>,
+}
+
+impl Shards {
+    /// A fresh worker. One on other hardware would differ through no fault of the learner's.
+    fn worker(&self) -> Result<Worker, Error> {
+        let is_alike = |worker: &mut Worker| {
+            let found = &worker.greeting().hardware;
+            match self.hardware.get_or_init(|| found.clone()) {
+                first if first == found => Ok(()),
+                first => Err(Error::UnlikeHardware(format!(
+                    "one worker has {first}, and another {found}"
+                ))),
+            }
+        };
+        self.source.obtain(&Stop::default(), is_alike, || None)
+    }
+
+    fn after_another(&self, worker: &mut Worker) -> Result<Vec<Trained>, Error> {
+        straight_through(worker, &self.other, 2)?;
+        straight_through(worker, &self.ours, 1)
+    }
 }
 
 /// Trains a shard without ever restoring.
@@ -124,6 +160,7 @@ fn step(origin: Origin, index: usize) -> Step {
         seed: [index as u8; 32],
         slice: index as u32,
         slices: SLICES as u32,
+        on_processor: false,
     }
 }
 
@@ -131,9 +168,7 @@ struct Trials {
     form: Form,
     /// Inputs on which to compare two models.
     probe: Vec<f32>,
-    slices: Vec<Slice>,
-    other_slices: Vec<Slice>,
-    /// What the first worker made of `slices`.
+    /// What the first worker made of our shard.
     reference: Vec<Trained>,
 }
 
@@ -144,23 +179,21 @@ impl Trials {
             .find_map(|trained| self.form.read(&trained.onnx).err())
     }
 
-    fn train_again(&self, fresh: &mut Worker) -> Result<Option<String>, Error> {
-        let again = straight_through(fresh, &self.slices, 1)?;
-        Ok(self.compare(
-            0,
-            &again,
-            "Something random is not seeded: derive dropout, shuffling and the first weights from the seeds given",
-        ))
+    fn repeat(&self, again: &[Trained]) -> Option<String> {
+        let cause = "Something random is not seeded: derive dropout, shuffling and the first \
+                     weights from the seeds given. Or a kernel is not deterministic, as many on a \
+                     GPU are unless `torch.use_deterministic_algorithms` stays on";
+        self.compare(0, again, cause)
     }
 
-    fn resume(&self, fresh: &mut Worker) -> Result<Option<String>, Error> {
-        fresh.read(&self.slices[0])?;
+    fn resume(&self, fresh: &mut Worker, slices: &[Slice]) -> Result<Option<String>, Error> {
+        fresh.read(&slices[0])?;
         let resume = |index: usize| {
-            fresh.read(&self.slices[index])?;
+            fresh.read(&slices[index])?;
             let state = &self.reference[index - 1].state;
             fresh.train(step(Origin::State(state), index))
         };
-        let resumed = (1..self.slices.len())
+        let resumed = (1..slices.len())
             .map(resume)
             .collect::<Result<Vec<_>, _>>()?;
         Ok(self.compare(
@@ -172,14 +205,9 @@ impl Trials {
 
     /// One worker has already trained our shard, and one has not. Some leaks show only in the one,
     /// some in the other.
-    fn follow_another_shard(&self, workers: [&mut Worker; 2]) -> Result<Option<String>, Error> {
+    fn follow(&self, found: [&[Trained]; 2]) -> Option<String> {
         let cause = "Something outlives the learner, such as a global or a cache, and carries one shard into another";
-        let mut fault = None;
-        for worker in workers {
-            straight_through(worker, &self.other_slices, 2)?;
-            fault = fault.or(self.compare(0, &straight_through(worker, &self.slices, 1)?, cause));
-        }
-        Ok(fault)
+        (found.iter()).find_map(|found| self.compare(0, found, cause))
     }
 
     /// Describes the first difference between `found` and the reference from slice `first` on.

@@ -7,8 +7,7 @@ use tamsin_learn::Error;
 use tamsin_learn::features::DEFAULT_FEATURES;
 use tamsin_protocol::{Digest, Layout, ModelSpec};
 
-/// The sample's item in a fingerprint.
-pub(crate) const SAMPLE_ITEM: &str = "sample model";
+use crate::sample::SampleModel;
 
 /// The name under which model specs ask for a learner that runs in workers.
 pub const LEARNER: &str = "python";
@@ -25,25 +24,21 @@ pub struct Identity {
     pub monotone: bool,
     /// The layout that suits it.
     pub layout: Layout,
-    /// The size of its sample model, by which a training plan bounds what hubs relay.
-    #[serde(default)]
-    pub member_bytes: u64,
-    /// A hash for each of the learner's source files, a version for each library, and a digest of
-    /// its sample model.
+    /// A hash for each of the learner's source files, and a version for each library.
     pub fingerprint: BTreeMap<String, String>,
+    /// What it makes of the sample on a processor. A worker that has just started cannot say.
+    #[serde(default)]
+    pub sample: SampleModel,
 }
 
 impl Identity {
-    pub(crate) fn with_sample(mut self, (digest, bytes): (String, u64)) -> Self {
-        self.member_bytes = bytes;
-        self.fingerprint.insert(SAMPLE_ITEM.into(), digest);
-        self
+    pub(crate) fn with_sample(self, sample: SampleModel) -> Self {
+        Self { sample, ..self }
     }
 
-    /// What a worker can say of itself before it has trained anything.
-    pub(crate) fn without_sample(mut self) -> Self {
-        self.fingerprint.remove(SAMPLE_ITEM);
-        self
+    /// Whether the two differ in nothing but the processor that they were tried on.
+    pub(crate) fn is_same_learner(&self, other: &Self) -> bool {
+        self.require_code(other).is_ok() && self.sample.agrees(&other.sample)
     }
 
     /// A model spec for exactly this code, with the features that ship with Tamsin.
@@ -76,7 +71,7 @@ impl Identity {
     }
 
     /// Refuses a worker that runs other code than this, and names each difference.
-    pub(crate) fn require(&self, found: &Self) -> Result<(), Error> {
+    pub(crate) fn require_code(&self, found: &Self) -> Result<(), Error> {
         let mut both: BTreeMap<&str, [&str; 2]> =
             BTreeMap::from([("name", [&*self.name, &*found.name])]);
         for (side, identity) in [self, found].into_iter().enumerate() {
@@ -93,10 +88,14 @@ impl Identity {
         if changes.is_empty() {
             return Ok(());
         }
-        Err(Error::Training(format!(
-            "the learner has changed: {}. Put back its code, weights and data, and bring in new \
-             ones with `tamsin model propose`",
-            changes.join("; ")
-        )))
+        Err(changed(&changes.join("; ")))
     }
+}
+
+/// The refusal of a worker whose learner differs in this way from the one that is pinned.
+pub(crate) fn changed(how: &str) -> Error {
+    Error::Training(format!(
+        "the learner has changed: {how}. Put back its code, weights and data, and bring in new \
+         ones with `tamsin model propose`"
+    ))
 }

@@ -1,4 +1,4 @@
-//! `workers.toml`: how one site starts each learner's workers.
+//! `workers.toml`: how and where one site starts each learner's workers.
 //!
 //! It is read whenever a worker starts, so a site can be taught a new learner without a restart.
 
@@ -7,69 +7,128 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::identity::Identity;
 
 const FILE: &str = "workers.toml";
 const FORMAT: u32 = 1;
-const PREAMBLE: &str = "# How this site starts each learner's workers. A change applies to the next worker that starts.\n";
+const PREAMBLE: &str = "\
+# How this site starts each learner's workers. A change applies to the next worker that starts.
+# To train on a Ray cluster, add a table [ray] with its address = \"HOST:PORT\".
+";
 
 /// How to start a worker.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Launch {
     /// The program and its arguments.
     pub command: Vec<String>,
     /// Where to run it.
     pub directory: PathBuf,
-    /// How long a worker may take to start, or to train one slice, before it is killed and
+    /// How long a worker may go without using a processor, before it is taken for hung and
     /// replaced.
     #[serde(with = "humantime_serde")]
     pub timeout: Duration,
+    /// How long one slice may take, however busy its worker. It ends a loop that never would.
+    #[serde(with = "humantime_serde", default = "default_slice_limit")]
+    pub slice_limit: Duration,
+    /// The cluster that it runs on, if not on this machine.
+    #[serde(skip)]
+    pub ray: Option<Ray>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// A site's Ray cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ray {
+    /// Anything that `ray.init` takes, such as `head:6379` or `ray://head:10001`.
+    pub address: String,
+    /// GPUs for each worker, if not as many as the learner asks for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gpus: Option<f64>,
+    /// Only nodes with these Ray labels train.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
+    /// Whether a node may train though it has swap, which should then be encrypted with a key that
+    /// ends with each boot.
+    #[serde(default)]
+    pub allow_swap: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
 struct Launches {
-    format: u32,
+    ray: Option<Ray>,
     #[serde(flatten)]
     by_label: BTreeMap<String, Launch>,
 }
 
+fn default_slice_limit() -> Duration {
+    Duration::from_secs(12 * 3600)
+}
+
 impl Launch {
-    /// The site's way to start this learner, if it has one.
-    pub fn find(site_folder: &Path, identity: &Identity) -> io::Result<Option<Self>> {
-        Ok(read(&site_folder.join(FILE))?
-            .by_label
-            .remove(&identity.label()))
+    /// Runs `command` in `directory`, on this machine.
+    pub fn new(command: Vec<String>, directory: PathBuf) -> Self {
+        Self {
+            command,
+            directory,
+            timeout: Duration::from_secs(600),
+            slice_limit: default_slice_limit(),
+            ray: None,
+        }
     }
 
-    /// Makes this the site's way to start the learner.
-    pub fn install(&self, site_folder: &Path, identity: &Identity) -> io::Result<()> {
-        let path = site_folder.join(FILE);
-        let mut launches = read(&path)?;
-        launches.by_label.insert(identity.label(), self.clone());
-        let temporary = path.with_extension("new");
-        fs::write(
-            &temporary,
-            PREAMBLE.to_owned() + &toml::to_string(&launches).map_err(io::Error::other)?,
-        )?;
-        fs::File::open(&temporary)?.sync_all()?;
-        fs::rename(temporary, path)
+    /// The same command, run where this site runs its workers.
+    pub fn at_site(&self, site_folder: &Path) -> io::Result<Self> {
+        let Launches { ray, .. } = read(site_folder, FILE)?;
+        Ok(Self {
+            ray,
+            ..self.clone()
+        })
+    }
+
+    /// The site's way to start the learner of this label, if it has one.
+    pub(crate) fn find(site_folder: &Path, label: &str) -> io::Result<Option<Self>> {
+        let Launches { ray, mut by_label } = read(site_folder, FILE)?;
+        Ok(by_label.remove(label).map(|launch| Self { ray, ..launch }))
+    }
+
+    /// Makes this the site's way to start the learner of this label.
+    pub(crate) fn save(&self, site_folder: &Path, label: String) -> io::Result<()> {
+        let mut launches: Launches = read(site_folder, FILE)?;
+        launches.by_label.insert(label, self.clone());
+        write(site_folder, FILE, PREAMBLE, &launches)
     }
 }
 
-fn read(path: &Path) -> io::Result<Launches> {
-    let invalid = |why: &str| io::Error::other(format!("{FILE}: {why}"));
-    let text = match fs::read_to_string(path) {
+/// One of a site's files about workers. A missing one is empty.
+pub(crate) fn read<T: DeserializeOwned + Default>(folder: &Path, file: &str) -> io::Result<T> {
+    let invalid = |why: &str| io::Error::other(format!("{file}: {why}"));
+    let text = match fs::read_to_string(folder.join(file)) {
         Ok(text) => text,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => format!("format = {FORMAT}"),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(T::default()),
         Err(error) => return Err(invalid(&error.to_string())),
     };
-    match toml::from_str::<Launches>(&text).map_err(|error| invalid(error.message()))? {
-        launches if launches.format == FORMAT => Ok(launches),
-        Launches { format, .. } => Err(invalid(&format!(
-            "format {format} is unknown; this release reads {FORMAT}"
-        ))),
+    let mut table: toml::Table = toml::from_str(&text).map_err(|error| invalid(error.message()))?;
+    if table.remove("format") != Some(FORMAT.into()) {
+        return Err(invalid(&format!("this release reads format {FORMAT}")));
     }
+    table.try_into().map_err(|error| invalid(error.message()))
+}
+
+pub(crate) fn write(
+    folder: &Path,
+    file: &str,
+    preamble: &str,
+    content: &impl Serialize,
+) -> io::Result<()> {
+    let content = toml::to_string(content).map_err(io::Error::other)?;
+    let path = folder.join(file);
+    let temporary = path.with_extension("new");
+    fs::write(
+        &temporary,
+        format!("{preamble}format = {FORMAT}\n\n{content}"),
+    )?;
+    fs::File::open(&temporary)?.sync_all()?;
+    fs::rename(temporary, path)
 }

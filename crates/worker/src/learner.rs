@@ -29,10 +29,14 @@ impl WorkerLearner {
         let features = Arc::new(Features::parse(&spec.features)?);
         let wanted = Identity::in_spec(spec)?;
         let form = Form::new(&wanted, &features);
+        let member_bytes = wanted.sample.bytes;
+        let pool = Pool::new(wanted, form.clone(), site_folder)?;
+        // On other hardware it is another learner, whose lineage starts from nothing.
+        let bits = [&pool.pinned.hardware, &pool.pinned.digest].map(String::as_bytes);
         Ok(Self {
-            identity: Digest::of(CODE_VERSION, &[&spec.name().0]),
-            member_bytes: wanted.member_bytes,
-            pool: Arc::new(Pool::new(wanted, &features, site_folder)),
+            identity: Digest::of(CODE_VERSION, &[&spec.name().0, bits[0], bits[1]]),
+            member_bytes,
+            pool: Arc::new(pool),
             form,
         })
     }
@@ -55,6 +59,10 @@ impl Learner for WorkerLearner {
     fn run(&self, slices: u32) -> Box<dyn Run> {
         let pool = Arc::clone(&self.pool);
         Box::new(WorkerRun::new(pool, self.form.clone(), slices))
+    }
+
+    fn cluster_capacity(&self) -> Option<usize> {
+        self.pool.cluster_capacity()
     }
 
     fn tally(&self) -> Box<dyn Tally> {

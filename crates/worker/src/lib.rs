@@ -3,16 +3,19 @@
 //! A worker only trains. Each checkpoint holds both its state and its ONNX export, so rolling back,
 //! merging and serving never wait for one, and hubs never start one.
 //!
-//! The model spec says *which* code must train, by its fingerprint. *How* to start that code is
-//! each site's own setting: nothing that comes from a hub or the ledger is ever run.
+//! The model spec says *which* code must train, by its fingerprint. *How* and *where* to start that
+//! code is each site's own setting: nothing that comes from a hub or the ledger is ever run.
 
 mod check;
 mod checkpoint;
+mod cluster;
 mod directions;
 mod home;
 mod identity;
+mod installation;
 mod launch;
 mod learner;
+mod link;
 mod pool;
 mod process;
 mod run;
@@ -20,28 +23,20 @@ mod sample;
 mod serving;
 mod session;
 mod slice;
+mod source;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Learner};
 use tamsin_protocol::{Layout, ModelSpec};
 
-pub use self::check::{Finding, check};
+pub use self::check::{Checked, Finding, check};
 pub use self::identity::{Identity, LEARNER};
-pub use self::launch::Launch;
+pub use self::installation::Installation;
+pub use self::launch::{Launch, Ray};
 use self::learner::WorkerLearner;
-use self::process::{Audience, Worker};
-use self::sample::Sample;
-
-impl Identity {
-    /// Starts a worker, to ask it and to see what it makes of these features.
-    pub fn of(launch: &Launch, features: &Features) -> Result<Self, Error> {
-        let (mut worker, claimed) = Worker::start(launch, Audience::Author)?;
-        Ok(claimed.with_sample(Sample::new(features).digest(&mut worker)?))
-    }
-}
+pub use self::sample::SampleModel;
 
 /// The layout that suits the learner that a model spec describes, built in or not.
 pub fn usual_layout(spec: &ModelSpec) -> Result<Layout, Error> {

@@ -1,66 +1,116 @@
 //! The workers of one learner at one site.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
-use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Stop};
 
+use crate::cluster::Cluster;
 use crate::identity::Identity;
+use crate::installation::Installation;
 use crate::launch::Launch;
-use crate::process::{Audience, Worker};
-use crate::sample::Sample;
+use crate::link::Audience;
+use crate::process::Worker;
+use crate::sample::{Sample, SampleModel};
+use crate::serving::Form;
+use crate::source::Source;
 
-/// Starts workers, checks that they run the code that the model spec pins, and keeps them between
-/// runs, since starting PyTorch takes seconds.
+/// The scheduler asks for the capacity at every step, and the site's files are read less often.
+const REREADING: Duration = Duration::from_secs(1);
+
+/// Starts workers, checks that they run the pinned code on the pinned hardware, and keeps them
+/// between runs, since starting PyTorch takes seconds.
 pub struct Pool {
     wanted: Identity,
+    /// As it was when the pool was made, since it names the lineage.
+    pub pinned: SampleModel,
     sample: Sample,
     site_folder: Option<PathBuf>,
     /// No more than there have been runs under way at once.
     idle: Mutex<Vec<Worker>>,
+    cluster: Mutex<Option<Arc<Cluster>>>,
+    /// Whether the site's settings name a cluster, and when they were read.
+    has_cluster: Mutex<Option<(bool, Instant)>>,
 }
 
 impl Pool {
-    pub fn new(wanted: Identity, features: &Features, site_folder: Option<&Path>) -> Self {
-        Self {
+    pub fn new(wanted: Identity, form: Form, site_folder: Option<&Path>) -> Result<Self, Error> {
+        Ok(Self {
+            pinned: Installation::find(site_folder, &wanted)?.pinned,
             wanted,
-            sample: Sample::new(features),
+            sample: Sample::new(form),
             site_folder: site_folder.map(Path::to_owned),
             idle: Mutex::default(),
-        }
+            cluster: Mutex::default(),
+            has_cluster: Mutex::default(),
+        })
     }
 
-    /// A worker that holds no slice.
+    /// A worker that holds no slice. It was checked before it was given any.
     pub fn take(&self, stop: &Stop) -> Result<Worker, Error> {
-        let running = std::iter::from_fn(|| self.idle().pop())
-            .find_map(|mut worker| worker.is_running().then_some(worker));
-        if let Some(worker) = running {
+        // Workers from before the site moved to a cluster, or off one, are let go.
+        let has_cluster = self.cluster_capacity().is_some();
+        let freed = || {
+            std::iter::from_fn(|| lock(&self.idle).pop())
+                .filter(|worker| worker.is_on_ray() == has_cluster)
+                .find_map(|mut worker| worker.is_there().then_some(worker))
+        };
+        if let Some(worker) = freed() {
             return Ok(worker);
         }
-        let (worker, found) = Worker::start_until(&self.launch()?, Audience::Site, stop)?;
-        self.wanted.clone().without_sample().require(&found)?;
-        Ok(worker)
+        let admit = |worker: &mut Worker| {
+            self.wanted.require_code(&worker.greeting().identity)?;
+            self.pinned.require_hardware(&worker.greeting().hardware)?;
+            self.verify(worker)
+        };
+        self.source()?.obtain(stop, admit, freed)
     }
 
     /// Keeps a worker that is waiting for its next request.
     pub fn give_back(&self, mut worker: Worker) {
-        if worker.forget().is_ok() {
-            self.idle().push(worker);
+        if worker.is_there() && worker.forget().is_ok() {
+            lock(&self.idle).push(worker);
         }
     }
 
     /// Refuses a worker that no longer makes the pinned model of the sample.
     pub fn verify(&self, worker: &mut Worker) -> Result<(), Error> {
-        let found = self.wanted.clone().with_sample(self.sample.digest(worker)?);
-        self.wanted.require(&found)
+        self.pinned.require(&self.sample.on_own_hardware(worker)?)
+    }
+
+    /// See [`Learner::cluster_capacity`](tamsin_learn::Learner::cluster_capacity).
+    pub fn cluster_capacity(&self) -> Option<usize> {
+        let mut known = lock(&self.has_cluster);
+        known.take_if(|(_, read_at)| read_at.elapsed() > REREADING);
+        let read = || self.launch().is_ok_and(|launch| launch.ray.is_some());
+        let (has_cluster, _) = *known.get_or_insert_with(|| (read(), Instant::now()));
+        let capacity = lock(&self.cluster).as_ref().map(|it| it.capacity());
+        // It takes one run to join the cluster, or to find out what is wrong with it.
+        has_cluster.then_some(capacity.unwrap_or(0).max(1))
+    }
+
+    fn source(&self) -> Result<Source, Error> {
+        let launch = self.launch()?;
+        let mut cluster = lock(&self.cluster);
+        let source = Source::new(&launch, Audience::Site, cluster.take())?;
+        cluster.clone_from(&source.cluster);
+        Ok(source)
     }
 
     fn launch(&self) -> Result<Launch, Error> {
-        let find = |folder: &PathBuf| Launch::find(folder, &self.wanted);
-        let installed = (self.site_folder.as_ref().map(find).transpose())
+        let installed = Installation::find(self.site_folder.as_deref(), &self.wanted)?;
+        if installed.pinned != self.pinned {
+            return Err(Error::UnlikeHardware(format!(
+                "the learner has been installed for {} since this site took it up; restart the \
+                 site, and it trains its shards afresh there",
+                installed.hardware()
+            )));
+        }
+        let find = |folder: &PathBuf| Launch::find(folder, &installed.label());
+        let launch = (self.site_folder.as_ref().map(find).transpose())
             .map_err(|error| Error::Training(error.to_string()))?;
-        installed.flatten().ok_or_else(|| {
+        launch.flatten().ok_or_else(|| {
             Error::Training(format!(
                 "this site cannot start the learner {}; run `tamsin learner install` here, with \
                  the model spec's weights and features",
@@ -68,10 +118,8 @@ impl Pool {
             ))
         })
     }
+}
 
-    fn idle(&self) -> MutexGuard<'_, Vec<Worker>> {
-        self.idle
-            .lock()
-            .expect("nothing panics while it holds the list")
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds this")
 }

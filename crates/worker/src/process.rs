@@ -1,7 +1,6 @@
-//! One worker process, and what is said over its standard input and output.
+//! One worker, and what is said over its standard input and output.
 //!
-//! Each message is three fields, each after its length as a little-endian `u64`: a JSON header, the
-//! learner's state, and a payload. The worker speaks first, to say who it is. The requests are:
+//! The worker speaks first, to say who it is. The requests are:
 //!
 //! | `do` | payload | the worker |
 //! |---|---|---|
@@ -12,34 +11,24 @@
 //!
 //! So a run sends each slice once. A reply has the new state, and an ONNX model as its payload. The
 //! worker exits when its input ends, even in the middle of a slice.
+//!
+//! While the site waits, [`Pulse`]s tell a slow worker from a hung one, and both from a lost node.
 
-use std::io::{self, BufReader, ErrorKind, Read, Write};
-use std::net::Shutdown;
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
-use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
 
+use humantime::format_duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tamsin_learn::{Error, Seed, Stop};
 
+use crate::cluster::{LINGER, Placement};
 use crate::identity::Identity;
 use crate::launch::Launch;
+use crate::link::{Audience, Link, Process};
 use crate::slice::Slice;
 
-const PROTOCOL: u32 = 2;
-const FIELD_BYTES_MAX: u64 = 1 << 30;
-
-/// Who reads what a worker prints.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Audience {
-    /// The learner's author. The records are synthetic, so everything is shown.
-    Author,
-    /// A site's log. A learner may print records, so only the kind and place of a failure come
-    /// back.
-    Site,
-}
+const PROTOCOL: u32 = 3;
 
 /// Where training takes up.
 #[derive(Clone, Copy)]
@@ -60,11 +49,24 @@ pub struct Trained {
     pub onnx: Vec<u8>,
 }
 
+/// What a worker says of itself.
 #[derive(Deserialize)]
-struct Greeting {
-    protocol: u32,
-    #[serde(default)]
-    identity: serde_json::Value,
+pub struct Greeting {
+    pub identity: Identity,
+    /// The kind of hardware that it trains on, as far as that decides the bits.
+    pub hardware: String,
+    /// The same of its processor alone.
+    pub processor: String,
+}
+
+/// A message that only shows life.
+#[derive(Deserialize)]
+#[serde(tag = "pulse", rename_all = "snake_case")]
+enum Pulse {
+    /// From the worker, which has used a processor since its last.
+    Working,
+    /// From the tunnel to a Ray node.
+    Alive,
 }
 
 /// One step of a run.
@@ -75,6 +77,8 @@ pub struct Step<'a> {
     /// Which slice it is for, counted from zero, and how many the shard has. Empty ones count too.
     pub slice: u32,
     pub slices: u32,
+    /// Whether to leave a GPU unused.
+    pub on_processor: bool,
 }
 
 #[derive(Serialize)]
@@ -93,6 +97,7 @@ struct Training {
     seed: u32,
     slice: u32,
     slices: u32,
+    on_processor: bool,
     rehearsal: bool,
 }
 
@@ -101,74 +106,62 @@ struct Reply {
     failure: Option<String>,
 }
 
-/// Killed when dropped.
+/// What ends a worker, by being dropped.
+pub enum Keeper {
+    Local(Process),
+    Ray(Placement),
+}
+
+/// Ends when dropped.
 pub struct Worker {
-    child: Child,
-    link: BufReader<UnixStream>,
+    link: Link,
+    keeper: Keeper,
+    greeting: Option<Greeting>,
     timeout: Duration,
+    slice_limit: Duration,
     audience: Audience,
+    last_used: Instant,
+    /// Whether it ended or broke off, rather than gave an answer that was refused.
+    pub is_lost: bool,
 }
 
 impl Worker {
-    pub fn start(launch: &Launch, audience: Audience) -> Result<(Self, Identity), Error> {
-        Self::start_until(launch, audience, &Stop::default())
+    pub fn new(link: Link, keeper: Keeper, launch: &Launch, audience: Audience) -> Self {
+        Self {
+            link,
+            keeper,
+            greeting: None,
+            timeout: launch.timeout,
+            slice_limit: launch.slice_limit,
+            audience,
+            last_used: Instant::now(),
+            is_lost: false,
+        }
     }
 
-    pub fn start_until(
-        launch: &Launch,
-        audience: Audience,
-        stop: &Stop,
-    ) -> Result<(Self, Identity), Error> {
-        let [program, arguments @ ..] = &launch.command[..] else {
-            return Err(Error::Training("the worker's command is empty".into()));
-        };
-        let spawn = || {
-            // A socket, unlike a pipe, can time out without a thread to watch it.
-            let (ours, theirs) = UnixStream::pair()?;
-            ours.set_read_timeout(Some(launch.timeout))?;
-            ours.set_write_timeout(Some(launch.timeout))?;
-            let child = Command::new(program)
-                .args(arguments)
-                .current_dir(&launch.directory)
-                .stdin(OwnedFd::from(theirs.try_clone()?))
-                .stdout(OwnedFd::from(theirs))
-                .stderr(if audience == Audience::Author {
-                    Stdio::inherit()
-                } else {
-                    Stdio::null()
-                })
-                .spawn()?;
-            io::Result::Ok(Self {
-                child,
-                link: BufReader::new(ours),
-                timeout: launch.timeout,
-                audience,
-            })
-        };
-        let mut worker =
-            spawn().map_err(|error| Error::Training(format!("cannot run {program:?}: {error}")))?;
-        let (greeting, _): (Greeting, _) = worker.until(stop, |worker| {
-            worker
-                .receive()
-                .map_err(|error| worker.explain(&error, "starting"))
-        })?;
-        if greeting.protocol != PROTOCOL {
+    /// Waits for it to start.
+    pub fn greet(&mut self) -> Result<(), Error> {
+        let (greeting, _): (serde_json::Value, _) = self.receive("starting")?;
+        if greeting["protocol"] != PROTOCOL {
             return Err(Error::Training(format!(
                 "the worker speaks protocol {}, and this release speaks {PROTOCOL}",
-                greeting.protocol
+                greeting["protocol"]
             )));
         }
-        let identity = serde_json::from_value(greeting.identity).map_err(|error| {
+        self.greeting = Some(serde_json::from_value(greeting).map_err(|error| {
             Error::Training(format!("the learner's class attributes are wrong: {error}"))
-        })?;
-        Ok((worker, identity))
+        })?);
+        Ok(())
+    }
+
+    pub fn greeting(&self) -> &Greeting {
+        (self.greeting.as_ref()).expect("a source hands out only workers that have started")
     }
 
     /// Hands over the shard's next slice that has rows. After any error, here or below, the worker
     /// must be dropped.
     pub fn read(&mut self, slice: &Slice) -> Result<(), Error> {
-        self.send(&Request::Read, &[], &slice.arrow)
-            .map_err(|error| self.explain(&error, "reading"))
+        self.send(&Request::Read, &[], &slice.arrow, "reading")
     }
 
     /// Trains the slice that was read last.
@@ -183,8 +176,7 @@ impl Worker {
 
     /// Has it drop every slice, so that an idle worker holds nothing of any patient.
     pub fn forget(&mut self) -> Result<(), Error> {
-        self.send(&Request::Forget, &[], &[])
-            .map_err(|error| self.explain(&error, "forgetting"))
+        self.send(&Request::Forget, &[], &[], "forgetting")
     }
 
     fn ask(
@@ -204,23 +196,16 @@ impl Worker {
             seed: shorten(step.seed),
             slice: step.slice,
             slices: step.slices,
+            on_processor: step.on_processor,
             rehearsal: self.audience == Audience::Author,
         });
-        match self
-            .send(&request, state, payload)
-            .and_then(|()| self.receive())
-        {
-            Ok((Reply { failure: None }, trained)) => Ok(trained),
-            Ok((
-                Reply {
-                    failure: Some(failure),
-                },
-                _,
-            )) => Err(Error::Training(format!(
+        self.send(&request, state, payload, "training")?;
+        let (Reply { failure }, trained) = self.receive("training")?;
+        failure.map_or(Ok(trained), |failure| {
+            Err(Error::Training(format!(
                 "the learner raised {failure:.200}"
-            ))),
-            Err(error) => Err(self.explain(&error, "training")),
-        }
+            )))
+        })
     }
 
     /// Runs `talk`, and hangs up if `stop` is requested meanwhile. After an error the worker must
@@ -230,56 +215,86 @@ impl Worker {
         stop: &Stop,
         talk: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let link = self
-            .link
-            .get_ref()
-            .try_clone()
-            .map_err(|error| Error::Training(error.to_string()))?;
-        stop.interrupting(move || _ = link.shutdown(Shutdown::Both), || talk(self))?
+        stop.interrupting(self.link.interrupter(), || talk(self))?
     }
 
-    /// Whether it is still there. A scheduler may end a worker that has been idle.
-    pub fn is_running(&mut self) -> bool {
-        matches!(self.child.try_wait(), Ok(None))
-    }
-
-    fn send(&mut self, request: &Request, state: &[u8], payload: &[u8]) -> io::Result<()> {
-        let link = self.link.get_mut();
-        for field in [&serde_json::to_vec(request)?, state, payload] {
-            link.write_all(&(field.len() as u64).to_le_bytes())?;
-            link.write_all(field)?;
+    /// Whether it can still be counted on. A scheduler may end a worker that has been idle, and one
+    /// on Ray ends itself.
+    pub fn is_there(&mut self) -> bool {
+        match &mut self.keeper {
+            Keeper::Local(process) => process.is_running(),
+            Keeper::Ray(_) => self.last_used.elapsed() < LINGER * 2 / 3,
         }
-        Ok(())
     }
 
-    fn receive<Header: DeserializeOwned>(&mut self) -> io::Result<(Header, Trained)> {
-        let header = serde_json::from_slice(&self.field()?).map_err(|_| ErrorKind::InvalidData)?;
-        Ok((
-            header,
-            Trained {
-                state: self.field()?,
-                onnx: self.field()?,
-            },
+    pub fn is_on_ray(&self) -> bool {
+        matches!(self.keeper, Keeper::Ray(_))
+    }
+
+    /// Keeps further workers off its node for a while.
+    pub fn shun_node(&self, why: &Error) {
+        if let Keeper::Ray(placement) = &self.keeper {
+            placement.shun(why);
+        }
+    }
+
+    fn send(
+        &mut self,
+        request: &Request,
+        state: &[u8],
+        payload: &[u8],
+        doing: &str,
+    ) -> Result<(), Error> {
+        let header = serde_json::to_vec(request).expect("a request is plain data");
+        let sent = self.link.send([&header, state, payload]);
+        self.last_used = Instant::now();
+        sent.map_err(|error| self.explain(&error, doing))
+    }
+
+    fn receive<Header: DeserializeOwned>(
+        &mut self,
+        doing: &str,
+    ) -> Result<(Header, Trained), Error> {
+        let (began, mut worked) = (Instant::now(), Instant::now());
+        while worked.elapsed() < self.timeout {
+            if began.elapsed() > self.slice_limit {
+                return Err(Error::Training(format!(
+                    "the worker was still {doing} after {}, its slice_limit",
+                    format_duration(self.slice_limit)
+                )));
+            }
+            let message = self.link.receive();
+            let [header, state, onnx] = message.map_err(|error| self.explain(&error, doing))?;
+            self.last_used = Instant::now();
+            match serde_json::from_slice(&header) {
+                Ok(Pulse::Working) => worked = Instant::now(),
+                Ok(Pulse::Alive) => {}
+                Err(_) => {
+                    let header = serde_json::from_slice(&header)
+                        .map_err(|_| self.explain(&ErrorKind::InvalidData.into(), doing))?;
+                    return Ok((header, Trained { state, onnx }));
+                }
+            }
+        }
+        Err(self.hung(doing))
+    }
+
+    fn hung(&self, doing: &str) -> Error {
+        Error::Training(format!(
+            "the worker hung while {doing}: no sign of work in {}",
+            format_duration(self.timeout)
         ))
     }
 
-    fn field(&mut self) -> io::Result<Vec<u8>> {
-        let mut length = [0; size_of::<u64>()];
-        self.link.read_exact(&mut length)?;
-        let length = Some(u64::from_le_bytes(length)).filter(|length| *length <= FIELD_BYTES_MAX);
-        let mut field = vec![0; length.ok_or(ErrorKind::InvalidData)? as usize];
-        self.link.read_exact(&mut field)?;
-        Ok(field)
-    }
-
-    fn explain(&self, error: &io::Error, doing: &str) -> Error {
+    fn explain(&mut self, error: &io::Error, doing: &str) -> Error {
+        self.is_lost = true;
         Error::Training(match error.kind() {
-            ErrorKind::WouldBlock | ErrorKind::TimedOut => {
-                format!(
-                    "the worker hung while {doing}: no answer in {}",
-                    humantime::format_duration(self.timeout)
-                )
+            ErrorKind::WouldBlock | ErrorKind::TimedOut if self.is_on_ray() => {
+                let silent = Error::Training(format!("a Ray node fell silent while {doing}"));
+                self.shun_node(&silent);
+                return silent;
             }
+            ErrorKind::WouldBlock | ErrorKind::TimedOut => return self.hung(doing),
             ErrorKind::InvalidData => {
                 format!("the worker wrote something else to its standard output while {doing}")
             }
@@ -288,14 +303,6 @@ impl Worker {
                 "the worker crashed while {doing}; `tamsin learner check` shows what it prints"
             ),
         })
-    }
-}
-
-impl Drop for Worker {
-    fn drop(&mut self) {
-        // These fail only if it has already gone.
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }
 

@@ -11,14 +11,19 @@ use crate::process::{Step, Trained, Worker};
 use crate::serving::Form;
 use crate::slice::Slice;
 
+/// How many workers on a cluster may fail at one step before the run does.
+const ATTEMPTS: u32 = 3;
+
 pub struct WorkerRun {
     pool: Arc<Pool>,
     form: Form,
     slices: u32,
     slices_read: u32,
     newest_rows: u64,
-    /// Slices that the worker has yet to be sent. Empty ones never are.
-    unsent: Vec<Slice>,
+    /// The slices that have rows. They are kept so that another worker can take over.
+    read: Vec<Slice>,
+    /// How many of them the worker has.
+    sent: usize,
     /// Taken from the pool only once there are rows to train.
     worker: Option<Worker>,
 }
@@ -31,19 +36,48 @@ impl WorkerRun {
             slices,
             slices_read: 0,
             newest_rows: 0,
-            unsent: Vec::new(),
+            read: Vec::new(),
+            sent: 0,
             worker: None,
         }
     }
 
-    fn step(&mut self, worker: &mut Worker, step: Step) -> Result<Trained, Error> {
-        for slice in self.unsent.drain(..) {
-            worker.read(&slice)?;
+    /// Takes a step, on another worker if a cluster loses one. The run then goes on from where it
+    /// was, even if the checkpoint that it started from may not be kept.
+    fn persist(&mut self, step: Step, stop: &Stop) -> Result<Trained, Error> {
+        let mut failures = 0;
+        loop {
+            self.worker.take_if(|worker| !worker.is_there());
+            let mut worker = match self.worker.take() {
+                Some(worker) => worker,
+                None => {
+                    self.sent = 0;
+                    self.pool.take(stop)?
+                }
+            };
+            // On any failure the worker is dropped.
+            let error = match worker.until(stop, |worker| self.step(worker, step)) {
+                Ok(trained) => {
+                    self.worker = Some(worker);
+                    return Ok(trained);
+                }
+                Err(error) => error,
+            };
+            failures += 1;
+            if failures == ATTEMPTS || !worker.is_on_ray() || matches!(error, Error::Stopped) {
+                return Err(error);
+            }
+            tracing::warn!(%error, "taking a step again on another worker");
         }
+    }
+
+    fn step(&mut self, worker: &mut Worker, step: Step) -> Result<Trained, Error> {
+        for slice in &self.read[self.sent..] {
+            worker.read(slice)?;
+        }
+        self.sent = self.read.len();
         let trained = worker.train(step)?;
-        self.form.read(&trained.onnx).map_err(|why| {
-            Error::Training(format!("the learner's model cannot be served: {why}"))
-        })?;
+        self.form.vet(&trained.onnx)?;
         // Not just at the start: each step gets a new learner, which may read its weights afresh.
         self.pool.verify(worker)?;
         Ok(trained)
@@ -56,7 +90,7 @@ impl Run for WorkerRun {
         self.slices_read += 1;
         self.newest_rows = slice.rows;
         if slice.rows > 0 {
-            self.unsent.push(slice);
+            self.read.push(slice);
         }
     }
 
@@ -70,14 +104,9 @@ impl Run for WorkerRun {
             seed,
             slice: self.slices_read - 1,
             slices: self.slices,
+            on_processor: false,
         };
-        // On any failure the worker is dropped, so the next run gets a fresh one.
-        let mut worker = self
-            .worker
-            .take()
-            .map_or_else(|| self.pool.take(stop), Ok)?;
-        let Trained { state, onnx } = worker.until(stop, |worker| self.step(worker, step))?;
-        self.worker = Some(worker);
+        let Trained { state, onnx } = self.persist(step, stop)?;
         let after = Checkpoint {
             rows: before.rows + self.newest_rows,
             state: &state,

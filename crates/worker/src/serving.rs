@@ -39,6 +39,12 @@ impl Form {
         }
     }
 
+    /// Reads a model that this site's own worker has just made.
+    pub fn vet(&self, onnx: &[u8]) -> Result<Scorer, Error> {
+        self.read(onnx)
+            .map_err(|why| Error::Training(format!("the learner's model cannot be served: {why}")))
+    }
+
     /// Reads a model, and tries it on a normal patient and two abnormal ones.
     pub fn read(&self, onnx: &[u8]) -> Result<Scorer, String> {
         let width = self.features.width();

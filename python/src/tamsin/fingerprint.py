@@ -11,13 +11,25 @@ from collections.abc import Iterator
 from pathlib import Path
 
 # The parts of this package that decide what a checkpoint holds.
-_OWN_FILES = ["learner.py", "pytorch.py", "shard.py", "trees.py", "worker.py"]
+_OWN_FILES = ["learner.py", "pytorch.py", "shard.py", "trees.py", "wire.py", "worker.py"]
 # What its modules import on a learner's behalf.
 _OWN_IMPORTS = {"tamsin.pytorch": {"torch", "onnx"}, "tamsin.trees": {"onnx"}}
 
 
 def fingerprint(file: Path) -> dict[str, str]:
     """Hashes `file` and the modules of your own that it imports, and gives the versions of the libraries."""
+    sources, libraries = code_of(file)
+    found = {name: _hash(text) for name, text in sources.items()}
+    found["python"] = f"{sys.version_info.major}.{sys.version_info.minor}"
+    for module in libraries - sys.stdlib_module_names:
+        # What follows a plus, as in 2.11.0+cu130, names a build for some hardware. Each site pins its own.
+        found |= {name: version.partition("+")[0] for name, version in _versions(module).items()}
+    found["tamsin"] = _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in _OWN_FILES))
+    return found
+
+
+def code_of(file: Path) -> tuple[dict[str, bytes], set[str]]:
+    """The text of `file` and of the modules of your own that it imports, and the libraries that they use."""
     # A version says nothing of a module that lies elsewhere, on PYTHONPATH or installed for editing.
     elsewhere = [path for path in map(Path, sys.path) if path.name not in ("site-packages", "dist-packages")]
     sources: dict[str, bytes] = {}
@@ -35,13 +47,7 @@ def fingerprint(file: Path) -> dict[str, str]:
                 pending += own
             else:
                 libraries |= _OWN_IMPORTS.get(module, {top})
-
-    found = {name: _hash(text) for name, text in sources.items()}
-    found["python"] = f"{sys.version_info.major}.{sys.version_info.minor}"
-    for module in libraries - sys.stdlib_module_names:
-        found |= _versions(module)
-    found["tamsin"] = _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in _OWN_FILES))
-    return found
+    return sources, libraries
 
 
 def _find(module: str, folders: list[Path]) -> list[tuple[str, Path]]:

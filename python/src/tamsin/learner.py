@@ -76,6 +76,20 @@ class Learner(ABC):
     slices: ClassVar[int] = 4
     """How many slices suit it in each shard, unless `--slices` says otherwise."""
 
+    cpus: ClassVar[float] = 1
+    """How many processors a Ray cluster sets aside for each worker."""
+    gpus: ClassVar[float] = 0
+    """How much of a GPU each worker takes, at hospitals that have any. The others train on processors."""
+    memory_gb: ClassVar[float] = 0
+    """How much memory a Ray cluster sets aside for each worker."""
+    device: ClassVar[str] = "cpu"
+    """Where to train: "cpu" or "cuda". The worker sets it."""
+
+    @classmethod
+    def gpu(cls) -> str | None:
+        """The kind of GPU that it would train on here, if any, with all else that decides the bits."""
+        return None
+
     @abstractmethod
     def __init__(self, inputs: Sequence[str], seed: int) -> None:
         """Starts a model of the named inputs, such as "HR.last", taking all randomness from `seed`."""

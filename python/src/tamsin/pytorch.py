@@ -18,6 +18,8 @@ from tamsin.learner import Learner, Slice
 # With more threads, sums are split among them, and the bits depend on how many there are.
 torch.set_num_threads(1)
 torch.use_deterministic_algorithms(True)
+# oneDNN divides its sums by the size of the processor's caches.
+torch.backends.mkldnn.enabled = False  # type: ignore[assignment]
 # Attention's fused path for inference cannot be exported.
 torch.backends.mha.set_fastpath_enabled(False)
 
@@ -50,6 +52,14 @@ class TorchLearner(Learner):
         self.inputs = inputs
         torch.manual_seed(seed)
 
+    @classmethod
+    def gpu(cls) -> str | None:
+        if not torch.cuda.is_available():
+            return None
+        card = torch.cuda.get_device_properties(0)
+        libraries = f"CUDA {torch.version.cuda}, cuDNN {torch.backends.cudnn.version()}"
+        return f"{card.name} ({card.multi_processor_count} multiprocessors, {libraries})"
+
     @abstractmethod
     def stateful(self) -> Sequence[Stateful]:
         """Everything that training changes: the network, its optimizer, any scheduler."""
@@ -75,7 +85,7 @@ class TorchLearner(Learner):
 
 
 def batches_of_stays(
-    data: Slice, epochs: int, size: int, seed: int
+    data: Slice, epochs: int, size: int, seed: int, device: str = "cpu"
 ) -> Iterator[tuple[torch.Tensor, torch.Tensor, torch.Tensor]]:
     """`data.draw_stays`, `size` at a time: their inputs, their labels, and which hours are not padding."""
     columns = torch.from_numpy(data.inputs), torch.from_numpy(data.labels), torch.ones(len(data.labels)) > 0
@@ -85,7 +95,7 @@ def batches_of_stays(
             torch.nn.utils.rnn.pad_sequence([column[stay] for stay in stays[first:][:size]], batch_first=True)
             for column in columns
         )
-        yield inputs, labels, is_real
+        yield inputs.to(device), labels.to(device), is_real.to(device)
 
 
 def _trace(network: torch.nn.Module, shape: tuple[int, ...]) -> bytes:

@@ -1,28 +1,28 @@
 """Trains slices for a site: `python -m tamsin.worker my_learner.py`.
 
+With `--place`, which only a site adds, it has workers placed on a Ray cluster instead.
 Everything comes in on standard input and goes out on standard output, and nothing is written to a disk.
 The protocol is described in crates/worker/src/process.rs.
 """
 
 import importlib
 import inspect
-import json
 import os
 import random
 import select
-import struct
 import sys
 import threading
 import traceback
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
+from tamsin import machine
 from tamsin.fingerprint import fingerprint
 from tamsin.learner import Learner
 from tamsin.shard import Shard
+from tamsin.wire import Replies, receive
 
-PROTOCOL = 2
-LENGTH = struct.Struct("<Q")
+PROTOCOL = 3
 
 # Numerical libraries choose their order of summation by thread count and processor unless told otherwise.
 REPRODUCIBLE = {
@@ -36,22 +36,31 @@ REPRODUCIBLE = {
 
 
 def main() -> None:
-    if len(sys.argv) != 2:
+    if len(sys.argv) < 2 or sys.argv[2:] not in ([], ["--place"]):
         sys.exit("usage: python -m tamsin.worker my_learner.py")
     # Whatever the learner prints goes to standard error, where it cannot corrupt a reply.
-    replies = os.fdopen(os.dup(1), "wb")
+    output = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
     os.environ.update(REPRODUCIBLE)
     sys.dont_write_bytecode = True
     threading.Thread(target=exit_on_hangup, daemon=True).start()
 
     file = Path(sys.argv[1]).resolve()
+    if sys.argv[2:]:
+        from tamsin.placer import place_workers
+
+        return place_workers(file, load(file), output)
+
+    machine.keep_memory_private()
+    replies = Replies(output)
     identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
     kind = load(file)
     identity |= {"shared": kind.shared, "monotone": kind.monotone}
     identity |= {"layout": {"shards": kind.shards, "slices": kind.slices}}
-    trainer = Trainer(kind)
-    send(replies, {"protocol": PROTOCOL, "identity": identity})
+    processor, gpu = machine.processor(), kind.gpu() if kind.gpus else None
+    hardware = f"{gpu} with {processor}" if gpu else processor
+    trainer = Trainer(kind, "cuda" if gpu else "cpu")
+    replies.send({"protocol": PROTOCOL, "identity": identity, "hardware": hardware, "processor": processor})
     while answer(trainer, file, replies):
         pass
 
@@ -64,7 +73,7 @@ def exit_on_hangup() -> None:
     os._exit(0)
 
 
-def answer(trainer: "Trainer", file: Path, replies: BinaryIO) -> bool:
+def answer(trainer: "Trainer", file: Path, replies: Replies) -> bool:
     """Carries out one request, if the site is still there. A worker holds no model between two."""
     if (message := receive(sys.stdin.buffer)) is None:
         return False
@@ -75,12 +84,13 @@ def answer(trainer: "Trainer", file: Path, replies: BinaryIO) -> bool:
         case "forget":
             trainer.shard = Shard(trainer.kind.monotone)
         case _:
+            replies.owe()
             try:
                 trained = trainer.train(request, state, arrow)
             except Exception as error:
-                send(replies, {"failure": describe(error, file, in_full=request["rehearsal"])})
+                replies.send({"failure": describe(error, file, in_full=request["rehearsal"])})
             else:
-                send(replies, {}, *trained)
+                replies.send({}, *trained)
     return True
 
 
@@ -101,13 +111,15 @@ def load(file: Path) -> type[Learner]:
 class Trainer:
     """Trains. At a site each step gets a new learner, so nothing passes from shard to shard."""
 
-    def __init__(self, kind: type[Learner]) -> None:
+    def __init__(self, kind: type[Learner], device: str) -> None:
         self.kind = kind
+        self.device = device
         self.shard = Shard(kind.monotone)
         self.rehearsed: Learner | None = None
 
     def train(self, request: dict[str, Any], state: bytes, arrow: bytes) -> tuple[bytes, bytes]:
         shard = Shard(self.kind.monotone).append(arrow) if request["do"] == "sample" else self.shard
+        self.kind.device = "cpu" if request["on_processor"] else self.device
         if request["origin"] == "memory" and self.rehearsed is not None:
             learner = self.rehearsed
         else:
@@ -138,21 +150,6 @@ def describe(error: Exception, file: Path, *, in_full: bool) -> str:
     frames = traceback.extract_tb(error.__traceback__)
     place = ([frame for frame in frames if Path(frame.filename).is_relative_to(file.parent)] or frames)[-1]
     return f"{type(error).__name__} at {Path(place.filename).name}:{place.lineno}"
-
-
-def send(stream: BinaryIO, header: dict[str, Any], state: bytes = b"", payload: bytes = b"") -> None:
-    fields = (json.dumps(header).encode(), state, payload)
-    stream.write(b"".join(LENGTH.pack(len(field)) + field for field in fields))
-    stream.flush()
-
-
-def receive(stream: BinaryIO) -> tuple[dict[str, Any], bytes, bytes] | None:
-    """The next request, or None once the site has gone."""
-    try:
-        header, state, payload = [stream.read(*LENGTH.unpack(stream.read(LENGTH.size))) for _ in range(3)]
-    except struct.error:
-        return None
-    return json.loads(header), state, payload
 
 
 if __name__ == "__main__":

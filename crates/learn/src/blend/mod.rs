@@ -93,6 +93,10 @@ impl Learner for Blended {
         self.members.train(checkpoint, stays, seed)
     }
 
+    fn cluster_capacity(&self) -> Option<usize> {
+        self.members.cluster_capacity()
+    }
+
     fn reversible(&self) -> Option<&dyn Reversible> {
         self.members.reversible()
     }

@@ -35,6 +35,8 @@ pub struct Statement {
     pub annex: Annex,
     /// The layout that the site contributes under. With any other, retraining would not agree.
     pub layout: Layout,
+    /// The identity of the learner that it runs, which covers the hardware that it has pinned.
+    pub learner: Digest,
     /// Whether the site had nothing left to train, purge or publish.
     pub settled: bool,
 }

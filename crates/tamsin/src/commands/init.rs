@@ -10,7 +10,6 @@ use tamsin_learn::features::Features;
 use tamsin_node::{Host, IdScope, InitOptions};
 use tamsin_protocol::Keep;
 use tamsin_protocol::{HospitalName, Layout, SiteId, TrainingPlan};
-use tamsin_worker::Identity;
 
 use super::training_plan::PlanArgs;
 
@@ -120,9 +119,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     let directory = tamsin_node::init(&dir, &options)?;
     if let Some(worker) = &args.plan.worker {
-        let identity = Identity::in_spec(&options.spec)?;
-        (1..=sites)
-            .try_for_each(|site| worker.install(&dir.join(SiteId(site).to_string()), &identity))?;
+        let folders = (1..=sites).map(|site| dir.join(SiteId(site).to_string()));
+        super::learner::install(worker, &options.spec.features, &Vec::from_iter(folders))?;
     }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&directory)?);

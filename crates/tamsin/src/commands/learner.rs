@@ -1,15 +1,13 @@
 //! `tamsin learner`.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tamsin_learn::features::{DEFAULT_FEATURES, Features};
 use tamsin_node::SiteConfig;
 use tamsin_synth::{Population, Settings};
-use tamsin_worker::{Identity, Launch};
-
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
+use tamsin_worker::{Checked, Identity, Installation, Launch, Ray};
 
 /// Enough for a few hundred rows and some sepsis in each of the check's slices.
 const CHECK_STAYS: u32 = 120;
@@ -34,11 +32,20 @@ enum Action {
         /// Declares the model's inputs [default: the features that ship with Tamsin]
         #[arg(long, value_name = "FILE")]
         features: Option<PathBuf>,
+        /// Run the workers where this site would, on its Ray cluster if it has one
+        #[arg(long, value_name = "DIR/SITE")]
+        site: Option<PathBuf>,
+        /// Run the workers on this Ray cluster
+        #[arg(long, value_name = "ADDRESS", conflicts_with = "site")]
+        ray: Option<String>,
         /// Print the findings as JSON
         #[arg(long)]
         json: bool,
     },
     /// Let sites run a learner, by noting the command in their workers.toml. They need no restart
+    ///
+    /// It also pins the hardware that a site's workers have now, on its Ray cluster if it has one.
+    /// If that is of another kind than before, restart the site, and it trains its shards afresh.
     Install {
         /// Starts a worker from the present directory, such as "srun python -m tamsin.worker
         /// my_learner.py"
@@ -56,10 +63,22 @@ enum Action {
 pub fn run(args: Args) -> Result<()> {
     match args.action {
         Action::Check {
-            worker,
+            mut worker,
             features,
+            site,
+            ray,
             json,
-        } => check(&worker, &self::features(features.as_deref())?, json),
+        } => {
+            worker.ray = ray.map(|address| Ray {
+                address,
+                ..Ray::default()
+            });
+            if let Some(site) = site {
+                SiteConfig::open(&site)?;
+                worker = worker.at_site(&site)?;
+            }
+            check(&worker, &self::features(features.as_deref())?, json)
+        }
         Action::Install {
             worker,
             sites,
@@ -68,29 +87,51 @@ pub fn run(args: Args) -> Result<()> {
             sites
                 .iter()
                 .try_for_each(|site| SiteConfig::open(site).map(drop))?;
-            let identity = Identity::of(
-                &worker,
-                &Features::parse(&self::features(features.as_deref())?)?,
-            )?;
-            for site in &sites {
-                worker.install(site, &identity)?;
-                println!("{} can now train {}", site.display(), identity.label());
+            let features = self::features(features.as_deref())?;
+            for (site, installed) in sites.iter().zip(install(&worker, &features, &sites)?) {
+                let (label, hardware) = (installed.label(), installed.hardware());
+                println!("{} can now train {label} on {hardware}", site.display());
             }
             Ok(())
         }
     }
 }
 
+/// Tries the learner out where each site runs its workers, and lets the site run it.
+pub fn install(worker: &Launch, features: &str, sites: &[PathBuf]) -> Result<Vec<Installation>> {
+    let features = Arc::new(Features::parse(features)?);
+    let mut tried: Vec<(Launch, Installation)> = Vec::new();
+    for site in sites {
+        let launch = worker.at_site(site)?;
+        let installation = match tried.iter().find(|(other, _)| *other == launch) {
+            Some((_, installation)) => installation.clone(),
+            None => Installation::of(&launch, &features)?,
+        };
+        installation.save(&launch, site)?;
+        tried.push((launch, installation));
+    }
+    Ok(tried.into_iter().map(|(_, installed)| installed).collect())
+}
+
 fn check(worker: &Launch, features: &str, json: bool) -> Result<()> {
-    let (identity, findings) = trials(worker, features)?;
+    let Checked {
+        identity,
+        hardware,
+        findings,
+    } = trials(worker, features)?;
     let exact = findings.iter().all(|finding| finding.fault.is_none());
     if json {
         println!(
             "{:#}",
-            serde_json::json!({"exact": exact, "identity": identity, "findings": findings})
+            serde_json::json!({
+                "exact": exact,
+                "identity": identity,
+                "hardware": hardware,
+                "findings": findings,
+            })
         );
     } else {
-        println!("{}", identity.label());
+        println!("{} on {hardware}", identity.label());
         identity
             .fingerprint
             .iter()
@@ -108,19 +149,19 @@ fn check(worker: &Launch, features: &str, json: bool) -> Result<()> {
 
 /// Who the worker is, provided that it passes the check.
 pub fn vet(worker: &Launch, features: &str) -> Result<Identity> {
-    let (identity, findings) = trials(worker, features)?;
-    match findings
+    let checked = trials(worker, features)?;
+    match (checked.findings)
         .into_iter()
         .find_map(|finding| Some((finding.trial, finding.fault?)))
     {
         Some((trial, fault)) => {
             anyhow::bail!("the learner failed the trial that it {trial}: {fault}")
         }
-        None => Ok(identity),
+        None => Ok(checked.identity),
     }
 }
 
-fn trials(worker: &Launch, features: &str) -> Result<(Identity, Vec<tamsin_worker::Finding>)> {
+fn trials(worker: &Launch, features: &str) -> Result<Checked> {
     let population = Population::new(Settings::new(1, 1));
     let stays: Vec<_> = (0..CHECK_STAYS)
         .map(|number| population.held_out(number).rows)
@@ -137,11 +178,7 @@ fn trials(worker: &Launch, features: &str) -> Result<(Identity, Vec<tamsin_worke
 /// Reads a command as a shell would split it, to be run from the present directory.
 pub fn launch(text: &str) -> Result<Launch> {
     let command = shlex::split(text).context("a quote is not closed")?;
-    Ok(Launch {
-        command,
-        directory: std::env::current_dir()?,
-        timeout: DEFAULT_TIMEOUT,
-    })
+    Ok(Launch::new(command, std::env::current_dir()?))
 }
 
 /// The text of a features file, or of the one that ships with Tamsin.

@@ -45,7 +45,7 @@ enum Action {
         #[command(flatten)]
         target: Target,
         #[command(flatten, next_help_heading = "Model")]
-        plan: PlanArgs,
+        plan: Box<PlanArgs>,
     },
     /// Judge the candidate beside the model that serves, on this hospital's held-out patients
     ///

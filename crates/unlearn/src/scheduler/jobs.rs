@@ -1,5 +1,7 @@
 //! Which jobs to hand out, and how the lineages share the threads.
 
+use std::time::Duration;
+
 use super::Scheduler;
 use crate::Timestamp;
 use crate::erasure::purge::PurgeOutcome;
@@ -8,6 +10,9 @@ use crate::resources::Resources;
 use crate::train::lineage::{Lineage, TaskOutcome};
 use crate::train::lineages::Lineages;
 use crate::train::trainer::Urgency;
+
+/// Nothing tells the scheduler that a cluster has grown, so it looks this often while one trains.
+const CLUSTER_GLANCE: Duration = Duration::from_secs(1);
 
 /// Training or disk work, for whoever runs the scheduler to carry out.
 pub type Job = StagedJob<Finished>;
@@ -37,6 +42,12 @@ impl Scheduler {
         }
     }
 
+    /// When to look again whether a cluster has room for more jobs.
+    pub(super) fn cluster_alarm(lineages: &Lineages, now: Timestamp) -> Option<Timestamp> {
+        let uses_cluster = |it: &Lineage| it.jobs() > 0 && it.cluster_capacity().is_some();
+        (lineages.active.iter().any(uses_cluster)).then_some(now + CLUSTER_GLANCE)
+    }
+
     /// Asks each lineage in turn, beginning after the one that had the last job.
     fn next_training(
         &mut self,
@@ -58,14 +69,15 @@ impl Scheduler {
     }
 
     /// Lineages share the threads, but none waits for another's slice, which may never end: an
-    /// erasure may use them all, and each lineage may use one.
+    /// erasure may use them all, and each lineage may use one. One that trains on a cluster has
+    /// that instead.
     fn has_room(&self, lineages: &Lineages, lineage: &Lineage, urgency: Urgency) -> bool {
         let Resources {
             threads,
             checkpoint_store,
             ..
         } = &*self.resources;
-        let jobs = lineages.jobs();
+        let (jobs, cluster) = (lineages.jobs(), lineage.cluster_capacity());
         // Training waits for old files to be deleted, rather than let the folder grow past 1.2
         // times what the lineages need.
         let capacity: u64 = lineages
@@ -78,6 +90,7 @@ impl Scheduler {
             // Brief, so they do not wait for other shards' jobs to end.
             Urgency::Subtraction => lineage.jobs() < 2 * threads,
             _ if crowded && (self.purger.is_deleting() || checkpoint_store.has_trash()) => false,
+            _ if cluster.is_some() => Some(lineage.jobs()) < cluster,
             Urgency::Erasure => lineage.jobs() < *threads,
             // Its work is brief, and predictions depend on it.
             Urgency::Load if lineages.base().is_some_and(|base| base.id == lineage.id) => {

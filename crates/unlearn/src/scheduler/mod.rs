@@ -195,6 +195,7 @@ impl Scheduler {
             .chain(self.purger.alarms());
         self.next.alarm = alarms
             .chain(contribution_due)
+            .chain(Self::cluster_alarm(&lineages, now))
             .filter(|&alarm| alarm > now)
             .min();
         self.lineages = Some(lineages);
@@ -240,6 +241,7 @@ impl Scheduler {
         let status = Status {
             idle: self.is_idle(),
             layout: Some(contributing.plan.layout),
+            learner: Some(contributing.plan.learner.identity()),
             candidate: lineages.candidate(),
             candidate_ready: lineages.is_candidate_ready(),
             trouble: self.purger.trouble().or_else(|| lineages.trouble()),

@@ -230,6 +230,11 @@ impl Lineage {
         self.running.len()
     }
 
+    /// How many jobs its cluster has room for, if it trains on one.
+    pub fn cluster_capacity(&self) -> Option<usize> {
+        self.plan.learner.cluster_capacity()
+    }
+
     /// Has the learner give up whatever it is training. The aggregate goes too, since it may keep
     /// the checkpoints of erasures that wait only for the next contribution.
     pub fn stop(&mut self) {

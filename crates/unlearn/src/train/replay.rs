@@ -276,7 +276,8 @@ impl Trainer for Replay {
         let Some(&longest) = backlog.iter().max() else {
             return Outlook::Clear;
         };
-        let slices = longest.max(backlog.iter().sum::<u32>() / self.resources.threads as u32);
+        let at_once = (self.plan.learner.cluster_capacity()).unwrap_or(self.resources.threads);
+        let slices = longest.max(backlog.iter().sum::<u32>() / at_once as u32);
         Outlook::Replaying(self.slice_time.map_or(Duration::MAX, |time| time * slices))
     }
 

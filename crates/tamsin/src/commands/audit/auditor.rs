@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use rayon::prelude::*;
 use tamsin_client::{Client, retry};
 use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardId};
 use tamsin_unlearn::{Inspection, Retrained, TrainingPlan};
 
+use super::retraining::retrain_all;
 use crate::exit::Exit;
 use crate::target::PATIENCE;
 
@@ -94,7 +94,8 @@ pub struct Auditor<'a> {
 
 impl Auditor<'_> {
     pub async fn audit(&self) -> Result<Report> {
-        let Statement { annex, layout, .. } = self.challenge(false).await?;
+        let statement = self.challenge(false).await?;
+        let (annex, layout) = (statement.annex, statement.layout);
         let learner = tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?;
         let plan = TrainingPlan {
             spec: annex.spec,
@@ -191,6 +192,14 @@ impl Auditor<'_> {
                 == (&plan.spec, plan.layout, plan.relay_bytes),
             Exit::TryAgain("the site changed its learner or layout during the audit".into())
         );
+        ensure!(
+            before.learner == plan.learner.identity(),
+            tamsin_learn::Error::UnlikeHardware(
+                "the site trains with other hardware, or another release, than its folder now \
+                 names. If the learner has been installed anew, restart the site"
+                    .into()
+            )
+        );
         let (extract, unchanged) = (&before.extract.extract, before.annex == after.annex);
         let at_rest = before.settled
             && after.settled
@@ -198,8 +207,7 @@ impl Auditor<'_> {
             && extract.slot == after.extract.extract.slot;
 
         let retrain = |&shard: &ShardId| inspection.retrain(shard, |rows| progress.inc(rows));
-        let mut retrained: Vec<Retrained> =
-            shards.par_iter().map(retrain).collect::<Result<_, _>>()?;
+        let mut retrained = retrain_all(&*plan.learner, shards, retrain)?;
         retrained.sort_by_key(|retrained| retrained.shard);
         let replay = |&Retrained {
                           shard,

@@ -1,6 +1,7 @@
 //! `tamsin audit`.
 
 mod auditor;
+mod retraining;
 
 use std::fs;
 use std::num::NonZeroUsize;
@@ -10,10 +11,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tamsin_client::Client;
+use tamsin_learn::Error::UnlikeHardware;
 use tamsin_node::SiteConfig;
 use tamsin_proof::{Certificate, Signed};
 
 use self::auditor::{Auditor, Choice};
+use crate::exit::Exit;
 
 /// Retrain a running site's shards from nothing, and compare every bit with the ledger
 ///
@@ -21,8 +24,10 @@ use self::auditor::{Auditor, Choice};
 /// site has no say in the outcome. Erasures and predictions go on meanwhile; loads wait while the
 /// files are read.
 ///
-/// Exits with 0 only if every bit agrees and no erased patient is present, and with 3 if the site
-/// was too busy to tell.
+/// A site that trains on a Ray cluster is retrained there too, on half of it.
+///
+/// Exits with 0 only if every bit agrees and no erased patient is present, with 3 if the site was
+/// too busy to tell, and with 4 if the audit has no hardware of the kind that the site trained on.
 #[derive(clap::Args)]
 pub struct Args {
     /// The site's folder, such as DIR/site-1
@@ -66,7 +71,8 @@ pub async fn run(args: Args) -> Result<()> {
         patience: args.patience,
     }
     .audit()
-    .await?;
+    .await
+    .map_err(|error| without_verdict(error, args.json))?;
     let report = Signed::new(report, &config.trust.origin, config.id, &config.signing_key);
     let explanation = report
         .verify(&config.trust)
@@ -85,6 +91,22 @@ pub async fn run(args: Args) -> Result<()> {
     }
     ensure!(explanation.favourable, "{} failed its audit", config.id);
     Ok(())
+}
+
+/// Unlike hardware gives other bits through nobody's fault, so the site has neither passed nor
+/// failed, and no report is signed.
+fn without_verdict(error: anyhow::Error, json: bool) -> anyhow::Error {
+    let of_engine = error.downcast_ref().and_then(|error| match error {
+        tamsin_unlearn::Error::Learner(error) => Some(error),
+        _ => None,
+    });
+    let Some(unlike @ UnlikeHardware(why)) = of_engine.or(error.downcast_ref()) else {
+        return error;
+    };
+    if json {
+        println!("{}", json!({"passed": null, "unlike_hardware": why}));
+    }
+    Exit::NeedsAttention(format!("no verdict, because of {unlike}")).into()
 }
 
 fn of_certificate(file: &Path, config: &SiteConfig) -> Result<Choice> {

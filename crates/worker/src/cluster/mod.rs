@@ -1,0 +1,265 @@
+//! Workers on a site's Ray cluster.
+//!
+//! Ray only places them. Whatever passes through Ray may be spilled to a disk, logged or kept for
+//! lineage, so it is given the learner's source and two public certificates, and nothing else. The
+//! site then speaks the ordinary worker protocol over a [`tunnel`] of its own to the node.
+//!
+//! The site's side of Ray is the *placer*, python/src/tamsin/placer.py. It takes [`Order`]s and
+//! gives [`News`], a line of JSON each.
+
+mod nodes;
+mod tunnel;
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tamsin_learn::Error;
+
+use self::nodes::Nodes;
+use self::tunnel::{Credentials, Entrance};
+use crate::launch::{Launch, Ray};
+use crate::link::{Audience, Link, Process};
+
+/// A worker that is given nothing to do for this long exits. So it holds neither records nor a GPU
+/// for a site that has no more use for it, whatever has become of that site.
+pub const LINGER: Duration = Duration::from_secs(15);
+
+/// The placer reports every second, unless the head has stopped answering it.
+const HEAD_SILENCE: Duration = Duration::from_secs(15);
+
+#[derive(Serialize)]
+#[serde(tag = "do", rename_all = "snake_case")]
+enum Order<'a> {
+    Join {
+        ray: &'a Ray,
+        site_certificate: String,
+        linger_seconds: u64,
+        rehearsal: bool,
+    },
+    Place {
+        id: u64,
+        avoid: Vec<String>,
+    },
+    Release {
+        id: u64,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum News {
+    /// How many workers fit on each node, by Ray's id for it.
+    Room(BTreeMap<String, usize>),
+    Placed {
+        id: u64,
+        /// Absent if Ray lost the worker before it could say.
+        node: Option<String>,
+        outcome: Result<Entrance, String>,
+    },
+    Failed(String),
+}
+
+type Answer = (Option<String>, Result<Entrance, String>);
+
+#[derive(Default)]
+struct State {
+    nodes: Nodes,
+    awaited: HashMap<u64, Sender<Answer>>,
+    placements: u64,
+    /// How many workers have been reached and are still held.
+    workers: usize,
+    /// Why the placer is of no more use.
+    failure: Option<String>,
+}
+
+/// One placer, and what it has said of the cluster. Its workers end with it.
+pub struct Cluster {
+    launch: Launch,
+    credentials: Credentials,
+    orders: Mutex<UnixStream>,
+    state: Arc<Mutex<State>>,
+    _placer: Process,
+}
+
+impl Cluster {
+    /// Starts a placer, and does not wait for it.
+    pub fn join(launch: &Launch, ray: &Ray, audience: Audience) -> Result<Arc<Self>, Error> {
+        let credentials = Credentials::new();
+        let (placer, orders) = Process::spawn(launch, &["--place"], audience)?;
+        let state = Arc::<Mutex<State>>::default();
+        let (news, its_state) = (orders.try_clone().map_err(failed)?, Arc::clone(&state));
+        let address = ray.address.clone();
+        std::thread::spawn(move || {
+            let why = listen(news, &its_state).unwrap_or_else(|_| "it does not answer".into());
+            let mut state = lock(&its_state);
+            state.failure = Some(format!("cannot use the Ray cluster at {address}: {why}"));
+            state.awaited.clear();
+        });
+        let cluster = Self {
+            launch: launch.clone(),
+            credentials,
+            orders: Mutex::new(orders),
+            state,
+            _placer: placer,
+        };
+        cluster.order(&Order::Join {
+            ray,
+            site_certificate: cluster.credentials.certificate(),
+            linger_seconds: LINGER.as_secs(),
+            rehearsal: audience == Audience::Author,
+        });
+        Ok(Arc::new(cluster))
+    }
+
+    /// Whether it still works, and with these settings.
+    pub fn serves(&self, launch: &Launch) -> bool {
+        self.launch == *launch && self.state().failure.is_none()
+    }
+
+    /// How many workers fit on the nodes that are fit to have them.
+    pub fn capacity(&self) -> usize {
+        self.state().nodes.capacity(Instant::now())
+    }
+
+    /// Asks for a place for one worker.
+    pub fn place(self: &Arc<Self>) -> Result<Placement, Error> {
+        let (sender, answer) = mpsc::channel();
+        let mut state = self.state();
+        if let Some(failure) = &state.failure {
+            return Err(Error::Training(failure.clone()));
+        }
+        let avoid = state.nodes.avoided(Instant::now())?;
+        state.placements += 1;
+        let id = state.placements;
+        state.awaited.insert(id, sender);
+        drop(state);
+        self.order(&Order::Place { id, avoid });
+        Ok(Placement {
+            cluster: Arc::clone(self),
+            id,
+            answer,
+            waiting_since: Instant::now(),
+            node: None,
+            is_reached: false,
+        })
+    }
+
+    fn order(&self, order: &Order) {
+        let line = serde_json::to_string(order).expect("an order is plain data") + "\n";
+        // If the placer has gone, the thread that listens to it finds out.
+        _ = lock(&self.orders).write_all(line.as_bytes());
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
+    }
+}
+
+impl Drop for Cluster {
+    /// Killing the command is not enough if it only wraps the placer.
+    fn drop(&mut self) {
+        _ = lock(&self.orders).shutdown(Shutdown::Both);
+    }
+}
+
+/// Takes in the placer's news until it fails, and returns its reason.
+fn listen(news: UnixStream, state: &Mutex<State>) -> io::Result<String> {
+    for line in BufReader::new(&news).lines() {
+        match serde_json::from_str(&line?)? {
+            News::Room(room) => {
+                news.set_read_timeout(Some(HEAD_SILENCE))?;
+                lock(state).nodes.update(room);
+            }
+            News::Placed { id, node, outcome } => {
+                if let Some(awaited) = lock(state).awaited.remove(&id) {
+                    _ = awaited.send((node, outcome));
+                }
+            }
+            News::Failed(why) => return Ok(why),
+        }
+    }
+    Ok("the connection ended; `tamsin learner check --site` shows more".into())
+}
+
+/// One worker's place on the cluster, or in its queue. It is given back when dropped.
+pub struct Placement {
+    cluster: Arc<Cluster>,
+    id: u64,
+    answer: Receiver<Answer>,
+    waiting_since: Instant,
+    node: Option<String>,
+    is_reached: bool,
+}
+
+impl Placement {
+    /// The link to the worker, if it is placed within `patience`.
+    pub fn poll(&mut self, patience: Duration) -> Result<Option<Link>, Error> {
+        let (node, outcome) = match self.answer.recv_timeout(patience) {
+            Ok(answer) => answer,
+            Err(RecvTimeoutError::Timeout) => return self.keep_waiting().map(|()| None),
+            Err(RecvTimeoutError::Disconnected) => {
+                let failure = self.cluster.state().failure.clone();
+                return Err(Error::Training(failure.unwrap_or_default()));
+            }
+        };
+        self.node = node;
+        let entrance = outcome.map_err(Error::Training)?;
+        let link = self.cluster.credentials.enter(&entrance).map_err(|error| {
+            Error::Training(format!("cannot reach a worker at {entrance}: {error}"))
+        })?;
+        self.cluster.state().workers += 1;
+        self.is_reached = true;
+        Ok(Some(link))
+    }
+
+    /// Keeps further workers off this one's node for a while. False if it never had one.
+    pub fn shun(&self, why: &Error) -> bool {
+        let Some(node) = &self.node else {
+            return false;
+        };
+        tracing::warn!(node, %why, "avoiding a Ray node");
+        (self.cluster.state().nodes).shun(node, why.clone(), Instant::now());
+        true
+    }
+
+    /// Waiting behind our own workers is no trouble, however long they take.
+    fn keep_waiting(&mut self) -> Result<(), Error> {
+        let mut state = self.cluster.state();
+        state.nodes.avoided(Instant::now())?;
+        if state.workers > 0 {
+            self.waiting_since = Instant::now();
+        }
+        let timeout = self.cluster.launch.timeout;
+        if self.waiting_since.elapsed() < timeout {
+            return Ok(());
+        }
+        let timeout = humantime::format_duration(timeout);
+        Err(Error::Training(format!(
+            "the Ray cluster has had no room for a worker in {timeout}"
+        )))
+    }
+}
+
+impl Drop for Placement {
+    fn drop(&mut self) {
+        let mut state = self.cluster.state();
+        state.awaited.remove(&self.id);
+        state.workers -= usize::from(self.is_reached);
+        drop(state);
+        self.cluster.order(&Order::Release { id: self.id });
+    }
+}
+
+fn failed(error: io::Error) -> Error {
+    Error::Training(error.to_string())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds this")
+}

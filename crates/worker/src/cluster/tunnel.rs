@@ -1,0 +1,82 @@
+//! The site's end of the TLS connection to one worker. The other is python/src/tamsin/tunnel.py.
+//!
+//! Each end makes a key that never leaves its memory, and accepts only the other's certificate. So
+//! nothing that Ray carries or logs is a secret, and the site opens no port.
+
+use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use rcgen::{CertifiedKey, KeyPair};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use serde::Deserialize;
+
+use crate::link::Link;
+
+/// A tunnel sends a pulse every second, whatever its worker is doing. A node that is silent for
+/// this long is frozen, cut off or gone.
+const SILENCE: Duration = Duration::from_secs(15);
+
+/// Where a worker waits for its site.
+#[derive(Deserialize)]
+pub struct Entrance {
+    host: IpAddr,
+    port: u16,
+    certificate: String,
+}
+
+impl fmt::Display for Entrance {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        SocketAddr::new(self.host, self.port).fmt(formatter)
+    }
+}
+
+/// What the site shows to its workers.
+pub struct Credentials(CertifiedKey<KeyPair>);
+
+impl Credentials {
+    pub fn new() -> Self {
+        let key = rcgen::generate_simple_self_signed(["site".into()]);
+        Self(key.expect("the name is valid, and the system gives random numbers"))
+    }
+
+    pub fn certificate(&self) -> String {
+        self.0.cert.pem()
+    }
+
+    pub fn enter(&self, entrance: &Entrance) -> io::Result<Link> {
+        let mut tls = self.connection(entrance).map_err(io::Error::other)?;
+        let address = SocketAddr::new(entrance.host, entrance.port);
+        let mut socket = TcpStream::connect_timeout(&address, SILENCE)?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(SILENCE))?;
+        socket.set_write_timeout(Some(SILENCE))?;
+        tls.complete_io(&mut socket)?;
+        Ok(Link::new(
+            socket.try_clone()?.into(),
+            StreamOwned::new(tls, socket),
+        ))
+    }
+
+    fn connection(
+        &self,
+        entrance: &Entrance,
+    ) -> Result<ClientConnection, Box<dyn std::error::Error + Send + Sync>> {
+        let mut worker = RootCertStore::empty();
+        worker.add(CertificateDer::from_pem_slice(
+            entrance.certificate.as_bytes(),
+        )?)?;
+        let key = PrivatePkcs8KeyDer::from(self.0.signing_key.serialize_der());
+        #[allow(deprecated, reason = "the other provider needs cmake to build")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let config = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(worker)
+            .with_client_auth_cert(vec![self.0.cert.der().clone()], key.into())?;
+        let name = ServerName::try_from("worker")?;
+        Ok(ClientConnection::new(Arc::new(config), name)?)
+    }
+}

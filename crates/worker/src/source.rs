@@ -1,0 +1,102 @@
+//! Where new workers come from: this machine, or a Ray cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tamsin_learn::{Error, Stop};
+
+use crate::cluster::Cluster;
+use crate::launch::Launch;
+use crate::link::{Audience, Link, Process};
+use crate::process::{Keeper, Worker};
+
+/// How often a wait for room on the cluster looks whether it is still needed.
+const GLANCE: Duration = Duration::from_millis(50);
+
+/// How many workers may be lost before they have started, with no node blamed. Ray ends workers when
+/// memory is short, and places them on a dead node until it notices.
+const LOSSES_MAX: u32 = 3;
+
+pub struct Source {
+    launch: Launch,
+    audience: Audience,
+    pub cluster: Option<Arc<Cluster>>,
+}
+
+impl Source {
+    /// Goes on with `joined`, if that still works and is what `launch` asks for.
+    pub fn new(
+        launch: &Launch,
+        audience: Audience,
+        joined: Option<Arc<Cluster>>,
+    ) -> Result<Self, Error> {
+        let cluster = launch.ray.as_ref().map(|ray| match joined {
+            Some(cluster) if cluster.serves(launch) => Ok(cluster),
+            _ => Cluster::join(launch, ray, audience),
+        });
+        Ok(Self {
+            launch: launch.clone(),
+            audience,
+            cluster: cluster.transpose()?,
+        })
+    }
+
+    /// Any new worker.
+    pub fn start(&self, stop: &Stop) -> Result<Worker, Error> {
+        self.obtain(stop, |_| Ok(()), || None)
+    }
+
+    /// A new worker that `admit` accepts, or one that `freed` offers while the cluster has no room.
+    /// A node whose worker is refused is passed over for another, for as long as there is one.
+    pub fn obtain(
+        &self,
+        stop: &Stop,
+        admit: impl Fn(&mut Worker) -> Result<(), Error>,
+        freed: impl Fn() -> Option<Worker>,
+    ) -> Result<Worker, Error> {
+        let greet = |worker: &mut Worker| {
+            worker.until(stop, |worker| worker.greet().and_then(|()| admit(worker)))
+        };
+        let Some(cluster) = &self.cluster else {
+            let mut worker = self.spawn()?;
+            return greet(&mut worker).map(|()| worker);
+        };
+        let mut losses = 0;
+        loop {
+            let mut placement = cluster.place()?;
+            let link = loop {
+                stop.check()?;
+                if let Some(link) = placement.poll(GLANCE).transpose() {
+                    break link;
+                }
+                if let Some(worker) = freed() {
+                    return Ok(worker);
+                }
+            };
+            match link {
+                Err(error) if placement.shun(&error) => {}
+                Err(_) if losses < LOSSES_MAX => losses += 1,
+                Err(error) => return Err(error),
+                Ok(link) => {
+                    let mut worker = self.worker(link, Keeper::Ray(placement));
+                    match greet(&mut worker) {
+                        Ok(()) => return Ok(worker),
+                        Err(Error::Stopped) => return Err(Error::Stopped),
+                        Err(_) if worker.is_lost && losses < LOSSES_MAX => losses += 1,
+                        Err(error) => worker.shun_node(&error),
+                    }
+                }
+            }
+        }
+    }
+
+    fn spawn(&self) -> Result<Worker, Error> {
+        let (process, socket) = Process::spawn(&self.launch, &[], self.audience)?;
+        let copy = (socket.try_clone()).map_err(|error| Error::Training(error.to_string()))?;
+        Ok(self.worker(Link::new(copy.into(), socket), Keeper::Local(process)))
+    }
+
+    fn worker(&self, link: Link, keeper: Keeper) -> Worker {
+        Worker::new(link, keeper, &self.launch, self.audience)
+    }
+}

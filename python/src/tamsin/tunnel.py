@@ -1,0 +1,133 @@
+"""Runs one worker on a Ray node, and joins its standard input and output to its site over TLS.
+
+This is a program of its own, so that no record is ever in the memory of a process that has Ray in it. It reads
+its instructions from standard input, prints where it waits, and ends with that input, the worker or the site.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import socket
+import ssl
+import sys
+import time
+from datetime import UTC, datetime
+from typing import Any
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from tamsin import machine, wire
+
+# A fixed range, so that a firewall can name it. Ray's own workers listen from 10002 on.
+PORTS = range(9700, 10000)
+CHUNK_BYTES = 1 << 20
+
+
+def main() -> None:
+    orders = json.loads(sys.stdin.readline())
+    context, certificate = tls_for(orders["site_certificate"])
+    machine.keep_memory_private()
+    listener = listen(orders["host"])
+    print(json.dumps({"port": listener.getsockname()[1], "certificate": certificate}), flush=True)
+    asyncio.run(Tunnel(orders).run(listener, context))
+
+
+def tls_for(site_certificate: str) -> tuple[ssl.SSLContext, str]:
+    """A server that admits that site alone, and its certificate. Its key is new, and never leaves memory."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name.from_rfc4514_string("CN=worker")
+    # The key ends with the worker, so dates would add nothing but a need for clocks that agree.
+    since, until = datetime(2000, 1, 1, tzinfo=UTC), datetime(9999, 1, 1, tzinfo=UTC)
+    pem = serialization.Encoding.PEM
+    certificate = (
+        x509.CertificateBuilder(name, name, key.public_key(), x509.random_serial_number(), since, until)
+        .add_extension(x509.SubjectAlternativeName([x509.DNSName("worker")]), critical=False)
+        .sign(key, hashes.SHA256())
+        .public_bytes(pem)
+    )
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_verify_locations(cadata=site_certificate)
+    with open(os.memfd_create("key"), "wb", buffering=0) as memory:
+        secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+        memory.write(secret + certificate)
+        context.load_cert_chain(f"/proc/self/fd/{memory.fileno()}")
+    return context, certificate.decode()
+
+
+def listen(host: str) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    for port in PORTS:
+        with contextlib.suppress(OSError):
+            return socket.create_server((host, port), family=family)
+    sys.exit(f"no port from {PORTS[0]} to {PORTS[-1]} is free")
+
+
+class Tunnel:
+    def __init__(self, orders: dict[str, Any]) -> None:
+        self.orders = orders
+        self.linger_seconds: int = orders["linger_seconds"]
+        self.ended = asyncio.Event()
+        self.site: asyncio.StreamWriter | None = None
+        self.is_working = False
+        self.last_used = time.monotonic()
+
+    async def run(self, listener: socket.socket, context: ssl.SSLContext) -> None:
+        # Standard input ends when Ray takes the place back, or itself dies.
+        asyncio.get_running_loop().add_reader(sys.stdin, self.ended.set)
+        self.worker = await asyncio.create_subprocess_exec(
+            *self.orders["command"], stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE
+        )
+        await asyncio.start_server(self.serve, sock=listener, ssl=context, limit=CHUNK_BYTES)
+        watching = asyncio.create_task(self.watch())
+        await self.ended.wait()
+        watching.cancel()
+        with contextlib.suppress(ProcessLookupError):
+            self.worker.kill()
+        os._exit(0)
+
+    async def watch(self) -> None:
+        """Shows the site that this node lives, until the site has left the worker idle for too long."""
+        while self.is_working or time.monotonic() < self.last_used + self.linger_seconds:
+            if self.site:
+                self.site.write(wire.ALIVE)
+            await asyncio.sleep(1)
+        self.ended.set()
+
+    async def serve(self, requests: asyncio.StreamReader, site: asyncio.StreamWriter) -> None:
+        if self.site:
+            return site.close()
+        self.site = site
+        # A site that is cut off acknowledges no pulse, and the system then ends the connection.
+        option = socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * self.linger_seconds
+        site.get_extra_info("socket").setsockopt(*option)
+        both = map(asyncio.create_task, [self.carry_requests(requests), self.carry_replies(site)])
+        await asyncio.wait(both, return_when=asyncio.FIRST_COMPLETED)
+        self.ended.set()
+
+    async def carry_requests(self, requests: asyncio.StreamReader) -> None:
+        assert self.worker.stdin
+        # This never waits for the worker: the site would take that for a silent node.
+        while chunk := await requests.read(CHUNK_BYTES):
+            self.last_used = time.monotonic()
+            self.worker.stdin.write(chunk)
+
+    async def carry_replies(self, site: asyncio.StreamWriter) -> None:
+        """Passes on whole messages, so that a pulse never lands inside one."""
+        assert self.worker.stdout
+        while True:
+            fields = []
+            for _ in range(3):
+                length = await self.worker.stdout.readexactly(wire.LENGTH.size)
+                fields += [length, await self.worker.stdout.readexactly(*wire.LENGTH.unpack(length))]
+            site.write(message := b"".join(fields))
+            await site.drain()
+            self.is_working, self.last_used = message == wire.WORKING, time.monotonic()
+
+
+if __name__ == "__main__":
+    main()
