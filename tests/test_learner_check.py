@@ -87,3 +87,17 @@ def test_the_fingerprint_covers_your_modules_elsewhere_on_the_path(tmp_path, mon
     before = fingerprint(tmp_path / "net.py")
     (tmp_path / "lib/shared_layers.py").write_text("WIDTH = 2")
     assert fingerprint(tmp_path / "net.py") != before
+
+
+def test_a_library_that_pip_put_on_the_path_is_named_by_its_version(tmp_path, monkeypatch):
+    files = {
+        "net.py": "import huge",
+        "lib/huge/__init__.py": "",
+        "lib/huge-2.0.dist-info/METADATA": "Name: huge\nVersion: 2.0+cu130\n",
+        "lib/huge-2.0.dist-info/RECORD": "huge/__init__.py,,\n",
+    }
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    monkeypatch.syspath_prepend(tmp_path / "lib")
+    assert fingerprint(tmp_path / "net.py")["huge"] == "2.0"

@@ -54,8 +54,16 @@ def _find(module: str, folders: list[Path]) -> list[tuple[str, Path]]:
     """The source files of a module or package, from the first folder that has it."""
     for folder in folders:
         if files := [*folder.glob(f"{module}.py"), *folder.glob(f"{module}/**/*.py")]:
+            if _is_installed(module, folder):
+                return []
             return [(str(file.relative_to(folder)), file) for file in files]
     return []
+
+
+def _is_installed(module: str, folder: Path) -> bool:
+    """Whether pip put it there, as with `--target`. It is then a library, and has a version."""
+    lines = (line for record in folder.glob("*.dist-info/RECORD") for line in record.read_text().split("\n"))
+    return any(line.startswith((f"{module}/", f"{module}.py,")) for line in lines)
 
 
 def _imports(source: bytes) -> Iterator[str]:
