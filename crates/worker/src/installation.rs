@@ -81,3 +81,35 @@ impl Installation {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tamsin_protocol::Layout;
+    use tamsin_records::Row;
+
+    use super::*;
+
+    /// A site without a learner would neither purge nor serve its base.
+    #[test]
+    fn a_damaged_file_stops_only_the_training_of_members_and_is_named() {
+        let identity = Identity {
+            name: "trees".into(),
+            shared: false,
+            monotone: false,
+            layout: Layout::BASE,
+            fingerprint: BTreeMap::new(),
+            sample: SampleModel::default(),
+        };
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(FILE), "format = [").unwrap();
+        let learner = crate::learner(&identity.spec(0), Some(folder.path())).unwrap();
+
+        let stay = [Row {
+            label: Some(false),
+            ..Row::empty(1)
+        }];
+        let trained = learner.train(learner.start([0; 32]).unwrap(), &[&stay], [0; 32]);
+        let error = trained.unwrap_err().to_string();
+        assert!(error.contains(FILE), "{error}");
+    }
+}

@@ -30,7 +30,7 @@ impl WorkerLearner {
         let wanted = Identity::in_spec(spec)?;
         let form = Form::new(&wanted, &features);
         let member_bytes = wanted.sample.bytes;
-        let pool = Pool::new(wanted, form.clone(), site_folder)?;
+        let pool = Pool::new(wanted, form.clone(), site_folder);
         // On other hardware it is another learner, whose lineage starts from nothing.
         let bits = [&pool.pinned.hardware, &pool.pinned.digest].map(String::as_bytes);
         Ok(Self {

@@ -35,16 +35,19 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(wanted: Identity, form: Form, site_folder: Option<&Path>) -> Result<Self, Error> {
-        Ok(Self {
-            pinned: Installation::find(site_folder, &wanted)?.pinned,
+    /// It is made even if the site's files cannot be read, since purges and the base need a learner
+    /// but no worker. Each attempt to start one then says what is wrong.
+    pub fn new(wanted: Identity, form: Form, site_folder: Option<&Path>) -> Self {
+        let installed = Installation::find(site_folder, &wanted);
+        Self {
+            pinned: installed.map_or_else(|_| wanted.sample.clone(), |it| it.pinned),
             wanted,
             sample: Sample::new(form),
             site_folder: site_folder.map(Path::to_owned),
             idle: Mutex::default(),
             cluster: Mutex::default(),
             has_cluster: Mutex::default(),
-        })
+        }
     }
 
     /// A worker that holds no slice. It was checked before it was given any.
