@@ -8,26 +8,12 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::governance::{Attachment, Change, Record};
-use crate::{Digest, HospitalName, SiteId};
+use crate::{Digest, HospitalName};
 
 /// The private half of a ticket. Once it is approved, whoever holds it may join, once.
 pub struct Ticket(pub SigningKey);
 
 impl Ticket {
-    /// What to propose, so that this ticket's holder can join.
-    pub fn invitation(
-        &self,
-        name: Option<HospitalName>,
-        pseudonym_key: [u8; 32],
-    ) -> (Change, Attachment) {
-        let ticket = self.0.verifying_key().to_bytes();
-        (
-            Change::Invite(Invitation { ticket, name }),
-            Attachment::MaskedPseudonymKey(self.mask(pseudonym_key)),
-        )
-    }
-
     /// Asks that `key` be admitted, under `name`.
     pub fn application(
         &self,
@@ -102,17 +88,6 @@ impl Admission {
         ticket.verify_strict(&statement, &self.signature).ok()?;
         VerifyingKey::from_bytes(&self.key).ok()
     }
-}
-
-/// What a newcomer learns once it is in the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Admitted {
-    /// The records from which it works out its number.
-    pub records: Vec<Record>,
-    /// The number that it should arrive at.
-    pub site: SiteId,
-    /// From its invitation.
-    pub masked_pseudonym_key: [u8; 32],
 }
 
 /// Why an applicant is not admitted.

@@ -26,14 +26,6 @@ pub struct Configuration {
     pub systems: Declarations,
 }
 
-/// Orders the changes to a model or to a link, across histories too: one made after a recovery
-/// beats all that the recovery lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Revision {
-    pub(crate) epoch: u32,
-    pub(crate) changes: u64,
-}
-
 /// A configuration under a hub's signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedConfiguration {

@@ -28,13 +28,14 @@ mod status;
 pub mod systems;
 mod version;
 
-pub use admission::{Admission, Admitted, Application, Denial, Invitation, Ticket};
-pub use configuration::{Configuration, Revision, SignedConfiguration};
+pub use admission::{Admission, Application, Denial, Invitation, Ticket};
+pub use configuration::{Configuration, SignedConfiguration};
 pub use encoding::encoded_bytes;
 pub use entry::{
     ConfigChange, Departure, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
     Publication, SlotChange, UnreadableEntry,
 };
+pub use governance::Admitted;
 pub use holding::{Holding, Seal};
 pub use identity::{
     LateLink, LinkChange, LinkRefusal, LinkState, Linked, PERSON_IDENTIFIERS_MAX, PatientLink,
@@ -47,7 +48,7 @@ pub use model::{
 };
 pub use names::{
     Digest, HospitalName, LogIndex, MalformedHospitalName, MalformedName, MalformedSite, Millis,
-    Pseudonym, SiteId,
+    Pseudonym, Revision, SiteId,
 };
 pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{Receipt, ReceiptKey, ReceiptTag, Subject};

@@ -90,6 +90,14 @@ impl Digest {
     }
 }
 
+/// Orders the changes to a model or to a link, across histories too: one made after a recovery
+/// beats all that the recovery lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revision {
+    pub(crate) epoch: u32,
+    pub(crate) changes: u64,
+}
+
 /// A hospital's number, counted from 1 in order of admission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u16);

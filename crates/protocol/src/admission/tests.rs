@@ -1,7 +1,9 @@
 //! Whom an invitation admits, and what a hub cannot do with one.
 
 use super::*;
+use crate::SiteId;
 use crate::governance::{Approval, Ballot, Unsound};
+use crate::governance::{Attachment, Change, Record};
 use crate::{ConfigChange, Entry, Event, Genesis, Layout, ModelSpec, State, TrainingPlan};
 
 const ORIGIN: &str = "test";

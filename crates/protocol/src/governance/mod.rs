@@ -35,6 +35,17 @@ pub enum Record {
     Admission(Admission),
 }
 
+/// What a newcomer learns once it is in the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitted {
+    /// The records from which it works out its number.
+    pub records: Vec<Record>,
+    /// The number that it should arrive at.
+    pub site: SiteId,
+    /// From its invitation.
+    pub masked_pseudonym_key: [u8; 32],
+}
+
 /// Why records are not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]

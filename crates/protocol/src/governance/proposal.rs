@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Electorate;
 use crate::encoding::encode;
-use crate::{Digest, Invitation, Revision, SiteId, TrainingPlan};
+use crate::{Digest, HospitalName, Invitation, Revision, SiteId, Ticket, TrainingPlan};
 
 /// A change to the federation. Training plans go by [their names](TrainingPlan::name).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,21 @@ impl Attachment {
             (Change::Train(_) | Change::Invite(_), _) => false,
             (_, attachment) => *attachment == Self::None,
         }
+    }
+}
+
+impl Ticket {
+    /// What to propose, so that this ticket's holder can join.
+    pub fn invitation(
+        &self,
+        name: Option<HospitalName>,
+        pseudonym_key: [u8; 32],
+    ) -> (Change, Attachment) {
+        let ticket = self.0.verifying_key().to_bytes();
+        (
+            Change::Invite(Invitation { ticket, name }),
+            Attachment::MaskedPseudonymKey(self.mask(pseudonym_key)),
+        )
     }
 }
 

@@ -8,7 +8,7 @@ use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
 use crate::{
     Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange,
-    State, encoded_bytes,
+    State, Version, encoded_bytes,
 };
 
 /// Versions that clear no erasure are at least this far apart.
@@ -190,7 +190,8 @@ impl Slots {
         }
         self.pay_for_offers(quotas, now);
         let (spec, readers) = (state.plans().serving.spec.name(), self.readers(state, now));
-        let relay_bytes = state.plans().serving.relay_bytes.into();
+        let share_bytes = Version::BYTES_MAX / state.members().count().max(1) as u64;
+        let relay_bytes = share_bytes.min(state.plans().serving.relay_bytes.into());
         let mut choices = Vec::new();
         let (mut changed, mut urgent) = (self.current.is_none(), false);
         for (site, member) in state.members() {

@@ -19,8 +19,9 @@ pub(super) struct Exchange {
     sealer: Option<Sealer>,
     /// Whether the hub of this session has the sealer's keyring.
     keyring_sent: bool,
-    /// The offers that a version may yet include, oldest first.
-    offered: VecDeque<Arc<Contribution>>,
+    /// The offers that a version may yet include, oldest first, each with the last pending erasure
+    /// that it is clean of.
+    offered: VecDeque<(LogIndex, Arc<Contribution>)>,
     opener: Opener,
 }
 
@@ -49,8 +50,8 @@ impl Exchange {
             contribution: Arc::new(sealer.seal(settings.credentials(), &contribution)),
         };
         self.offered
-            .retain(|old| old.manifest != contribution.manifest);
-        self.offered.push_back(contribution);
+            .retain(|(_, old)| old.manifest != contribution.manifest);
+        self.offered.push_back((applied, contribution));
         if self.offered.len() > OFFERS_KEPT {
             // The oldest stays: a hub goes on including it while the site is over its quota.
             self.offered.remove(1);
@@ -67,14 +68,20 @@ impl Exchange {
         settings: &Settings,
         others: &BTreeMap<SiteId, VerifyingKey>,
         version: &Version,
+        last_erasure: LogIndex,
     ) -> Result<Members, Unopened> {
-        let members =
-            (self.opener).open(settings.credentials(), version, others, self.offered.iter())?;
-        // Earlier offers may owe something to erased patients, and no version goes back to them.
-        let is_included =
-            |it: &Arc<_>| members.own.as_ref().is_some_and(|own| Arc::ptr_eq(own, it));
-        let superseded = self.offered.iter().position(is_included);
-        self.offered.drain(..superseded.unwrap_or(0));
+        let made = self.offered.iter().map(|(_, made)| made);
+        let members = (self.opener).open(settings.credentials(), version, others, made)?;
+        // What no version will go back to may owe something to erased patients, so it is let go.
+        let superseded = self
+            .offered
+            .iter()
+            .position(|(applied, made)| match &members.own {
+                Some(own) => Arc::ptr_eq(own, made),
+                None => *applied >= last_erasure,
+            });
+        self.offered
+            .drain(..superseded.unwrap_or(self.offered.len()));
         Ok(members)
     }
 }
@@ -86,13 +93,25 @@ mod tests {
     use crate::sealing::tests::{contribution, seal, settings, version};
 
     #[test]
+    fn a_site_that_is_withdrawn_lets_go_of_what_saw_erased_patients() {
+        let (mut exchange, settings) = (Exchange::default(), settings(1));
+        let offers = [contribution(1, &["tainted"]), contribution(1, &["clean"])];
+        for (applied, offer) in [0, 7].into_iter().zip(&offers) {
+            _ = exchange.offer(&settings, BTreeMap::new(), applied, Arc::clone(offer));
+        }
+        let without = exchange.open(&settings, &BTreeMap::new(), &version(&[]), 7);
+        assert!(without.is_ok());
+        assert_eq!(offers.each_ref().map(Arc::strong_count), [1, 2]);
+    }
+
+    #[test]
     fn the_offer_that_versions_go_on_including_is_never_forgotten() {
         let (mut exchange, settings) = (Exchange::default(), settings(1));
         let paid = contribution(1, &["paid for"]);
         let held = [seal(1, &[], &paid)];
         _ = exchange.offer(&settings, BTreeMap::new(), 0, paid);
         for number in 0..2 * OFFERS_KEPT {
-            let opened = exchange.open(&settings, &BTreeMap::new(), &version(&held));
+            let opened = exchange.open(&settings, &BTreeMap::new(), &version(&held), 0);
             assert!(opened.is_ok(), "after {number} more offers");
             let mut unpaid = Contribution::clone(&contribution(1, &[]));
             unpaid.manifest.home = Part::new(number.to_string()).digest();

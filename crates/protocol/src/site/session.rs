@@ -242,7 +242,8 @@ impl Session {
         let Some(version) = self.unopened.as_ref().filter(is_wanted) else {
             return Ok(());
         };
-        let members = match (core.exchange).open(&core.settings, &core.others(), version) {
+        let (others, last_erasure) = (core.others(), self.last_erasure());
+        let members = match (core.exchange).open(&core.settings, &others, version, last_erasure) {
             Ok(members) => members,
             Err(Unopened::Early) => return Ok(()),
             Err(Unopened::Forged(why)) => return Err(Some(Trouble::Forged(why))),

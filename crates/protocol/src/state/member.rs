@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Roster;
 
 use super::timeline::as_of;
-use crate::{Commitment, Digest, LogIndex, Slot};
+use crate::{Commitment, Digest, LogIndex, SiteId, Slot};
 
 /// What the ledger knows of one site.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,4 +33,12 @@ impl Member {
     pub fn slot_at(&self, log_index: LogIndex) -> Option<(LogIndex, Option<Digest>)> {
         as_of(&self.contributions, log_index)
     }
+}
+
+/// What hubs alone keep of an approved invitation. A ledger that loses this cannot get it back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Invited {
+    pub(super) by: SiteId,
+    pub(super) expires_ms: u64,
+    pub(super) masked_pseudonym_key: [u8; 32],
 }

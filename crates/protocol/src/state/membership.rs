@@ -2,20 +2,12 @@
 
 use ed25519_dalek::VerifyingKey;
 use imbl::Vector;
-use serde::{Deserialize, Serialize};
 use tamsin_transparency::Roster;
 
+use super::member::Invited;
 use super::{Member, State};
 use crate::governance::{Change, OpenProposal, Record};
 use crate::{Admission, Admitted, Application, Denial, SiteId, Slot};
-
-/// What hubs alone keep of an approved invitation. A ledger that loses this cannot get it back.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Invited {
-    pub(super) by: SiteId,
-    pub(super) expires_ms: u64,
-    pub(super) masked_pseudonym_key: [u8; 32],
-}
 
 impl State {
     /// One site, if it was ever admitted.

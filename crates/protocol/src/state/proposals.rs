@@ -1,7 +1,7 @@
 //! Proposals that wait for approvals, and what becomes of those that have enough.
 
 use super::State;
-use super::membership::Invited;
+use super::member::Invited;
 use crate::governance::{Attachment, Ballot, Change, Governance, OpenProposal, Record};
 use crate::{ConfigChange, Digest, SiteId};
 
