@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Stop};
 
-use crate::identity::Identity;
+use crate::identity::{Identity, SampleModel};
 use crate::launch::{self, Launch};
 use crate::link::Audience;
-use crate::sample::{Sample, SampleModel};
+use crate::sample::Sample;
 use crate::serving::Form;
 use crate::source::Source;
 

@@ -32,11 +32,10 @@ use tamsin_learn::{Error, Learner};
 use tamsin_protocol::{Layout, ModelSpec};
 
 pub use self::check::{Checked, Finding, check};
-pub use self::identity::{Identity, LEARNER};
+pub use self::identity::{Identity, LEARNER, SampleModel};
 pub use self::installation::Installation;
 pub use self::launch::{Launch, Ray};
 use self::learner::WorkerLearner;
-pub use self::sample::SampleModel;
 
 /// The layout that suits the learner that a model spec describes, built in or not.
 pub fn usual_layout(spec: &ModelSpec) -> Result<Layout, Error> {

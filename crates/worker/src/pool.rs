@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use tamsin_learn::{Error, Stop};
 
 use crate::cluster::Cluster;
-use crate::identity::Identity;
+use crate::identity::{Identity, SampleModel};
 use crate::installation::Installation;
 use crate::launch::Launch;
 use crate::link::Audience;
 use crate::process::Worker;
-use crate::sample::{Sample, SampleModel};
+use crate::sample::Sample;
 use crate::serving::Form;
 use crate::source::Source;
 

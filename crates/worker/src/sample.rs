@@ -5,12 +5,11 @@
 //! makes of this slice. A model spec has it from a processor, which every hospital has, and each
 //! site has it from the hardware that it trains on.
 
-use serde::{Deserialize, Serialize};
 use tamsin_learn::Error;
 use tamsin_protocol::Digest;
 use tamsin_records::Row;
 
-use crate::identity::changed;
+use crate::identity::SampleModel;
 use crate::process::{Origin, Step, Trained, Worker};
 use crate::serving::Form;
 use crate::slice::Slice;
@@ -18,54 +17,6 @@ use crate::slice::Slice;
 /// It is trained after every real slice, so it has to be small.
 const STAYS: u32 = 8;
 const HOURS: u32 = 8;
-
-/// What a learner made of the sample.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SampleModel {
-    /// What it was trained on.
-    pub hardware: String,
-    /// Of its state and its export, since frozen weights need not be in the state.
-    pub digest: String,
-    /// The size of its export, by which a training plan bounds what hubs relay.
-    pub bytes: u64,
-    /// The risk that it gives each of the sample's stays.
-    pub risks_per_million: Vec<u32>,
-}
-
-impl SampleModel {
-    /// Whether one learner could have made both: with the same bits on like hardware, and to a part
-    /// in a thousand on unlike.
-    pub(crate) fn agrees(&self, other: &Self) -> bool {
-        if self.hardware == other.hardware {
-            return self.digest == other.digest;
-        }
-        let mut pairs = self.risks_per_million.iter().zip(&other.risks_per_million);
-        pairs.all(|(a, b)| a.abs_diff(*b) <= 1 + a.max(b) / 1000)
-    }
-
-    /// Equal bits on so small a sample would not show that other hardware agrees on real slices.
-    pub(crate) fn require_hardware(&self, found: &str) -> Result<(), Error> {
-        if found == self.hardware {
-            return Ok(());
-        }
-        Err(Error::UnlikeHardware(format!(
-            "this site's shards are trained on {}, and the worker has {found}. To move them \
-             there, run `tamsin learner install` and restart the site",
-            self.hardware
-        )))
-    }
-
-    pub(crate) fn require(&self, found: &Self) -> Result<(), Error> {
-        if found.digest == self.digest {
-            return Ok(());
-        }
-        Err(changed(&format!(
-            "sample model is {:.12} where this site has pinned {:.12}",
-            found.digest, self.digest
-        )))
-    }
-}
 
 pub struct Sample {
     form: Form,

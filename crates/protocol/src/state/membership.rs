@@ -4,7 +4,6 @@ use ed25519_dalek::VerifyingKey;
 use imbl::Vector;
 use tamsin_transparency::Roster;
 
-use super::member::Invited;
 use super::{Member, State};
 use crate::governance::{Change, OpenProposal, Record};
 use crate::{Admission, Admitted, Application, Denial, SiteId, Slot};
