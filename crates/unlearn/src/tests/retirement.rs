@@ -24,6 +24,8 @@ enum Event {
     Rot(prop::sample::Index),
     /// Whether the learner fails from now on, and whether the base's does.
     Break(bool, bool),
+    /// Whether the disk is full from now on.
+    Fill(bool),
     Kill,
     LosePower(u64),
     Backup,
@@ -46,6 +48,7 @@ fn event() -> impl Strategy<Value = Event> {
             .prop_map(|(serving, candidate)| Event::Follow(serving, candidate)),
         1 => any::<prop::sample::Index>().prop_map(Event::Rot),
         1 => any::<(bool, bool)>().prop_map(|(members, base)| Event::Break(members, base)),
+        1 => any::<bool>().prop_map(Event::Fill),
         1 => Just(Event::Kill),
         1 => any::<u64>().prop_map(Event::LosePower),
         1 => Just(Event::Backup),
@@ -79,6 +82,11 @@ fn break_learners(site: &Stepped, members: bool, base: bool) {
     site.base.broken.store(base, Ordering::SeqCst);
 }
 
+fn mend(site: &Stepped) {
+    break_learners(site, false, false);
+    site.disk.set_free_bytes(None);
+}
+
 fn play(setup: &Setup, plans: fn(&Stepped) -> [TrainingPlan; PLANS], events: Vec<Event>) {
     let mut site = Stepped::new(setup);
     let plans = plans(&site);
@@ -101,7 +109,7 @@ fn play(setup: &Setup, plans: fn(&Stepped) -> [TrainingPlan; PLANS], events: Vec
             }
             Event::Wait => _ = site.wait(),
             Event::Settle => {
-                break_learners(&site, false, false);
+                mend(&site);
                 site.settle();
             }
             Event::Break(members, base) => break_learners(&site, members, base),
@@ -123,13 +131,14 @@ fn play(setup: &Setup, plans: fn(&Stepped) -> [TrainingPlan; PLANS], events: Vec
                     }
                 });
             }),
+            Event::Fill(is_full) => site.disk.set_free_bytes(is_full.then_some(0)),
             Event::Kill => site.restart(None),
             Event::LosePower(seed) => site.restart(Some(site.disk.after_power_loss(seed))),
             Event::Backup => backup = site.disk.after_kill(),
             Event::Restore => site.restart(Some(backup.after_kill())),
         }
     }
-    break_learners(&site, false, false);
+    mend(&site);
     site.settle();
     // Records that have rotted unnoticed are still in the model, and an audit cannot read them.
     if has_rot {
