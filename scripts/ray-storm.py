@@ -22,6 +22,8 @@ import tamsin
 
 GRU = Path(__file__).resolve().parent.parent / "python/examples/gru.py"
 PATIENCE_SECONDS = 3600
+# A storm meets a site that has been up for a while. Any worker that it had is gone after this long.
+QUIET_SECONDS = 20
 
 
 def run(*words):
@@ -69,6 +71,7 @@ def storm():
     patients = sorted(set(ids.to_pylist()))[: args.patients]
     with running(net) as site:
         site.settle(PATIENCE_SECONDS)
+        time.sleep(QUIET_SECONDS)
         print("the storm begins", flush=True)
         began = time.monotonic()
         site.erase(patients, timeout=PATIENCE_SECONDS)
@@ -84,7 +87,7 @@ parser.add_argument("program", type=os.path.abspath)
 parser.add_argument("folder", type=lambda path: Path(path).resolve())
 parser.add_argument("address")
 parser.add_argument("--pool", required=True)
-for flag, default in dict(records=300_000, epochs=70, shards=40, slices=8, patients=125).items():
+for flag, default in dict(records=300_000, epochs=90, shards=40, slices=8, patients=125).items():
     parser.add_argument(f"--{flag}", type=int, default=default)
 parser.add_argument("--base-port", type=int, default=7200)
 args = parser.parse_args()

@@ -231,6 +231,16 @@ def test_nodes_with_other_hardware_or_libraries_get_no_records_and_the_audit_say
     assert code == 4 and "X100" in result["unlike_hardware"]
 
 
+def test_a_site_with_nothing_to_train_joins_the_cluster_ahead_of_need(stage, show):
+    stage.ray.start_head()
+    stage.ray.start("a", cpus=1)
+    show.begin().settled_version()
+    stage.move(show).restart()
+    # Ray keeps a log for each driver, and the placer is the only one.
+    eventually(lambda: list(stage.ray.folder.glob("session_latest/logs/python-core-driver-*")))
+    assert not stage.secrets()
+
+
 def test_a_learner_can_be_checked_through_ray_client_though_a_worker_is_lost(stage):
     stage.ray.start_head()
     stage.ray.start("a", cpus=2)

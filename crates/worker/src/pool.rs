@@ -86,10 +86,18 @@ impl Pool {
     pub fn cluster_capacity(&self) -> Option<usize> {
         let mut known = lock(&self.has_cluster);
         known.take_if(|(_, read_at)| read_at.elapsed() > REREADING);
-        let read = || self.launch().is_ok_and(|launch| launch.ray.is_some());
+        let read = || {
+            let has_cluster = self.launch().is_ok_and(|launch| launch.ray.is_some());
+            // Joining takes seconds, so it does not wait for the first run. That run reports any
+            // failure, and joins again.
+            if has_cluster && lock(&self.cluster).is_none() {
+                _ = self.source();
+            }
+            has_cluster
+        };
         let (has_cluster, _) = *known.get_or_insert_with(|| (read(), Instant::now()));
         let capacity = lock(&self.cluster).as_ref().map(|it| it.capacity());
-        // It takes one run to join the cluster, or to find out what is wrong with it.
+        // It takes one run to find out what is wrong with a cluster that has no room.
         has_cluster.then_some(capacity.unwrap_or(0).max(1))
     }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Pseudonym, Purge, Retirement, ShardHead};
 
 use super::retirement::RetirementTracker;
+use crate::placement::Placement;
 use crate::train::lineage::LineageId;
 use crate::train::lineages::Lineages;
 use crate::train::replay_queue::PendingId;
@@ -81,6 +82,11 @@ impl PendingErasures {
             let shards = Vec::from_iter(lineages.leading().plan.shards_of(change.pseudonym));
             groups.entry((shards, is_known)).or_default().push(change);
         }
+        // Smaller ids are retrained first. These came together, so the longest replays go first,
+        // and the short ones fill the gaps at the end.
+        let (mut groups, layout) = (Vec::from_iter(groups), lineages.leading().plan.layout);
+        let slice = |change: &Change| Placement::of(change.pseudonym, layout).slice;
+        groups.sort_by_cached_key(|(_, changes)| changes.iter().map(slice).min());
         for ((_, is_known), changes) in groups {
             self.last_id += 1;
             let (pending_id, mut awaiting) = (self.last_id, Vec::from_iter(lineages.leaving()));

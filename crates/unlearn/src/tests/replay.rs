@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use super::rig::share;
 use super::rig::{Rig, Setup, both_ways};
 use super::stepped::Stepped;
-use super::toy::{Person, marked, patient, rows};
-use crate::ShardState;
+use super::toy::{Person, marked, patient, pseudonym, rows};
+use crate::{Report, ShardState};
 
 /// One shard of four slices, and two people from each slice.
 fn four_slices() -> (Setup, Rig, [[Person; 2]; 4]) {
@@ -74,6 +74,25 @@ fn an_erasure_ahead_of_the_run_joins_it() {
     assert_eq!(
         rig.engine.status().rows_trained - before,
         rig.engine.status().records
+    );
+}
+
+#[test]
+fn a_batch_begins_with_its_longest_replay_but_after_earlier_batches() {
+    let mut setup = Setup::replayed(4, 4);
+    setup.settings.threads = 1;
+    let people = [(0, 3), (1, 2), (2, 1), (3, 0)].map(|(at, slice)| setup.people_in(at, slice)[0]);
+    let mut site = Stepped::holding(&setup, people.into_iter().chain(0..100));
+    site.erase(people[..3].to_vec());
+    site.erase([people[3]]);
+    site.settle();
+    let retrained = site.reports.iter().flat_map(|report| match report {
+        Report::Retrained(purges) => &purges[..],
+        _ => &[],
+    });
+    assert_eq!(
+        Vec::from_iter(retrained.flat_map(|purge| purge.pseudonyms.clone())),
+        [2, 1, 0, 3].map(|shard| pseudonym(people[shard]))
     );
 }
 
