@@ -39,6 +39,7 @@ type Served = BTreeMap<(Site, ShardId, u32), HashMap<Digest, Service>>;
 
 pub(super) fn check(history: &History, verdict: &mut Verdict) {
     let versions = versions_are_functions(history, verdict);
+    nobody_is_left_out(history, verdict);
     let served = trace(history, &versions, verdict);
     history
         .censuses
@@ -77,6 +78,18 @@ fn versions_are_functions(history: &History, verdict: &mut Verdict) -> HashMap<D
         });
     }
     versions
+}
+
+/// No hospital lies here. So a site that goes without one's members, as it would with a key that it
+/// should have replaced, serves another function than the version names.
+fn nobody_is_left_out(history: &History, verdict: &mut Verdict) {
+    for (site, span, exchange) in &history.calls {
+        if let Exchange::Status(Reply::Ok(status)) = exchange {
+            verdict.check(Promise::OneFunction, status.left_out.is_empty(), || {
+                format!("site-{site} left out {:?} in {span:?}", status.left_out)
+            });
+        }
+    }
 }
 
 fn trace(history: &History, versions: &HashMap<Digest, Service>, verdict: &mut Verdict) -> Served {

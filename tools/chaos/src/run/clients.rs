@@ -264,6 +264,7 @@ impl Clients {
     }
 
     pub(super) async fn erase(&self, site: Site, patients: &[Patient], dice: &mut Dice) {
+        self.recorder.until_writable().await;
         let wait = [
             State::Accepted,
             State::Accepted,

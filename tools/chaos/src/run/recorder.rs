@@ -16,6 +16,7 @@ use tamsin_node::Trust;
 use tamsin_node::access::{self, Role};
 use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Format, Stay};
+use tokio::sync::watch;
 
 use super::lock;
 use super::patients::Patients;
@@ -36,6 +37,8 @@ pub(super) struct Recorder {
     newcomers: [OnceLock<Client>; NEWCOMERS_MAX],
     /// Of site 1, with a token that may link but not erase.
     pub index: Option<Client>,
+    /// Whether loads, links and the clients' erasures wait before they are sent.
+    writes_held: watch::Sender<bool>,
     trust: Trust,
     began: (Instant, Micros),
     /// The first failure to write takes the file's place, and is reported at the end.
@@ -71,6 +74,7 @@ impl Recorder {
             File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let recorder = Self {
             index: None,
+            writes_held: watch::Sender::new(false),
             patients,
             versions: Mutex::default(),
             founders: Client::sites(federation)?
@@ -116,6 +120,15 @@ impl Recorder {
     pub(super) fn welcome(&self, newcomer: &Client) {
         self.newcomers[self.site_count() - self.founders.len()]
             .get_or_init(|| newcomer.with_timeout(TIMEOUT));
+    }
+
+    /// While they are held, the version comes to a standstill. Predictions and look-ups go on.
+    pub(super) fn hold_writes(&self, are_held: bool) {
+        self.writes_held.send_replace(are_held);
+    }
+
+    pub(super) async fn until_writable(&self) {
+        _ = self.writes_held.subscribe().wait_for(|held| !held).await;
     }
 
     pub(super) fn now(&self) -> Micros {
@@ -193,6 +206,7 @@ impl Recorder {
         delivery: Delivery,
         stays: &[Stay],
     ) -> Option<LoadReply> {
+        self.until_writable().await;
         let body = Bytes::from(tamsin_records::to_csv(stays));
         self.call(
             site,
@@ -265,6 +279,7 @@ impl Recorder {
     }
 
     pub(super) async fn link(&self, site: Site, pair: [Patient; 2]) -> bool {
+        self.until_writable().await;
         let persons = &[self.patients.names_at(site, &pair)];
         let request = |client| async move { Client::link(client, persons).await.map(drop) };
         let exchange = |reply| Exchange::Link(pair, reply);

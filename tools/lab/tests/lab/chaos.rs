@@ -74,6 +74,12 @@ fn a_learner_that_replays_keeps_every_promise() {
 }
 
 #[test]
+fn a_restart_changes_no_versions_bits_and_carries_out_no_proposal() {
+    let faults = "recompute-without-holder,recompute-mid-replay,too-few-approve";
+    keeps_every_promise(faults, "--hubs 1 --learner mlp --seed 8");
+}
+
+#[test]
 fn damaged_files_and_disks_break_no_promise() {
     assert_tested(
         &keeps_every_promise(DAMAGE, "--hubs 3 --learner mlp --seed 3"),

@@ -251,6 +251,13 @@ fn a_version_that_is_two_functions_or_has_no_lineage() {
 }
 
 #[test]
+fn a_site_that_goes_without_an_honest_hospitals_members() {
+    let mut without = status(68, 9, false);
+    without["call"][2]["status"]["ok"]["left_out"] = json!({"site-2": "they do not open"});
+    check(&[], &[without], &[Promise::OneFunction]);
+}
+
+#[test]
 fn complete_while_the_holder_is_down() {
     check(&[], &[lookup(38, Some("complete"))], &[Promise::NeverEarly]);
     // It may have attested just before it went down.

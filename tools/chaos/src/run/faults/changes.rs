@@ -1,6 +1,6 @@
 //! Hospitals that join and leave, and models that take each other's place.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tamsin_client::retry;
 use tamsin_client::shapes::{Decision, State, TrainingPlan};
 use tokio::time::timeout;
@@ -105,6 +105,37 @@ impl Operator<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Proposes a model, which one hospital fewer than a majority approves, before a crash and again
+    /// after it. No change is recorded, so the judge holds every site to the old arrangement.
+    pub(super) async fn fall_short(&mut self) -> Result<()> {
+        let (recorder, patience) = (self.recorder, self.settings.patience);
+        let (home, members) = (recorder.site(HOME), self.clients.members());
+        let too_few = &members[..members.len() / 2];
+        if too_few.is_empty() {
+            return Ok(());
+        }
+        let plan = TrainingPlan {
+            seed: self.dice.bits() >> 32,
+            ..retry(patience, || home.model()).await?.serving.plan
+        };
+        let decision = retry(patience, || home.propose(&plan)).await?;
+        recorder.models(HOME).await;
+        let Decision::Pending(proposal) = decision else {
+            bail!("one hospital's proposal was carried out");
+        };
+        let approve = async || {
+            for &site in too_few {
+                retry(patience, || recorder.site(site).approve(proposal.id)).await?;
+                recorder.models(site).await;
+            }
+            anyhow::Ok(())
+        };
+        approve().await?;
+        self.outage().await?;
+        approve().await?;
+        Ok(retry(patience, || home.withdraw_proposal(proposal.id)).await?)
     }
 
     /// Removes any hospital but the first two. If there is none, one joins for the purpose.

@@ -5,6 +5,7 @@ mod changes;
 mod damage;
 mod operator;
 mod outages;
+mod recomputing;
 mod rollbacks;
 
 use anyhow::Result;
@@ -35,6 +36,10 @@ pub enum Fault {
     KillLeaderAndSite,
     /// kill -9 of every node
     KillAll,
+    /// A holder is down, writes stop, and another site must serve the same bits across a restart
+    RecomputeWithoutHolder,
+    /// The same, but the holder is killed just after it has fenced an erasure
+    RecomputeMidReplay,
     /// One of several hubs comes back with no data
     WipeHub,
     /// One of several hubs comes back with an older copy of its data
@@ -75,6 +80,8 @@ pub enum Fault {
     Switch,
     /// Another model is proposed and abandoned
     Abandon,
+    /// Another model is one approval short, and is withdrawn after a kill -9 of every node
+    TooFewApprove,
     /// A hospital joins, and then the ledger is lost and recovered
     JoinThenRecover,
     /// A hospital is removed, and then the ledger is lost and recovered
@@ -112,6 +119,8 @@ impl Operator<'_> {
             Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => {
                 self.damage_files().await
             }
+            Fault::RecomputeWithoutHolder | Fault::RecomputeMidReplay => self.recompute().await,
+            Fault::TooFewApprove => self.fall_short().await,
             Fault::FillDisk => self.fill_disk().await,
             Fault::WipeLedger => self.lose_ledger(Loss::Everything, None).await,
             Fault::RestoreLedger => {

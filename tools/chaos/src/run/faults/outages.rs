@@ -32,7 +32,7 @@ impl Operator<'_> {
             Fault::PauseSite | Fault::PauseLeader | Fault::PauseQuorum
         );
         match fault {
-            Fault::KillAll => cluster.kill_all(),
+            Fault::KillAll | Fault::TooFewApprove => cluster.kill_all(),
             _ if pauses => nodes.iter().for_each(|node| cluster.pause(node)),
             _ => nodes.iter().for_each(|node| cluster.kill(node)),
         }
@@ -82,7 +82,9 @@ impl Operator<'_> {
             Fault::WipeSite | Fault::RotRecords => vec![name(self.forgetful_site())],
             Fault::KillLeader | Fault::PauseLeader => vec![self.cluster.leader().await?],
             Fault::KillLeaderAndSite => vec![site, self.cluster.leader().await?],
-            Fault::KillAll => [self.cluster.nodes(), self.cluster.newcomers()].concat(),
+            Fault::KillAll | Fault::TooFewApprove => {
+                [self.cluster.nodes(), self.cluster.newcomers()].concat()
+            }
             Fault::WipeHub | Fault::RestoreHub | Fault::RollBackHub => hubs[..1].to_vec(),
             Fault::PauseQuorum => hubs[..=hubs.len() / 2].to_vec(),
             Fault::RotLedger => hubs,
