@@ -83,6 +83,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Judging from outside](judging-from-outside.md): telling what a version owes to whom from what clients see.
 - [The chaos test gets an operator](chaos-with-an-operator.md): recoveries, removals and damaged keys, judged from outside.
 - [Judging links](judging-links.md): who must be gone, who must stay, and a fair measure of what links cost.
+- [A restart as the oracle](a-restart-as-the-oracle.md): seeing stale members from outside, and the runs after sealing, approvals and the base.
 - [The chaos runs of 0.1](chaos-runs-of-0.1.md): what each kind of fault cost in refusals and waits.
 - [The suite on two cores](two-cores.md): four failures after twenty green runs.
 - [Two programs](two-programs.md): keeping the tools out of what hospitals run.
