@@ -46,6 +46,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Links in the ledger](links-in-the-ledger.md): erasing a person who has several identifiers.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.
 - [What the fixes cost](what-the-fixes-cost.md): little time, and half as much memory again at a hub.
+- [What sealing and a base cost](what-sealing-and-a-base-cost.md): nothing with the default learner, and time and memory with a slow one.
 - [Quotas, and nothing too large](quotas-and-sizes.md): what one hospital may write.
 - [Loss by content](loss-by-content.md): recognising lost rows inside a stay that went on, and the scrub.
 - [A member that forgets](a-member-that-forgets.md): etcd after a wipe or a restore.

@@ -146,7 +146,9 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
     expect(fact(dialog, "Was held by")).to_have_text(", ".join(HOSPITALS.values()))
     shoot(page, "request-everywhere")
     dialog.get_by_text("Technical details").press("Enter")
-    expect(dialog.get_by_text("Before", exact=True).filter(visible=True)).to_have_count(3)
+    # Each of three hospitals shows its member's shard and its base's.
+    expect(dialog.get_by_text("Before", exact=True).filter(visible=True)).to_have_count(6)
+    expect(dialog.get_by_role("heading", name="of model part")).to_have_count(6)
     tamsin("verify", downloaded(page, "Download certificate"), "--trust", net.folder / "trust.json")
     press(page, "button", "Print")
     expect(page.frame_locator("iframe").locator("body")).to_contain_text(

@@ -28,7 +28,9 @@ export function beforeAndAfter({ site, retirements: last, unlisted, purge }) {
   const name = hospitalName(`site-${site}`);
   if (unlisted) return h("p", h("strong", `${name} `), "signed a list of replaced checkpoints that the ledger had no room for.");
   if (!retirements.length) return h("p", h("strong", `${name} `), "deleted its records. No checkpoint had seen them.");
-  return retirements.map(({ shard, retired, replacements }) => {
+  // A base, the members over it and a candidate each have shards of their own.
+  const hasParts = retirements.some(({ spec }) => spec !== retirements[0].spec);
+  return retirements.map(({ spec, shard, retired, replacements }) => {
     // A lone last checkpoint was updated in place, and says nothing of the slices before it.
     const kept = retired.length > 1 ? retired[0].slices - 1 : 0;
     const row = (label, tone, heads) => {
@@ -37,7 +39,8 @@ export function beforeAndAfter({ site, retirements: last, unlisted, purge }) {
       return [h("span.note", label), h("ol", kept > 0 && gap(`${plural(kept, "slice")} kept`), links)];
     };
     return h("section",
-      h("h3", `${name}, shard ${shard} `, h("span.note", `${plural(retired.length, "checkpoint")} deleted and replaced`)),
+      h("h3", `${name}, shard ${shard} `, hasParts && ["of model part ", h("code", spec.slice(0, 8)), " "],
+        h("span.note", `${plural(retired.length, "checkpoint")} deleted and replaced`)),
       h("div.chain", row("Before", "bad", retired), row("After", "good", replacements)));
   });
 }
