@@ -81,6 +81,11 @@ impl Welcomes {
             .is_none_or(|&repaid_at| repaid_at <= now + Self::CREDIT_MS)
     }
 
+    /// Nothing if this leader has never welcomed `site`.
+    pub(super) fn repaid_at(&self, site: SiteId) -> Option<Millis> {
+        self.repaid_at.get(&site).copied()
+    }
+
     pub(super) fn charge(&mut self, now: Millis, site: SiteId, patients: usize) {
         let repaid_at = self.repaid_at.entry(site).or_default();
         *repaid_at =

@@ -321,3 +321,46 @@ fn a_member_cannot_hold_up_versions_by_proposing_candidates() {
     }
     assert_eq!(script.stage(), Stage::Fenced);
 }
+
+#[test]
+fn a_new_leader_welcomes_large_rosters_a_write_apart_and_renews_the_leases_of_those_who_wait() {
+    let sites = [1, 2, 3];
+    let mut before = Script::founded(3);
+    for site in sites {
+        let pseudonyms = pseudonyms(site.into(), CALL_PATIENTS_MAX);
+        let commitment = before.commitment(site, &pseudonyms);
+        let enrol = Call::Enrol {
+            pseudonyms,
+            commitment,
+        };
+        before.call(site, enrol);
+        before.offer(site, 0, "trained");
+    }
+    before.pass(1_000, &sites);
+
+    let mut script = Script::started(3, &before.entries, false);
+    for site in sites {
+        let hello = Hello {
+            recovering: false,
+            ..before.memory(site)
+        };
+        script.hub.connect(site.into(), key(site).verifying_key());
+        script.hub.receive(0, site.into(), ToHub::Hello(hello));
+    }
+    for turn in sites {
+        script.said.clear();
+        for site in sites {
+            let asked_at = script.now;
+            (script.hub).receive(asked_at, site.into(), ToHub::Renew { asked_at });
+        }
+        script.write_once();
+        let told = |is_wanted: fn(&ToSite) -> bool| -> Vec<u16> {
+            let said = script.said.iter().filter(|(_, it)| is_wanted(it));
+            said.map(|&(site, _)| site).collect()
+        };
+        assert_eq!(told(|it| matches!(it, ToSite::Welcome(_))), [turn]);
+        let renewed = told(|it| matches!(it, ToSite::Renewal { .. }));
+        assert_eq!(renewed, sites[turn.into()..]);
+        script.now += 400;
+    }
+}

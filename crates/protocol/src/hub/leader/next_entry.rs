@@ -19,6 +19,11 @@ const HEARTBEAT_MS: Millis = 150;
 /// the disk.
 const SCANS_MAX: usize = 64;
 
+/// One write is followed by no more welcomes once they list this many patients, at about 3 µs each.
+/// A new leader that welcomed everyone at once would miss its heartbeats, and be deposed by a hub
+/// that would then do the same.
+const WELCOME_PATIENTS_MAX: usize = 50_000;
+
 impl LeaderState {
     /// The events of the next write, which may be none, or nothing if no write is due.
     pub(in crate::hub) fn next_events(
@@ -42,18 +47,13 @@ impl LeaderState {
         }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
         let trusted = self.is_trusted(state);
+        let mut has_queue = false;
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !self.is_surveying() {
             if self.evidence.may_resume(state, now) {
                 return Some(vec![Event::Resume]);
             }
-            let due = self
-                .sessions
-                .iter_mut()
-                .filter(|&(&site, _)| self.welcomes.is_due(now, site));
-            let hellos = due.filter_map(|(_, session)| Some((session.link, session.hello.take()?)));
-            self.deferred
-                .extend(hellos.map(|(link, hello)| (link, DeferredReply::Welcome(hello))));
+            has_queue = self.add_welcomes(state, now);
         }
         if trusted {
             entry.events.extend(self.leases.fence(state, now));
@@ -70,11 +70,37 @@ impl LeaderState {
         }
         if trusted {
             self.add_leases(&mut entry);
-        } else if !state.is_halted() {
+        }
+        if (!trusted || has_queue) && !state.is_halted() {
             self.add_renewals(state);
         }
         self.built_at = now;
         Some(entry.events)
+    }
+
+    /// Takes as many hellos as one write has time for. Returns whether a site must still wait for
+    /// its first welcome from this leader.
+    fn add_welcomes(&mut self, state: &State, now: Millis) -> bool {
+        let welcomes = &self.welcomes;
+        let mut due: Vec<_> = (self.sessions.iter_mut())
+            .filter(|(site, session)| session.hello.is_some() && welcomes.is_due(now, **site))
+            .collect();
+        due.sort_by_key(|(site, _)| welcomes.repaid_at(**site));
+        let (mut listed, mut has_queue) = (0, false);
+        for (&site, session) in due {
+            if listed < WELCOME_PATIENTS_MAX {
+                listed += state.member(site).map_or(0, |member| member.roster.len());
+                let welcome = session.hello.take().map(DeferredReply::Welcome);
+                self.deferred.extend(welcome.map(|it| (session.link, it)));
+            } else {
+                has_queue |= welcomes.repaid_at(site).is_none();
+            }
+        }
+        if has_queue {
+            // A site cannot offer before it is welcomed, so it must not lose its slot for that.
+            self.slots.call_for_offers(now);
+        }
+        has_queue
     }
 
     fn add_applications(&mut self, entry: &mut EntryBuilder) {
@@ -120,7 +146,8 @@ impl LeaderState {
         }
     }
 
-    /// While one site is down, a survey lasts a whole lease. The others must not lose theirs.
+    /// While one site is down, a survey lasts a whole lease, and a queue for welcomes may last
+    /// longer. Those who wait must not lose their leases.
     fn add_renewals(&mut self, state: &State) {
         for (&site, session) in &mut self.sessions {
             let head = session.hello.as_ref().and_then(|hello| hello.head);
