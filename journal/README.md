@@ -44,6 +44,7 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
 - [A recovery that forgets nobody](a-recovery-that-forgets-nobody.md): an unknown roster holds everyone.
 - [Links in the ledger](links-in-the-ledger.md): erasing a person who has several identifiers.
+- [Welcoming in turns](welcoming-in-turns.md): why no new leader lasted at 400 hospitals.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.
 - [What the fixes cost](what-the-fixes-cost.md): little time, and half as much memory again at a hub.
 - [What sealing and a base cost](what-sealing-and-a-base-cost.md): nothing with the default learner, and time and memory with a slow one.

@@ -76,7 +76,7 @@ Every hospital would get one vector, the mean by records. `members accuracy` pri
 | in all | 1.2 MB / 127 MB | 0.1 MB / 1 MB |
 
 The bytes are arithmetic, with 32 bits for a masked weight. The sum wins on those and in a storm's leak, and loses what matters more: it cannot
-lean towards like hospitals, and it cannot be bounded. 317 kB is 50 ms at 50 Mbit/s, though the hub must send 400 of them. It was not built.
+lean towards like hospitals, and it cannot be bounded. 317 kB is 50 ms at 50 Mbit/s, though the hub must send 400 of them. It was not built, and [a storm at 400](sealing-and-relaying.md#can-relaying-carry-a-storm) did not call for it.
 The 400 real hospitals have only 57 stays each, which is too few to fit anything alone; 0.1's sum lost nothing there.
 
 ## Directions

@@ -41,6 +41,30 @@ attack in which one hospital claimed so many records that the others stopped ser
   now names stretches of the last list.
 - **A site needs its own contribution to serve a version,** since some members never leave it. After a restart it serves once it has made that again.
 
+## Can relaying carry a storm?
+
+When all of n hospitals change, the leading hub sends n² members. If that was too much at 400, we would have to
+[add masked weights](members-in-place-of-sums.md#the-rival-add-masked-weights-at-the-hub) after all. So we capped the hubs at 1 Gbit/s, 40 ms from 400 hospitals
+with 120M records, and erased 50,000 patients at once. [The benchmarks](../docs/benchmarks.md#02) have the machines and the rest.
+
+| | relayed members, three runs | 0.1's sums, one run | masked sums, by arithmetic |
+|---|---|---|---|
+| the leading hub sends | 186, 186, 194 MB | | about 1 MB of model |
+| and receives | 4.0, 4.0, 4.8 MB | 176 MB of model, by arithmetic | about 1 MB of model |
+| until complete, as the hub saw it | 2.5, 2.5, 4.0 s | not in 85 s | about 1.5 s less |
+| as the client saw it | 4.8, 5.0, 6.9 s | | |
+| predictions refused | none | not counted | |
+
+**It can, so masked sums stay unbuilt.** A member with its cover is about 1.1 kB, and 400 x 400 of those are 176 MB. So each crossed each link about once,
+however many versions the storm took. The cap makes that 1.5 s, which is the largest single part of the wait, and all that a sum could save.
+It is not worth a model that cannot lean towards like hospitals or bound a liar.
+
+The cost grows with the square: by arithmetic, 1,000 hospitals need 9 s at 1 Gbit/s. Well before that, the hub should pace its sending. It queues
+up to 77 MB at once and retransmits 151 to 177 MB, on the same line as the ledger's heartbeats. Ours kept its place in all three storms.
+0.1's lost it within 4 s of the request, for which every site had 440 kB to send. Shared members of another learner are far larger, and were not tried at 400.
+
+What did fail at 400 was [a change of leader](welcoming-in-turns.md), and not because of relaying.
+
 ## Wrong guesses
 
 - I expected the new protocol to be what the simulator faulted. It found two older bugs instead, only because the seeds now took other paths: a
