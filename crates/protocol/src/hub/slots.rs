@@ -193,7 +193,9 @@ impl Slots {
         let share_bytes = Version::BYTES_MAX / state.members().count().max(1) as u64;
         let relay_bytes = share_bytes.min(state.plans().serving.relay_bytes.into());
         let mut choices = Vec::new();
-        let (mut changed, mut urgent) = (self.current.is_none(), false);
+        // A cover does not name its model spec, and two specs can train the same members.
+        let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.version.spec != spec);
+        let mut urgent = false;
         for (site, member) in state.members() {
             let is_fit = |offer: &Offer| {
                 offer.contribution.manifest.spec == spec

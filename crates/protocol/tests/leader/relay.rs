@@ -122,3 +122,26 @@ fn an_offer_of_another_model_or_with_impossible_counts_is_not_relayed() {
     assert!(!is_relayed(|it| it.manifest.slices = u32::MAX));
     assert!(!is_relayed(|it| it.manifest.shards[0].slices = u32::MAX));
 }
+
+/// A real signature would tell the two offers apart, but hubs do not check those.
+#[test]
+fn a_switch_makes_a_version_even_if_the_new_spec_trains_the_same_members() {
+    let mut script = Script::founded(1);
+    script.offer(1, 0, "same");
+    script.pass(500, &[1]);
+    script.decide(1, training(1));
+    script.decide(1, switching(1));
+    let new_spec = plan(1).spec.name();
+    for mut message in offer(&[1], 0, "same", 1) {
+        if let ToHub::Offer { contribution, .. } = &mut message {
+            Arc::make_mut(contribution).manifest.spec = new_spec;
+        }
+        script.say(1, message);
+    }
+    script.pass(500, &[1]);
+    let specs = script.said.iter().filter_map(|(_, message)| match message {
+        ToSite::Version { version, .. } => Some(version.spec),
+        _ => None,
+    });
+    assert_eq!(specs.last(), Some(new_spec));
+}
