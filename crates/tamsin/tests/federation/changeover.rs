@@ -135,7 +135,12 @@ async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Resul
     };
     eventually("site-1 to be ready", PATIENCE, one_left).await?;
     refused("switch", &[], 3, "site-2: not heard from").await;
-    assert_eq!(cluster.site(1).status().await?.checkpoints, 2 * checkpoints);
+    // A base's checkpoints are written a little after they are trained.
+    let twice_as_many = || async {
+        ensure!(cluster.site(1).status().await?.checkpoints == 2 * checkpoints);
+        Ok(())
+    };
+    eventually("the candidate's checkpoints", PATIENCE, twice_as_many).await?;
 
     model(&cluster, "abandon", &[]).await?;
     cluster.start("site-2")?;
