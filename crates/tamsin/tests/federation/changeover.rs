@@ -135,7 +135,9 @@ async fn a_switch_waits_for_every_site_and_a_candidate_can_be_dropped() -> Resul
     };
     eventually("site-1 to be ready", PATIENCE, one_left).await?;
     refused("switch", &[], 3, "site-2: not heard from").await;
-    // A base's checkpoints are written a little after they are trained.
+    // Members' checkpoints are written at once, and the base's four a little later.
+    let written = cluster.site(1).status().await?.checkpoints;
+    assert!((2 * checkpoints - 4..=2 * checkpoints).contains(&written));
     let twice_as_many = || async {
         ensure!(cluster.site(1).status().await?.checkpoints == 2 * checkpoints);
         Ok(())
