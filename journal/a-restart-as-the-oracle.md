@@ -78,8 +78,9 @@ The hub now compares the spec too, and a script in `relay.rs` fails without that
 
 **5013356, which still fails: "did not retire a checkpoint that saw".** A site restarted with a checkpoint whose label was damaged, so it could not know whom that had seen.
 It trained the same bytes again in memory and moved on. Then a patient in them was erased. The file was deleted, but the certificate does not name it. The oracle means to
-excuse an earlier run's damaged file, but it tells files apart by digest, and took this one for the new run's own. So we think that the oracle is wrong, and
-that it should go by the file. We have not changed it, since that would loosen a check with nobody to review it. The guarantee had not stated this exception, and now does.
+excuse an earlier run's damaged file, but it tells files apart by digest, and took this one for the new run's own. So the system broke the guarantee as it was
+written, which now states this exception. The damaged label is inferred, not seen in the trace. We have not changed the oracle. A better one would excuse only files whose
+labels fail their check; today's also excuses intact files after a disk was merely full.
 
 ## The check before this one
 
