@@ -29,7 +29,7 @@ the scheduler hands out slices, not runs, so a paused run could hold the place t
 
 ## Eight machines against one
 
-`scripts/ray-storm.py`: one hospital, 300,000 synthetic records, the example GRU with 70 epochs in 40 shards of 8 slices, and a storm of 125 patients, which is one
+`scripts/ray-storm.py`: one hospital, 300,000 synthetic records, the example GRU with `--epochs 70` in 40 shards of 8 slices, and a storm of 125 patients, which is one
 hospital's share of 5,000. It replays 225,393 records. The machines were one-core AMD EPYC VMs on a tunnelled network, with the site, its hub and Ray's head on another.
 They differed in speed: 39,000 to 82,000 records a second in one short trial, and 54,000 for the single one. The build was a release one, from just before
 the base's member changed and inputs with a direction were hidden from the GRU.
@@ -45,7 +45,27 @@ All five runs ended with the same `model_version`. Both lost nodes were given up
 
 **We aimed at 6 times, and did not reach it.** In the run with a machine destroyed, each of the other workers used 80 to 97 s of its processor. The rest is nearly fixed: about 7 s
 to start the placer, and a tail in which the last shards finish while other machines have nothing to do. A shard took 15 s on average. Both should shrink in proportion for a model that
-takes hours, but we have not measured one. Beginning with the longest replays of a batch would shorten the tail, and has not been tried.
+takes hours, but we have not measured one.
+
+## Shortening the start and the tail
+
+"Begin a batch with its longest replays, and join a Ray cluster ahead of need" does two things.
+
+- Erasures that come in one batch are numbered by their first slice, not by their shard. The queue is unchanged: earlier batches still go first, and an erasure
+  waits for two runs at most. So is the forecast, whose requests come one at a time. In a model of 1,000 such storms on 8 equal machines, the longest wait fell from
+  1.11 to 1.05 times an even share of the work. The price is the median wait, which rose from 0.61 to 0.64 of it.
+- A site starts its placer when it starts, not at its first run. That helps only the first replay after a start, which is what the script times. Workers are still
+  not kept ready: an idle one would hold a GPU, and its ending is what the section above relies on.
+
+We measured again with 110 epochs, to be sure of ten minutes on one machine, and with the site up for 20 s before the storm. It replays 219,227 records. The machines were
+other one-core AMD EPYC VMs, and the sites, their hubs and Ray's head shared one with 8 cores. The build was a release one, with and without that commit.
+
+| | longest wait |
+|---|---|
+| 8 machines, without the commit, one run | 206 s |
+| 8 machines, two runs | 176 s, 172 s |
+
+All ended with the same `model_version`. Without the commit, the machines began after 8 s, and ran out of work over the last 42 s. With it, those were 1 s and 14 s.
 
 ## Wrong guesses
 
