@@ -43,7 +43,7 @@ the base's member changed and inputs with a direction were hidden from the GRU.
 
 All five runs ended with the same `model_version`. Both lost nodes were given up after 15 s, and the one that was cut off had ended its worker by 17 s.
 
-**We aimed at 6 times, and did not reach it.** In the run with a machine destroyed, each of the other workers used 80 to 97 s of its processor. The rest is nearly fixed: about 7 s
+**We aimed at 6 times, and did not reach it** until the changes in the next section. In the run with a machine destroyed, each of the other workers used 80 to 97 s of its processor. The rest is nearly fixed: about 7 s
 to start the placer, and a tail in which the last shards finish while other machines have nothing to do. A shard took 15 s on average. Both should shrink in proportion for a model that
 takes hours, but we have not measured one.
 
@@ -60,12 +60,20 @@ takes hours, but we have not measured one.
 We measured again with 110 epochs, to be sure of ten minutes on one machine, and with the site up for 20 s before the storm. It replays 219,227 records. The machines were
 other one-core AMD EPYC VMs, and the sites, their hubs and Ray's head shared one with 8 cores. The build was a release one, with and without that commit.
 
-| | longest wait |
-|---|---|
-| 8 machines, without the commit, one run | 206 s |
-| 8 machines, two runs | 176 s, 172 s |
+| | longest wait | times shorter than 1,148 s |
+|---|---|---|
+| 1 machine, two different ones | 1,148 s, 1,168 s | |
+| 8 machines, two runs | 176 s, 172 s | 6.5, 6.7 |
+| 8, one of them destroyed after about 35 s | 200 s | 5.7 |
+| 8 machines, without the commit, one run | 206 s | 5.6 |
 
-All ended with the same `model_version`. Without the commit, the machines began after 8 s, and ran out of work over the last 42 s. With it, those were 1 s and 14 s.
+**So 8 machines reach 6 times, and with one destroyed they do not.** That leaves 7 for most of the run, and the loss takes 15 s to notice.
+The longer training helped too, since the fixed costs are a smaller part of it. A third single machine, the slowest, was stopped unfinished after 1,240 s.
+
+The single machines were faster than the eight, which counts against the ratio. In an 8-second trial of a GRU they made 102 and 95 steps a second, and the eight 57 to 94,
+with a mean of 70; the one that was destroyed made 83. Over the storm the gap was nearer 14%: the eight were busy for about 1,310 s in all, their starts included.
+
+All six runs ended with the same `model_version`. Without the commit, the machines began after 8 s, and ran out of work over the last 42 s. With it, those were 1 s and 14 s.
 
 ## Wrong guesses
 
