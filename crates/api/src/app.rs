@@ -1,12 +1,14 @@
 //! The state that a site's routes share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::AtomicBool;
 
 use tamsin_fhir::Mapping;
 use tamsin_office::Office;
+use tamsin_protocol::WaitingLink;
 use tamsin_records::Columns;
 use tamsin_site::Site;
+use tokio::sync::watch;
 
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
@@ -17,8 +19,8 @@ pub type App = Arc<AppState>;
 pub struct AppState {
     pub site: Site,
     pub office: Office,
-    /// How many drafts the ledger keeps for this site, as last heard.
-    pub late_links: AtomicUsize,
+    /// The links in the drafts that the ledger keeps for this site, as last heard.
+    pub waiting_links: watch::Sender<Vec<WaitingLink>>,
     /// The columns that the federation's records have.
     pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.

@@ -19,6 +19,7 @@ mod parquet_sandbox;
 mod pools;
 mod problem;
 mod reference;
+mod review;
 mod routes;
 mod schemas;
 mod server;
@@ -60,7 +61,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     let app = Arc::new(AppState {
         sign_in: sign_in.transpose()?.map(Arc::new),
         office,
-        late_links: Default::default(),
+        waiting_links: Default::default(),
         site,
         columns,
         mapping,
@@ -71,7 +72,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     if let Some(settings) = &config.webhook {
         tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
     }
-    tokio::spawn(routes::drafts::count_late_links(app.clone()));
+    tokio::spawn(routes::drafts::watch_links(app.clone()));
 
     let mut router = Router::from(routes::public());
     for (lane, routes) in routes::lanes() {

@@ -59,6 +59,13 @@ pub enum Refusal {
          the list waits as draft {0} until another person approves it"
     )]
     ApprovalRequired(String),
+    #[error(
+        "nothing was erased: links make draft {0} a different list from the one that you approved; \
+         look at the draft again, and approve it with its `review`"
+    )]
+    DraftChanged(String),
+    #[error("nothing was done, because somebody else has decided this draft meanwhile")]
+    DraftDecided,
     #[error(transparent)]
     Office(#[from] tamsin_office::Error),
     #[error(transparent)]
@@ -109,6 +116,7 @@ impl Refusal {
             Self::Site(Site::NotComplete) => (StatusCode::CONFLICT, "not-complete"),
             Self::Site(Site::Link { refusal, .. }) => match refusal {
                 LinkRefusal::Erased => (StatusCode::CONFLICT, "erased"),
+                LinkRefusal::Decided => (StatusCode::CONFLICT, "draft-decided"),
                 LinkRefusal::TooMany => (StatusCode::UNPROCESSABLE_ENTITY, "too-many-identifiers"),
             },
             Self::NotPrefetched(_) => (StatusCode::PRECONDITION_FAILED, "not-prefetched"),
@@ -124,7 +132,8 @@ impl Refusal {
             }
             Self::ApprovalRequired(_) => (StatusCode::CONFLICT, "approval-required"),
             Self::Office(Office::OwnDraft) => (StatusCode::FORBIDDEN, "own-draft"),
-            Self::Office(Office::Approved | Office::Cancelled) => {
+            Self::DraftChanged(_) => (StatusCode::CONFLICT, "draft-changed"),
+            Self::DraftDecided | Self::Office(Office::Approved | Office::Cancelled) => {
                 (StatusCode::CONFLICT, "draft-decided")
             }
             Self::Overloaded | Self::Office(Office::TooManyDrafts) => {

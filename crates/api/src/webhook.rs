@@ -1,10 +1,12 @@
-//! Tells the privacy office's own systems when erasures complete or are at risk, signed as Standard
-//! Webhooks says.
+//! Tells the privacy office's own systems when erasures complete or are at risk, and when drafts
+//! wait, signed as Standard Webhooks says.
 //!
 //! Nothing is queued. The ledger already lists erasures in order of acceptance and of completion,
 //! so the site keeps a bookmark in each list and moves it once the receiver has answered. A crash,
 //! a restored backup or an emptied disk can therefore repeat a notice, but never lose one.
+//! Drafts need no bookmark: after a restart, all that still wait are announced again.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,14 +20,13 @@ use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tamsin_client::shapes::{Happening, Notice, Timestamp};
 use tamsin_node::Webhook;
-use tamsin_office::Office;
 use tamsin_protocol::overview::{Bookmark, Feed};
-use tamsin_protocol::{Answer, Digest, Query};
-use tamsin_site::Site;
+use tamsin_protocol::{Answer, Digest, Query, WaitingLink};
 
 use crate::app::App;
 use crate::error::Error;
 use crate::outbound;
+use crate::routes::drafts;
 use crate::routes::erasures::shown;
 
 const BOOKMARKS_FILE: &str = "webhook.json";
@@ -46,14 +47,15 @@ struct Bookmarks {
 }
 
 pub struct Notifier {
-    site: Site,
-    office: Office,
+    app: App,
     client: reqwest::Client,
     url: Url,
     key: Hmac<Sha256>,
     at_risk_after: Duration,
     bookmarks: Bookmarks,
     path: PathBuf,
+    /// The ids of the drafts that still wait, and that the receiver has taken a notice of.
+    announced: HashSet<String>,
 }
 
 impl Notifier {
@@ -70,8 +72,7 @@ impl Notifier {
             Error::Webhook("its url must be https, or http to this machine".into())
         })?;
         Ok(Self {
-            site: site.clone(),
-            office: app.office.clone(),
+            app: app.clone(),
             client: outbound::client(&url, folder, settings.ca.as_deref())
                 .map_err(Error::Webhook)?,
             url,
@@ -79,16 +80,19 @@ impl Notifier {
             at_risk_after: settings.at_risk_after,
             bookmarks: read_bookmarks(&path)?,
             path,
+            announced: HashSet::new(),
         })
     }
 
     /// Delivers for ever, and keeps `failing` true while the receiver does not take what is due.
     pub async fn run(mut self, failing: Arc<AtomicBool>) {
+        let at_risk = Feed::OpenFor(self.at_risk_after.as_millis() as u64);
         let mut pause = PERIOD;
         loop {
             let rounds = [
-                self.deliver(Happening::AtRisk).await,
-                self.deliver(Happening::Complete).await,
+                self.deliver(at_risk).await,
+                self.deliver(Feed::Complete).await,
+                self.announce_drafts().await,
             ];
             let failure = rounds.iter().find_map(|round| round.as_ref().err());
             failing.store(failure.is_some(), Ordering::Relaxed);
@@ -105,32 +109,27 @@ impl Notifier {
     }
 
     /// Sends the next notice of one kind, if any is due. Returns how many erasures it named.
-    async fn deliver(&mut self, kind: Happening) -> Result<u32, String> {
-        let feed = match kind {
-            Happening::Complete => Feed::Complete,
-            Happening::AtRisk => Feed::OpenFor(self.at_risk_after.as_millis() as u64),
-        };
+    async fn deliver(&mut self, feed: Feed) -> Result<u32, String> {
         let query = Query::Feed {
             feed,
-            after: *self.bookmark(kind),
+            after: *self.bookmark(feed),
             limit: ERASURES_PER_NOTICE,
         };
         // Without a hub there is nothing to tell, and other alarms are ringing.
-        let Ok(Answer::Feed(erasures, Some(reached))) = self.site.ask(query).await else {
+        let Ok(Answer::Feed(erasures, Some(reached))) = self.app.site.ask(query).await else {
             return Ok(0);
         };
-        let (site, timestamp) = (self.site.config().id.to_string(), Timestamp::now());
-        self.post(&Notice {
-            kind,
-            timestamp,
-            site,
-            erasures: erasures
-                .iter()
-                .map(|status| shown(&self.office, status))
-                .collect(),
-        })
-        .await?;
-        *self.bookmark(kind) = Some(reached);
+        let kind = match feed {
+            Feed::Complete => Happening::Complete,
+            _ => Happening::AtRisk,
+        };
+        let show = |status| shown(&self.app.office, status);
+        let notice = Notice {
+            erasures: erasures.iter().map(show).collect(),
+            ..self.notice(kind)
+        };
+        self.post(&notice).await?;
+        *self.bookmark(feed) = Some(reached);
 
         // Unsynced on purpose: losing this write only repeats a notice.
         let (text, temporary) = (json(&self.bookmarks), self.path.with_extension("new"));
@@ -145,21 +144,66 @@ impl Notifier {
         Ok(erasures.len() as u32)
     }
 
-    fn bookmark(&mut self, kind: Happening) -> &mut Option<Bookmark> {
-        match kind {
-            Happening::Complete => &mut self.bookmarks.complete,
-            Happening::AtRisk => &mut self.bookmarks.at_risk,
+    /// Sends a notice of the next drafts that are new, if any are. Returns how many it named.
+    async fn announce_drafts(&mut self) -> Result<u32, String> {
+        let lists = self.app.office.open_lists();
+        let mut links = self.app.waiting_links.borrow().clone();
+        let id_of = |each: &WaitingLink| drafts::link_draft_id(each.link.position);
+        let list_ids = lists.iter().map(|(id, _)| id.clone());
+        let waiting: HashSet<String> = list_ids.chain(links.iter().map(id_of)).collect();
+        self.announced.retain(|id| waiting.contains(id));
+        links.retain(|each| !self.announced.contains(&id_of(each)));
+
+        let most = ERASURES_PER_NOTICE as usize;
+        let links = drafts::by_draft(&links)
+            .take(most)
+            .collect::<Vec<_>>()
+            .concat();
+        let mut new = drafts::summarise(&self.app, &links)
+            .await
+            .unwrap_or_default();
+        let lists = lists.iter().filter(|(id, _)| !self.announced.contains(id));
+        new.extend(
+            lists
+                .map(|(id, list)| drafts::of_list(id, list))
+                .take(most - new.len()),
+        );
+        if new.is_empty() {
+            return Ok(0);
+        }
+        let notice = Notice {
+            drafts: new,
+            ..self.notice(Happening::DraftWaiting)
+        };
+        self.post(&notice).await?;
+        self.announced
+            .extend(notice.drafts.iter().map(|draft| draft.id.clone()));
+        Ok(notice.drafts.len() as u32)
+    }
+
+    fn notice(&self, kind: Happening) -> Notice {
+        Notice {
+            kind,
+            timestamp: Timestamp::now(),
+            site: self.app.site.config().id.to_string(),
+            erasures: Vec::new(),
+            drafts: Vec::new(),
+        }
+    }
+
+    fn bookmark(&mut self, feed: Feed) -> &mut Option<Bookmark> {
+        match feed {
+            Feed::Complete => &mut self.bookmarks.complete,
+            _ => &mut self.bookmarks.at_risk,
         }
     }
 
     async fn post(&self, notice: &Notice) -> Result<(), String> {
         // A retry may name more erasures than the first try did. It then has another id, so that
         // the receiver does not drop it as a duplicate.
-        let ids: Vec<u8> = notice
-            .erasures
-            .iter()
-            .flat_map(|erasure| erasure.id.0)
-            .collect();
+        let erasures = notice.erasures.iter().flat_map(|erasure| erasure.id.0);
+        let drafts = notice.drafts.iter().flat_map(|draft| draft.id.bytes());
+        let ids: Vec<u8> = erasures.chain(drafts).collect();
         let id = Digest::of(
             "tamsin webhook 1",
             &[notice.site.as_bytes(), &json(&notice.kind), &ids],

@@ -213,13 +213,19 @@ impl Client {
     /// Asks for up to [`IDS_MAX`] erasures. The site replies when all have reached `wait`, or after
     /// 30 s.
     pub async fn erase(&self, patients: &[PatientId], wait: State) -> Result<Vec<Receipt>, Error> {
-        self.erase_under(None, patients, wait).await
+        self.erase_under(None, patients, None, wait).await
     }
 
     /// Says that each list of ids is one person, and returns once that is durable. It takes up to
     /// [`IDS_MAX`] ids in all.
     pub async fn link(&self, persons: &[Vec<PatientId>]) -> Result<LinkReply, Error> {
         self.post("/v1/links", &exposed_links(persons)).await
+    }
+
+    /// The same, also for links that were withdrawn.
+    pub async fn restore_links(&self, persons: &[Vec<PatientId>]) -> Result<LinkReply, Error> {
+        self.post("/v1/links?restore=true", &exposed_links(persons))
+            .await
     }
 
     /// Withdraws such links. The site answers 409 if an end of one is erased.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use reqwest::Method;
+use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 
 use crate::client::exposed;
@@ -10,17 +11,20 @@ use crate::shapes::*;
 use crate::{Client, Error};
 
 impl Client {
-    /// Like [`erase`](Self::erase), under a case reference. If the list needs a second person, the
-    /// error names its [draft](Error::draft).
+    /// Like [`erase`](Self::erase), under a case reference, and confined to the linked identifiers
+    /// that were [`reviewed`](EraseRequest::reviewed). If the list needs a second person, the error
+    /// names its [draft](Error::draft).
     pub async fn erase_under(
         &self,
         reference: Option<&str>,
         patients: &[PatientId],
+        reviewed: Option<&[Pseudonym]>,
         wait: State,
     ) -> Result<Vec<Receipt>, Error> {
         let request = EraseRequest {
             patient_ids: exposed(patients).patient_ids,
             reference: reference.map(String::from),
+            reviewed: reviewed.map(<[_]>::to_vec),
         };
         let path = format!("/v1/erasures?wait={wait}");
         Ok(self.post::<Receipts>(&path, &request).await?.erasures)
@@ -42,9 +46,20 @@ impl Client {
         Ok(self.get::<Drafts>("/v1/drafts").await?.drafts)
     }
 
-    /// Approves another person's draft, which requests its erasures.
-    pub async fn approve_draft(&self, id: &str) -> Result<Vec<Receipt>, Error> {
-        let request = self.request(Method::POST, &format!("/v1/drafts/{id}/approve"));
+    /// One draft, with every identifier that approving it would erase now.
+    pub async fn draft(&self, id: &str) -> Result<Draft, Error> {
+        self.get(&format!("/v1/drafts/{id}")).await
+    }
+
+    /// Approves another person's draft, which requests its erasures. Pass the [`Draft::review`] that
+    /// you were shown; without one, the site refuses if links have added to the draft.
+    pub async fn approve_draft(
+        &self,
+        id: &str,
+        review: Option<&str>,
+    ) -> Result<Vec<Receipt>, Error> {
+        let query = review.map_or(String::new(), |review| format!("?review={review}"));
+        let request = self.request(Method::POST, &format!("/v1/drafts/{id}/approve{query}"));
         Ok(self.json::<Receipts>(request).await?.erasures)
     }
 

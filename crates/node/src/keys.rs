@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use tamsin_protocol::systems::SHARED;
-use tamsin_protocol::{Digest, Pseudonym};
+use tamsin_protocol::{Digest, Pseudonym, Tag};
 
 use crate::{Error, files};
 
@@ -13,6 +13,18 @@ use crate::{Error, files};
 pub struct PseudonymKey(pub(crate) [u8; 32]);
 
 impl PseudonymKey {
+    /// What hubs are given in place of the name of an identifier system, or of a link's author.
+    pub fn tag(&self, name: &str) -> Tag {
+        let mut tag = Tag::default();
+        // No text has the byte 0xFE, so no name is hashed as the same bytes as an identifier.
+        blake3::Hasher::new_keyed(&self.0)
+            .update(&[0xFE])
+            .update(name.as_bytes())
+            .finalize_xof()
+            .fill(&mut tag.0);
+        tag
+    }
+
     /// The pseudonym by which the whole federation knows this value of this identifier system.
     pub fn pseudonym(&self, system: &str, value: &str) -> Pseudonym {
         let mut pseudonym = Pseudonym::default();

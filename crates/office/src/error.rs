@@ -9,8 +9,11 @@ pub enum Error {
     /// No draft has that id.
     #[error("no such draft is known")]
     UnknownDraft,
-    /// The approver is the draft's author.
-    #[error("a draft must be approved by another person than its author")]
+    /// The approver is the author of the draft, or of a link that adds to it.
+    #[error(
+        "a draft must be approved by another person than its author, or the author of a link that \
+         adds to it"
+    )]
     OwnDraft,
     /// The draft cannot be cancelled any more.
     #[error("the draft was approved already")]

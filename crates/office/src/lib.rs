@@ -7,6 +7,7 @@
 
 mod database;
 mod error;
+mod patients;
 mod register;
 mod replicas;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use database::Span;
 pub use error::Error;
+pub use patients::Patients;
 use register::Register;
 pub use register::{List, ListStage};
 pub use replicas::Page;
@@ -173,9 +175,9 @@ impl Office {
         &self,
         who: &str,
         reference: Option<String>,
-        pseudonyms: Vec<Pseudonym>,
+        patients: Patients,
     ) -> Result<Ruling, Error> {
-        let mut event = Event::new(Action::ErasureRequested, who).about(pseudonyms);
+        let mut event = patients.in_event(Event::new(Action::ErasureRequested, who));
         event.reference = reference;
         let mut register = lock(&self.register);
         if !register.needs_approval(who, &event.pseudonyms, event.at) {
@@ -184,7 +186,7 @@ impl Office {
         }
         let is_same = |list: &List| {
             (list.request.requested_by == who && list.request.reference == event.reference)
-                && *list.pseudonyms == *event.pseudonyms
+                && list.patients == patients
         };
         if let Some((id, _)) = register.open_lists().find(|(_, list)| is_same(list)) {
             return Ok(Ruling::Draft(id.clone()));
@@ -199,6 +201,17 @@ impl Office {
         (event.action, event.draft) = (Action::DraftOpened, Some(id.clone()));
         self.append(&mut register, event, Urgency::Awaited);
         Ok(Ruling::Draft(id))
+    }
+
+    /// Takes a request only if `who` needs no second person for it, and says whether it did.
+    pub fn request_alone(&self, who: &str, patients: Patients, detail: &str) -> bool {
+        let event = patients.in_event(Event::new(Action::ErasureRequested, who).detail(detail));
+        let mut register = lock(&self.register);
+        let is_allowed = !register.needs_approval(who, &event.pseudonyms, event.at);
+        if is_allowed {
+            self.append(&mut register, event, Urgency::Awaited);
+        }
+        is_allowed
     }
 
     /// The requests that this site took for an erasure, oldest first.
@@ -218,21 +231,60 @@ impl Office {
         lock(&self.register).open_lists().count()
     }
 
-    /// Approves a list, and gives its patients. Approving it again changes nothing.
-    pub fn approve(&self, id: &str, who: &str) -> Result<Arc<[Pseudonym]>, Error> {
+    /// The list with this id, however far it has come.
+    pub fn list(&self, id: &str) -> Option<List> {
+        lock(&self.register).lists.get(id).cloned()
+    }
+
+    /// Approves a list for these `patients`, whom the approver was shown. Approving it again changes
+    /// nothing.
+    pub fn approve_list(&self, id: &str, who: &str, patients: Patients) -> Result<(), Error> {
         let mut register = lock(&self.register);
-        let list = register.lists.get(id).ok_or(Error::UnknownDraft)?.clone();
+        let list = register.lists.get(id).ok_or(Error::UnknownDraft)?;
         match list.stage {
             ListStage::Cancelled => return Err(Error::Cancelled),
             ListStage::Waiting if list.request.requested_by == who => return Err(Error::OwnDraft),
             ListStage::Waiting => {
-                let event = decision(Action::DraftApproved, who, id, &list);
-                let event = event.about(list.pseudonyms.to_vec());
+                let event = patients.in_event(decision(Action::DraftApproved, who, id, list));
                 self.append(&mut register, event, Urgency::Awaited);
             }
             ListStage::Approved | ListStage::Submitted => {}
         }
-        Ok(list.pseudonyms)
+        Ok(())
+    }
+
+    /// The patients for whom a list was approved.
+    pub fn approved_list(&self, id: &str) -> Result<Patients, Error> {
+        let list = self.list(id).ok_or(Error::UnknownDraft)?;
+        match list.stage {
+            ListStage::Approved | ListStage::Submitted => Ok(list.patients),
+            ListStage::Waiting | ListStage::Cancelled => Err(Error::Cancelled),
+        }
+    }
+
+    /// Approves a link's draft, as the second person to its `author`. With no other author, `who`
+    /// acts alone, and so within their own limit.
+    pub fn approve_links(
+        &self,
+        id: &str,
+        who: &str,
+        author: Option<String>,
+        patients: Patients,
+    ) -> Result<(), Error> {
+        let mut event = patients.in_event(Event::new(Action::DraftApproved, who).of_draft(id));
+        event.draft_author = author;
+        let mut register = lock(&self.register);
+        if event.draft_author.is_none() && register.needs_approval(who, patients.all(), event.at) {
+            return Err(Error::OwnDraft);
+        }
+        self.append(&mut register, event, Urgency::Awaited);
+        Ok(())
+    }
+
+    /// The patients of a link's draft that was approved at this site.
+    pub fn approved_links(&self, id: &str) -> Option<Patients> {
+        let register = lock(&self.register);
+        Some(register.approved_links.get(id)?.0.clone())
     }
 
     /// Notes that the ledger has an approved list, which then needs nobody any more.
@@ -260,17 +312,15 @@ impl Office {
         Ok(())
     }
 
-    /// Who at this site linked `pseudonym` to an erased person, without the right to erase it.
-    pub fn link_senders(&self, pseudonym: Pseudonym) -> Vec<String> {
-        let register = lock(&self.register);
-        let senders = register.link_senders.get(&pseudonym);
-        senders.cloned().unwrap_or_default()
+    /// Everyone who has sent links at this site.
+    pub fn link_senders(&self) -> Vec<String> {
+        lock(&self.register).link_senders.iter().cloned().collect()
     }
 }
 
 fn decision(action: Action, who: &str, id: &str, list: &List) -> Event {
     Event {
-        count: list.pseudonyms.len() as u64,
+        count: list.patients.all().len() as u64,
         reference: list.request.reference.clone(),
         draft: Some(id.into()),
         ..Event::new(action, who)

@@ -9,6 +9,8 @@ use tamsin_client::shapes::{Action, Event, Request, Timestamp};
 use tamsin_node::Approval;
 use tamsin_protocol::Pseudonym;
 
+use crate::Patients;
+
 /// An erasure shows this many of its requests. The trail has them all.
 const REQUESTS_SHOWN_MAX: usize = 16;
 
@@ -17,10 +19,17 @@ const REQUESTS_SHOWN_MAX: usize = 16;
 pub struct List {
     /// Who sent it, under which reference, and who approved it.
     pub request: Request,
-    /// In the order sent.
-    pub pseudonyms: Arc<[Pseudonym]>,
+    /// Whom it would have erased when it was sent, or else when it was approved.
+    pub patients: Patients,
     /// How far it has come.
     pub stage: ListStage,
+}
+
+impl List {
+    /// Whether it still needs somebody.
+    pub fn is_open(&self) -> bool {
+        matches!(self.stage, ListStage::Waiting | ListStage::Approved)
+    }
 }
 
 /// How far a [`List`] has come.
@@ -47,8 +56,10 @@ pub(crate) struct Register {
     pub lists: BTreeMap<String, List>,
     /// What each person was called when they last signed in.
     pub people: BTreeMap<String, String>,
-    /// Who sent the links that wait as drafts in the ledger.
-    pub link_senders: HashMap<Pseudonym, Vec<String>>,
+    /// Everyone who has sent links. The ledger has only a keyed hash of a link's author.
+    pub link_senders: HashSet<String>,
+    /// The drafts of links that were approved here, by id. The ledger keeps those that wait.
+    pub approved_links: HashMap<String, (Patients, Arc<Request>)>,
 }
 
 impl Register {
@@ -73,48 +84,73 @@ impl Register {
         let list = (event.draft.as_ref()).and_then(|id| self.lists.get_mut(id));
         match (event.action, list) {
             (Action::ErasureRequested, _) => {
-                let new = self.attribute(&event.pseudonyms, request());
+                let new = self.attribute(&event.pseudonyms, Arc::new(request()));
                 self.count_against(who, event.at, new);
             }
             (Action::DraftOpened, None) => {
                 let list = List {
                     request: request(),
-                    pseudonyms: event.pseudonyms.as_slice().into(),
+                    patients: Patients::of(event),
                     stage: ListStage::Waiting,
                 };
                 self.lists.extend(event.draft.clone().zip(Some(list)));
             }
             (Action::DraftApproved, Some(list)) => {
-                list.stage = ListStage::Approved;
+                (list.stage, list.patients) = (ListStage::Approved, Patients::of(event));
                 list.request.approved_by = Some(who.clone());
-                let request = list.request.clone();
+                let request = Arc::new(list.request.clone());
                 self.attribute(&event.pseudonyms, request);
             }
-            // The ledger keeps the draft of a late link, so there is no list.
-            (Action::DraftApproved, None) => {
-                for pseudonym in &event.pseudonyms {
-                    let mut request = request();
-                    if let Some([sender, ..]) = self.link_senders.get(pseudonym).map(|all| &all[..])
-                    {
-                        request.requested_by = sender.clone();
-                        request.approved_by = Some(who.clone());
-                    }
-                    self.attribute(&[*pseudonym], request);
-                }
-            }
+            (Action::DraftApproved, None) => self.approve_links(event, request()),
+            (Action::DecisionOvertaken, None) => self.retract_approval(event),
             (Action::DraftSubmitted, Some(list)) => list.stage = ListStage::Submitted,
             (Action::DraftCancelled, Some(list)) => {
-                (list.stage, list.pseudonyms) = (ListStage::Cancelled, Arc::default());
+                (list.stage, list.patients) = (ListStage::Cancelled, Patients::default());
             }
-            (Action::LateLinkHeld, _) => {
-                for pseudonym in &event.pseudonyms {
-                    let senders = self.link_senders.entry(*pseudonym).or_default();
-                    if !senders.contains(who) {
-                        senders.push(who.clone());
-                    }
-                }
+            (Action::Linked | Action::LinksRestored, _) => {
+                _ = self.link_senders.insert(who.clone())
             }
             _ => {}
+        }
+    }
+
+    fn approve_links(&mut self, event: &Event, mut request: Request) {
+        if let Some(author) = event.draft_author.clone() {
+            request.approved_by = Some(std::mem::replace(&mut request.requested_by, author));
+        }
+        let request = Arc::new(request);
+        let new = self.attribute(&event.pseudonyms, Arc::clone(&request));
+        if request.approved_by.is_none() {
+            self.count_against(&request.requested_by, event.at, new);
+        }
+        if let Some(id) = event.draft.clone() {
+            let approval = self.approved_links.entry(id);
+            approval.or_insert((Patients::of(event), request));
+        }
+    }
+
+    /// An approval that the ledger refused has requested nobody.
+    fn retract_approval(&mut self, event: &Event) {
+        let Some(id) = &event.draft else { return };
+        let Some((patients, request)) = self.approved_links.get(id).cloned() else {
+            return;
+        };
+        let approver = request
+            .approved_by
+            .as_ref()
+            .unwrap_or(&request.requested_by);
+        if Some(approver) != event.who.as_ref() {
+            return;
+        }
+        self.approved_links.remove(id);
+        for &pseudonym in patients.all() {
+            let first = self.first.remove(&pseudonym);
+            let later = self.later.remove(&pseudonym).unwrap_or_default();
+            for other in first.into_iter().chain(later) {
+                if !Arc::ptr_eq(&other, &request) {
+                    self.attribute(&[pseudonym], other);
+                }
+            }
         }
     }
 
@@ -139,13 +175,11 @@ impl Register {
 
     /// The lists that still need somebody, oldest first.
     pub(crate) fn open_lists(&self) -> impl Iterator<Item = (&String, &List)> {
-        (self.lists.iter())
-            .filter(|(_, list)| matches!(list.stage, ListStage::Waiting | ListStage::Approved))
+        self.lists.iter().filter(|(_, list)| list.is_open())
     }
 
     /// Returns for how many this was the first request.
-    fn attribute(&mut self, pseudonyms: &[Pseudonym], request: Request) -> u64 {
-        let request = Arc::new(request);
+    fn attribute(&mut self, pseudonyms: &[Pseudonym], request: Arc<Request>) -> u64 {
         let is_repeat = |earlier: &Arc<Request>| {
             earlier.requested_by == request.requested_by && earlier.reference == request.reference
         };

@@ -18,6 +18,8 @@ pub struct Explanation {
     pub silent: Vec<String>,
     /// Whether the ledger has lost part of the story.
     pub recovered: bool,
+    /// Whether an identifier that is linked to the erased person is not erased yet.
+    pub identifiers_remain: bool,
     /// False for a genuine report of an audit that failed.
     pub favourable: bool,
 }

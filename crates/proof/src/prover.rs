@@ -95,7 +95,7 @@ impl Prover {
             || notes::cosigned_head(roster_snapshot, &origin, self.key.verifying_key(), asker);
         Ok(match task {
             Task::Certificate(entries) => {
-                encode(&entries.evidence(&mut self.archive, roster_snapshot)?)
+                encode(&entries.evidence(&mut self.archive, roster_snapshot, &self.key)?)
             }
             Task::Head { since: None } => encode(&note()),
             Task::Head { since: Some(size) } => {

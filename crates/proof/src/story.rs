@@ -142,10 +142,9 @@ impl Story {
             .iter()
             .filter(|&&member| self.state.erasures().get(member).is_none());
         let requests = new.map(|&pseudonym| ErasureRequest {
-            pseudonym,
-            accepted_ms,
             asked: pseudonym == person[0],
             linked: true,
+            ..ErasureRequest::new(pseudonym, accepted_ms)
         });
         let erase = Event::Erase {
             site: SiteId(2),

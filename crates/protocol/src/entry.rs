@@ -11,11 +11,11 @@ use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, 
 use crate::systems::Declaration;
 use crate::{
     Admission, Attestation, Commitment, Configuration, Coverage, Digest, LogIndex, Manifest,
-    Millis, PatientLink, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Millis, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
 };
 
 /// The first byte of every entry.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 /// One write to the ledger: all that the leading hub decided since its last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,6 +176,11 @@ pub enum Event {
     Person(Vec<Pseudonym>),
     /// Links are made or withdrawn.
     Link(Vec<PatientLink>),
+    /// `site` has sent links that were waiting in drafts already, so it lists those drafts too.
+    ShowDrafts {
+        site: SiteId,
+        links: Vec<[Pseudonym; 2]>,
+    },
     /// What the next version will have of `site`. A version's manifests may be too large for one
     /// entry.
     Describe { site: SiteId, manifest: Manifest },
@@ -254,6 +259,11 @@ pub struct ErasureRequest {
     pub asked: bool,
     /// Whether the person has other identifiers, which an [`Event::Person`] lists.
     pub linked: bool,
+    /// Where it stands among the links. The identifiers that it takes with it share the position.
+    pub position: Position,
+    /// Whether it was confined to a [reviewed](crate::ErasureOrder::reviewed) list, and so follows
+    /// no link that a recovery brings back later.
+    pub reviewed: bool,
 }
 
 impl ErasureRequest {
@@ -264,6 +274,8 @@ impl ErasureRequest {
             accepted_ms,
             asked: true,
             linked: false,
+            position: Position::default(),
+            reviewed: false,
         }
     }
 }

@@ -2,84 +2,208 @@
 //!
 //! Hospitals number their own patients, so a person is a set of identifiers joined by links, as in
 //! a master patient index or FHIR's `Patient.link`. The ledger has only their pseudonyms.
+//!
+//! Two rules decide whom a request erases:
+//!
+//! 1. An erasure follows the links that [precede](PatientLink::is_followed_at) it. If somebody
+//!    reviewed the request, it follows them only to the identifiers that were shown.
+//! 2. Any link that is left between an erased identifier and one that is not erased is a *draft*,
+//!    which a person approves or cancels.
+
+use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ErasureStatus, Pseudonym, Revision, SiteId};
+use crate::{ErasureStatus, Position, Pseudonym, SiteId, Tag};
 
 /// The most identifiers that links may join. A placeholder such as `UNKNOWN`, or a family's
 /// insurance number, would otherwise make one person of a whole ward.
 pub const PERSON_IDENTIFIERS_MAX: usize = 64;
 
-/// The latest word on whether two identifiers are one person.
+/// A pseudonym, with the identifier system that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Identifier {
+    /// Stands for the system and the value.
+    pub pseudonym: Pseudonym,
+    /// Stands for the system's name, so that a site can say whose number this is.
+    pub system: Tag,
+}
+
+/// Who made, withdrew or restored a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    /// The site that took the call.
+    pub site: SiteId,
+    /// Stands for the name of the caller's token or account.
+    pub name: Tag,
+}
+
+/// What the ledger says of whether two identifiers are one person.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PatientLink {
     /// The two identifiers, the lesser first.
     pub ends: [Pseudonym; 2],
+    /// The [`Identifier::system`] of each end.
+    pub systems: [Tag; 2],
     /// Whether it holds.
     pub state: LinkState,
-    /// The site that said so, or the last that repeated it to have its draft too.
-    pub by: SiteId,
-    /// When it came to this state, since 1970.
-    pub changed_ms: u64,
-    /// Of two copies that sites show to a ledger that has lost them, the later stands.
-    pub revision: Revision,
+    /// Whether an end was erased already. A recovery can bring the link back without that erasure.
+    pub late: bool,
+    /// Who put it in this state.
+    pub author: Author,
+    /// When. The links of one list share their position.
+    pub position: Position,
 }
 
 /// Whether a link holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkState {
-    /// It was made before either end was erased, so both are erased together.
-    Active,
-    /// It was made after one end was erased, so the other end needs a request of its own.
-    Late,
-    /// It was wrong. The ledger remembers that, lest an old copy bring it back.
+    /// It holds. Sending it again changes nothing.
+    Made,
+    /// It was wrong. Sending it again changes nothing, unless the sender asks to restore it.
     Withdrawn,
+    /// It holds again, because somebody overruled its withdrawal.
+    Restored,
 }
 
-/// What a site can ask of the links. Each list of identifiers is one person.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum LinkChange {
-    /// Links every two identifiers of each list.
-    Add {
-        /// The lists.
-        persons: Vec<Vec<Pseudonym>>,
-        /// Whether a link to an erased person opens a request, or only leaves a draft.
-        may_erase: bool,
-    },
-    /// Withdraws the link between every two identifiers of each list.
-    Withdraw(Vec<Vec<Pseudonym>>),
-    /// Cancels the draft for this identifier, by withdrawing its late links.
-    Dismiss(Pseudonym),
-}
-
-impl LinkChange {
-    /// How many links a list of identifiers stands for.
-    pub fn links_in(person: &[Pseudonym]) -> usize {
-        person.len() * person.len().saturating_sub(1) / 2
+impl PatientLink {
+    /// Whether the two ends are one person.
+    pub fn holds(&self) -> bool {
+        self.state != LinkState::Withdrawn
     }
 
-    pub(crate) fn persons(&self) -> &[Vec<Pseudonym>] {
-        match self {
-            Self::Add { persons, .. } | Self::Withdraw(persons) => persons,
-            Self::Dismiss(_) => &[],
+    /// Whether an erasure of one end, at `position`, takes the other end with it.
+    pub fn is_followed_at(&self, position: Position) -> bool {
+        self.holds() && !self.late && self.position.precedes(position)
+    }
+
+    /// Of two copies that sites show to a ledger that has lost them, the higher rank stands: the
+    /// latest withdrawal or restoration, or else the first time that the link was made.
+    pub fn rank(&self) -> impl Ord + use<> {
+        let decided = (self.state != LinkState::Made).then_some(self.position);
+        (decided, Reverse(self.position))
+    }
+
+    /// The end that is not `pseudonym`.
+    pub fn other_end(&self, pseudonym: Pseudonym) -> Identifier {
+        let end = usize::from(self.ends[0] == pseudonym);
+        Identifier {
+            pseudonym: self.ends[end],
+            system: self.systems[end],
         }
     }
 }
 
-/// What a [`LinkChange`] led to.
+/// A link of a draft: one end is erased, and the other waits for a decision. A draft is the waiting
+/// links of one list, and is named by their position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitingLink {
+    /// The link.
+    pub link: PatientLink,
+    /// The end that is erased.
+    pub erased: Pseudonym,
+}
+
+impl WaitingLink {
+    /// The end that is not erased.
+    pub fn waiting(&self) -> Identifier {
+        self.link.other_end(self.erased)
+    }
+}
+
+/// What a site asks the ledger to erase: one identifier, and the others of its person.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErasureOrder {
+    /// The identifier that was asked for.
+    pub pseudonym: Pseudonym,
+    /// The linked identifiers that were shown, approved or counted. No other is erased. Without
+    /// such a list, the erasure follows every link that the ledger has.
+    pub reviewed: Option<Vec<Pseudonym>>,
+    /// The link whose draft this order approves. The call is refused if that link has changed.
+    pub approves: Option<Box<PatientLink>>,
+}
+
+impl From<Pseudonym> for ErasureOrder {
+    fn from(pseudonym: Pseudonym) -> Self {
+        Self {
+            pseudonym,
+            reviewed: None,
+            approves: None,
+        }
+    }
+}
+
+impl ErasureOrder {
+    /// How many identifiers it names.
+    pub fn identifiers(&self) -> usize {
+        1 + self.reviewed.as_ref().map_or(0, Vec::len)
+    }
+}
+
+/// What a site can ask of the links.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkChange {
+    /// The [`Author::name`] of the caller.
+    pub author: Tag,
+    /// What to do.
+    pub action: LinkAction,
+}
+
+/// The kinds of [`LinkChange`]. Each list of identifiers is one person.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkAction {
+    /// Links every two identifiers of each list. A list in which a link was withdrawn is skipped
+    /// whole, since its other links would join the same two identifiers.
+    Add(Vec<Vec<Identifier>>),
+    /// The same, and restores the links that were withdrawn.
+    Restore(Vec<Vec<Identifier>>),
+    /// Withdraws the link between every two identifiers of each list.
+    Withdraw(Vec<Vec<Identifier>>),
+    /// Cancels a draft by withdrawing its links, unless it was approved first.
+    Cancel(Vec<PatientLink>),
+}
+
+impl LinkChange {
+    /// How many links a list of identifiers stands for.
+    pub fn links_in(person: &[Identifier]) -> usize {
+        person.len() * person.len().saturating_sub(1) / 2
+    }
+
+    /// How many links it names. A list that is too short to have one counts as one.
+    pub(crate) fn links(&self) -> usize {
+        match &self.action {
+            LinkAction::Add(lists) | LinkAction::Restore(lists) | LinkAction::Withdraw(lists) => {
+                lists.iter().map(|list| Self::links_in(list).max(1)).sum()
+            }
+            LinkAction::Cancel(links) => links.len(),
+        }
+    }
+
+    /// The identifiers that it names.
+    pub(crate) fn pseudonyms(&self) -> Vec<Pseudonym> {
+        match &self.action {
+            LinkAction::Add(lists) | LinkAction::Restore(lists) | LinkAction::Withdraw(lists) => {
+                lists.iter().flatten().map(|end| end.pseudonym).collect()
+            }
+            LinkAction::Cancel(links) => links.iter().flat_map(|link| link.ends).collect(),
+        }
+    }
+}
+
+/// What a [`LinkChange`] led to. Lists are counted from zero.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Linked {
-    /// The requests that links to erased persons opened.
+    /// The requests that this site opened earlier, for the late links among them.
     pub erasures: Vec<ErasureStatus>,
-    /// The identifiers that were linked to erased persons, and await a request.
-    pub drafts: Vec<Pseudonym>,
-    /// The withdrawn lists, counted from zero, of which some identifiers are still one person
-    /// through other links.
+    /// Those of the links that wait in drafts.
+    pub waiting: Vec<WaitingLink>,
+    /// The lists that were skipped, because a link in them was withdrawn.
+    pub withdrawn: Vec<usize>,
+    /// The withdrawn lists of which some identifiers are still one person through other links.
     pub still_linked: Vec<usize>,
 }
 
-/// Why a [`LinkChange`] was refused.
+/// Why a [`LinkChange`] or an [`ErasureOrder`] was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum LinkRefusal {
     /// See [`PERSON_IDENTIFIERS_MAX`].
@@ -89,30 +213,38 @@ pub enum LinkRefusal {
     )]
     TooMany,
     /// An erasure cannot be undone, so neither can the links that it followed.
-    #[error("one of these identifiers is erased, so its links can no longer be withdrawn")]
+    #[error(
+        "one of these identifiers is erased, so its links can no longer be withdrawn; if the link \
+         waits in a draft, cancel that"
+    )]
     Erased,
+    /// Approving and cancelling are each conditional on the draft's links, so only one wins.
+    #[error("somebody else has decided this draft meanwhile")]
+    Decided,
 }
 
-/// A draft: an identifier that was linked to an erased person by somebody who could not erase.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LateLink {
-    /// The identifier that is not erased.
-    pub pseudonym: Pseudonym,
-    /// The one that is.
-    pub erased: Pseudonym,
-    /// The site that sent the link.
-    pub by: SiteId,
-    /// When, since 1970.
-    pub linked_ms: u64,
+/// What the erasure of an identifier leaves of its person, and what other requests have done.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remainder {
+    /// The first few drafts in which a linked identifier waits.
+    pub drafts: Vec<Position>,
+    /// The first few linked identifiers whose erasures are not complete.
+    pub unfinished: Vec<Pseudonym>,
+    /// Whether a hospital held any of the erased identifiers, and has retrained without it.
+    pub found: bool,
 }
 
 /// What erasing an identifier would find.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
-    /// How many identifiers the person has.
+    /// The other identifiers that it would erase, each with the author of a link that leads there.
+    pub linked: Vec<(Identifier, Author)>,
+    /// How many identifiers the person has, counting those that are erased already.
     pub identifiers: u32,
     /// How many hospitals hold any of them.
     pub holders: u32,
     /// Whether its erasure has been accepted already.
     pub erased: bool,
+    /// The first few drafts in which an identifier of the person waits.
+    pub drafts: Vec<Position>,
 }

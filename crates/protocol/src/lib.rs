@@ -17,6 +17,7 @@ mod message;
 mod model;
 mod names;
 pub mod overview;
+mod position;
 mod query;
 mod receipt;
 pub mod sealing;
@@ -38,8 +39,8 @@ pub use entry::{
 pub use governance::Admitted;
 pub use holding::{Holding, Seal};
 pub use identity::{
-    LateLink, LinkChange, LinkRefusal, LinkState, Linked, PERSON_IDENTIFIERS_MAX, PatientLink,
-    Preview,
+    Author, ErasureOrder, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, Linked,
+    PERSON_IDENTIFIERS_MAX, PatientLink, Preview, Remainder, WaitingLink,
 };
 pub use message::{Call, CallId, Hello, Reply, ToHub, ToSite, Welcome};
 pub use model::{
@@ -48,8 +49,9 @@ pub use model::{
 };
 pub use names::{
     Digest, HospitalName, LogIndex, MalformedHospitalName, MalformedName, MalformedSite, Millis,
-    Pseudonym, Revision, SiteId,
+    Pseudonym, Revision, SiteId, Tag,
 };
+pub use position::Position;
 pub use query::{Answer, Progress, Query, Wanted};
 pub use receipt::{Receipt, ReceiptKey, ReceiptTag, Subject};
 pub use slot::{Coverage, Slot};

@@ -8,9 +8,10 @@ use tamsin_transparency::Hash;
 
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::{
-    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Denial, ErasureStatus,
-    Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis, Provenance, Pseudonym, Query,
-    Receipt, RosterSignature, RosterStatus, Seal, SignedConfiguration, SignedHead, SiteId, Version,
+    Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Denial, ErasureOrder,
+    ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis, Provenance,
+    Pseudonym, Query, Receipt, RosterSignature, RosterStatus, Seal, SignedConfiguration,
+    SignedHead, SiteId, Version,
 };
 
 /// Matches a reply to its call.
@@ -106,7 +107,7 @@ impl Hello {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Call {
     /// Accepts requests.
-    Erase(Vec<Pseudonym>),
+    Erase(Vec<ErasureOrder>),
     /// Makes or withdraws links.
     Link(LinkChange),
     /// Adds all of `pseudonyms` to the roster, whose root then is the committed one, or adds none.
@@ -142,7 +143,7 @@ pub enum Reply {
     Accepted(Vec<ErasureStatus>),
     /// The links are in the ledger.
     Linked(Linked),
-    /// No link has changed, because of the list at this place, counted from zero.
+    /// Nothing has changed, because of the list at this place, counted from zero.
     LinkRefused(usize, LinkRefusal),
     /// Nothing was enrolled, because these patients are erased.
     Erased(Vec<Pseudonym>),

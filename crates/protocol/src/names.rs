@@ -77,6 +77,11 @@ hex_name! {
     Digest, 32
 }
 
+hex_name! {
+    /// A short keyed hash of a name that hubs need not know. Sites hold the key, and the names.
+    Tag, 6
+}
+
 impl Digest {
     /// Hashes `fields` unambiguously, apart from every other `purpose`.
     pub fn of(purpose: &str, fields: &[&[u8]]) -> Self {
@@ -90,7 +95,7 @@ impl Digest {
     }
 }
 
-/// Orders the changes to a model or to a link, across histories too: one made after a recovery
+/// Orders the changes to a model, across histories too: one made after a recovery
 /// beats all that the recovery lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revision {

@@ -9,7 +9,8 @@ use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
 use crate::sealing::{Sample, Sampling};
 use crate::{
-    Digest, ErasureStatus, LateLink, LogIndex, Manifest, Millis, Preview, Pseudonym, SiteId, Stage,
+    Digest, ErasureStatus, LogIndex, Manifest, Millis, Position, Preview, Pseudonym, SiteId, Stage,
+    WaitingLink,
 };
 
 /// How far a site has come with a candidate.
@@ -35,8 +36,8 @@ pub enum Query {
     },
     /// What erasing these identifiers would find.
     Preview(Vec<Pseudonym>),
-    /// The drafts that late links have left for the asking site.
-    LateLinks,
+    /// The links that wait in the asking site's drafts, or in the one draft with this position.
+    Drafts(Option<Position>),
     /// The contributions in a version.
     Version(Digest),
     /// The manifest of one of the asking site's contributions.
@@ -99,10 +100,11 @@ pub enum Wanted {
 pub enum Answer {
     /// In the order asked; nothing for a pseudonym that nobody asked to erase.
     Erasures(Vec<Option<ErasureStatus>>),
-    /// In the order asked; and the sites whose rosters are unknown, which may hold anyone.
+    /// In the order asked, and perhaps only for the first ones; and the sites whose rosters are
+    /// unknown, which may hold anyone.
     Preview(Vec<Preview>, Vec<SiteId>),
     /// Oldest first.
-    LateLinks(Vec<LateLink>),
+    Drafts(Vec<WaitingLink>),
     /// In order of site.
     Version(Vec<(SiteId, Digest)>),
     /// What the contribution was made from.

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::{ErasureRequest, LinkState, PatientLink};
+use crate::{ErasureRequest, PatientLink};
 
 /// What a receipt is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +61,9 @@ impl Receipt {
         let links = receipts
             .iter()
             .filter_map(|receipt| Some((receipt.link()?, receipt)))
-            .sorted_by_key(|(link, _)| Reverse(link.revision))
+            .sorted_by_key(|(link, _)| Reverse(link.rank()))
             .unique_by(|(link, _)| link.ends)
-            .sorted_by_key(|(link, _)| link.state != LinkState::Withdrawn);
+            .sorted_by_key(|(link, _)| link.holds());
         let requests = receipts.iter().filter(|receipt| receipt.link().is_none());
         let links = links.map(|(_, receipt)| receipt);
         links.chain(requests).copied().collect()

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Pseudonym, Seal, SiteId};
+use crate::{Claim, Position, Pseudonym, Seal, SiteId};
 
 /// How far an erasure has come. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +36,10 @@ pub struct ErasureStatus {
     pub outcome: Option<Finding>,
     /// How many identifiers it covers.
     pub identifiers: u32,
+    /// The first few drafts in which a linked identifier waits, and so is not erased.
+    pub drafts: Vec<Position>,
+    /// Once it is complete, the first few linked identifiers that later requests are still erasing.
+    pub unfinished: Vec<Pseudonym>,
     /// The sites that may hold the patient, and have not attested their retraining.
     pub waiting_for: Vec<SiteId>,
     /// Those of them that have been removed from the federation.

@@ -3,16 +3,19 @@
 //! A declaration never changes, so what the site has once heard of a system stays true, and an id
 //! in a system that it knows costs no round trip.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use tamsin_protocol::systems::{Declaration, Meaning};
-use tamsin_protocol::{ConfigChange, Pseudonym};
+use tamsin_protocol::{ConfigChange, Identifier, Pseudonym, Tag};
 use tamsin_records::PatientId;
 use tokio::task::coop::consume_budget;
 
 use crate::systems::{Refusal, Systems, form};
 use crate::{Error, Site};
+
+/// Names, by the tags that stand for them in the ledger.
+pub type Names = HashMap<Tag, String>;
 
 /// A list of ids that the site has found nothing wrong with.
 #[derive(Default)]
@@ -50,6 +53,31 @@ impl Site {
     /// The same for a question, which leaves nothing in the ledger.
     pub async fn identify_for_lookup(&self, ids: &[PatientId]) -> Result<Vec<Pseudonym>, Error> {
         Ok(self.check_or_catch_up(ids).await?.pseudonyms)
+    }
+
+    /// Like [`Self::identify`], with the system of each id, which a link keeps.
+    pub async fn identify_with_systems(&self, ids: &[PatientId]) -> Result<Vec<Identifier>, Error> {
+        let (pseudonyms, systems) = (self.identify(ids).await?, self.known_systems());
+        let identifier = |(pseudonym, id)| {
+            let (system, _) = systems.key(id);
+            let system = self.config.pseudonym_key.tag(system.unwrap_or_default());
+            Identifier { pseudonym, system }
+        };
+        Ok(pseudonyms.into_iter().zip(ids).map(identifier).collect())
+    }
+
+    /// Finds the tag of each of `names`.
+    pub fn tag_names(&self, names: impl IntoIterator<Item = String>) -> Names {
+        let tagged = |name: String| (self.config.pseudonym_key.tag(&name), name);
+        names.into_iter().map(tagged).collect()
+    }
+
+    /// The names of the identifier systems that this site knows.
+    pub fn system_names(&self) -> Names {
+        let systems = self.known_systems();
+        let declared = systems.declarations().iter();
+        let declared = declared.map(|(declaration, _)| declaration.name.clone());
+        self.tag_names(declared.chain(systems.built_in().iter().cloned()))
     }
 
     /// The identifier systems, as this site has last heard of them.

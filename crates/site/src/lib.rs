@@ -33,6 +33,7 @@ pub use candidate::Trial;
 pub use combining::LeftOut;
 use driver::Driver;
 pub use error::{Error, StartError};
+pub use identifiers::Names;
 use input::Input;
 pub use proposals::{PROPOSAL_LIFETIME, Standing};
 pub use records::LoadCounts;
@@ -46,8 +47,8 @@ use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{self as rules, ClientRequest, Outcome};
 use tamsin_protocol::{
-    Answer, ConfigChange, Digest, ErasureStatus, Incarnation, Pseudonym, Query, Reply, SiteId,
-    Stage,
+    Answer, ConfigChange, Digest, ErasureOrder, ErasureStatus, Incarnation, Pseudonym, Query,
+    Reply, SiteId, Stage,
 };
 use tamsin_unlearn::Engine;
 use tokio::sync::{mpsc, oneshot};
@@ -142,22 +143,24 @@ impl Site {
 
     /// Accepts erasures, durably here and on a quorum of hubs, and then waits for a stage if asked
     /// to.
-    pub async fn erase_pseudonyms(
+    pub async fn erase(
         &self,
-        pseudonyms: Vec<Pseudonym>,
+        orders: Vec<ErasureOrder>,
         wait: Option<(Stage, Duration)>,
     ) -> Result<Vec<ErasureStatus>, Error> {
-        let accepted = match self.call(ClientRequest::Erase(pseudonyms.clone())).await? {
-            Reply::Accepted(statuses)
-                if statuses
-                    .iter()
-                    .map(|status| &status.pseudonym)
-                    .eq(&pseudonyms) =>
-            {
-                statuses
+        let pseudonyms: Vec<Pseudonym> = orders.iter().map(|order| order.pseudonym).collect();
+        let mut accepted = Vec::with_capacity(orders.len());
+        for some in persons::batches(&orders, CALL_PATIENTS_MAX, ErasureOrder::identifiers) {
+            let asked = some.iter().map(|order| order.pseudonym);
+            match self.call(ClientRequest::Erase(some.to_vec())).await? {
+                Reply::Accepted(statuses)
+                    if statuses.iter().map(|status| status.pseudonym).eq(asked) =>
+                {
+                    accepted.extend(statuses)
+                }
+                other => return Err(other.into()),
             }
-            other => return Err(other.into()),
-        };
+        }
         let Some((stage, limit)) =
             wait.filter(|(stage, _)| accepted.iter().any(|status| status.stage < *stage))
         else {

@@ -3,8 +3,9 @@
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
-    Answer, LateLink, LinkChange, LinkRefusal, Linked, PERSON_IDENTIFIERS_MAX, Preview, Pseudonym,
-    Query, Reply, SiteId,
+    Answer, Author, Identifier, LinkAction, LinkChange, LinkRefusal, Linked,
+    PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, Reply, SiteId,
+    WaitingLink,
 };
 
 use crate::{Error, Site};
@@ -13,51 +14,76 @@ use crate::{Error, Site};
 const CALL_LINKS: usize = 10_000;
 
 impl Site {
-    /// Says that each list is one person. A link to an erased person opens a request if
-    /// `may_erase`, and otherwise leaves a draft.
+    /// Makes, restores or withdraws the links within each list, as `action` says, in the name of
+    /// `who`.
     ///
-    /// Many lists take several ledger writes, so a failure may leave the earlier ones linked.
+    /// Many lists take several ledger writes, so a failure may leave the earlier ones changed.
     /// Sending them again is safe.
-    pub async fn link(
+    pub async fn change_links(
         &self,
-        persons: Vec<Vec<Pseudonym>>,
-        may_erase: bool,
+        who: &str,
+        action: fn(Vec<Vec<Identifier>>) -> LinkAction,
+        lists: &[Vec<Identifier>],
     ) -> Result<Linked, Error> {
-        self.change_links(&persons, |persons| LinkChange::Add { persons, may_erase })
-            .await
+        let is_too_long = |list: &Vec<_>| list.len() > PERSON_IDENTIFIERS_MAX;
+        if let Some(row) = lists.iter().position(is_too_long) {
+            let refusal = LinkRefusal::TooMany;
+            return Err(Error::Link { row, refusal });
+        }
+        let (mut all, mut first) = (Linked::default(), 0);
+        for some in batches(lists, CALL_LINKS, |list| LinkChange::links_in(list).max(1)) {
+            let linked = self.send_links(who, action(some.to_vec())).await;
+            let linked = linked.map_err(|error| match error {
+                Error::Link { row, refusal } => Error::Link {
+                    row: first + row,
+                    refusal,
+                },
+                other => other,
+            })?;
+            let in_whole = |row: usize| first + row;
+            all.erasures.extend(linked.erasures);
+            all.waiting.extend(linked.waiting);
+            all.withdrawn
+                .extend(linked.withdrawn.into_iter().map(in_whole));
+            all.still_linked
+                .extend(linked.still_linked.into_iter().map(in_whole));
+            first += some.len();
+        }
+        Ok(all)
     }
 
-    /// Withdraws the links within each list. Returns the lists that other links still join.
-    pub async fn unlink(&self, persons: Vec<Vec<Pseudonym>>) -> Result<Vec<usize>, Error> {
-        let linked = self.change_links(&persons, LinkChange::Withdraw).await?;
-        Ok(linked.still_linked)
-    }
-
-    /// The drafts that links to erased persons have left for this site's privacy office.
-    pub async fn late_links(&self) -> Result<Vec<LateLink>, Error> {
-        match self.ask(Query::LateLinks).await? {
-            Answer::LateLinks(drafts) => Ok(drafts),
+    /// The links that wait in this site's drafts, oldest first; or those of one `draft`, which any
+    /// site may open.
+    pub async fn waiting_links(&self, draft: Option<Position>) -> Result<Vec<WaitingLink>, Error> {
+        match self.ask(Query::Drafts(draft)).await? {
+            Answer::Drafts(links) => Ok(links),
             other => Err(other.into()),
         }
     }
 
-    /// Cancels one of those drafts.
-    pub async fn dismiss_late_link(&self, pseudonym: Pseudonym) -> Result<(), Error> {
-        self.send_links(LinkChange::Dismiss(pseudonym))
-            .await
-            .map(drop)
+    /// Withdraws the links of a draft, unless somebody has approved it first.
+    pub async fn cancel_draft(&self, who: &str, links: Vec<PatientLink>) -> Result<(), Error> {
+        self.send_links(who, LinkAction::Cancel(links)).await?;
+        Ok(())
+    }
+
+    /// Whether `author` is the caller whom this hospital knows as `who`.
+    pub fn is_author(&self, author: Author, who: &str) -> bool {
+        author.site == self.config.id && author.name == self.config.pseudonym_key.tag(who)
     }
 
     /// What erasing these identifiers would find, and the sites that may hold anyone because their
     /// rosters are unknown.
     pub async fn preview(
         &self,
-        pseudonyms: Vec<Pseudonym>,
+        pseudonyms: &[Pseudonym],
     ) -> Result<(Vec<Preview>, Vec<SiteId>), Error> {
         let (mut all, mut unknown) = (Vec::new(), Vec::new());
-        for some in pseudonyms.chunks(CALL_PATIENTS_MAX) {
+        while all.len() < pseudonyms.len() {
+            let rest = &pseudonyms[all.len()..];
+            let some = &rest[..rest.len().min(CALL_PATIENTS_MAX)];
             match self.ask(Query::Preview(some.to_vec())).await? {
-                Answer::Preview(previews, sites) if previews.len() == some.len() => {
+                Answer::Preview(previews, sites) if (1..=some.len()).contains(&previews.len()) => {
                     all.extend(previews);
                     unknown = sites;
                 }
@@ -67,50 +93,26 @@ impl Site {
         Ok((all, unknown))
     }
 
-    async fn change_links(
-        &self,
-        persons: &[Vec<Pseudonym>],
-        change: impl Fn(Vec<Vec<Pseudonym>>) -> LinkChange,
-    ) -> Result<Linked, Error> {
-        if let Some(row) = persons
-            .iter()
-            .position(|list| list.len() > PERSON_IDENTIFIERS_MAX)
-        {
-            let refusal = LinkRefusal::TooMany;
-            return Err(Error::Link { row, refusal });
-        }
-        let (mut all, mut sent) = (Linked::default(), 0);
-        while sent < persons.len() {
-            let mut links = 0;
-            let fitting = persons[sent..].iter().take_while(|list| {
-                links += LinkChange::links_in(list).max(1);
-                links <= CALL_LINKS
-            });
-            let some: Vec<_> = fitting.cloned().collect();
-            let (first, count) = (sent, some.len());
-            let linked = self
-                .send_links(change(some))
-                .await
-                .map_err(|error| match error {
-                    Error::Link { row, refusal } => Error::Link {
-                        row: first + row,
-                        refusal,
-                    },
-                    other => other,
-                })?;
-            all.erasures.extend(linked.erasures);
-            all.drafts.extend(linked.drafts);
-            all.still_linked
-                .extend(linked.still_linked.iter().map(|row| first + row));
-            sent += count;
-        }
-        Ok(all)
-    }
-
-    async fn send_links(&self, change: LinkChange) -> Result<Linked, Error> {
+    async fn send_links(&self, who: &str, action: LinkAction) -> Result<Linked, Error> {
+        let author = self.config.pseudonym_key.tag(who);
+        let change = LinkChange { author, action };
         match self.call(ClientRequest::Link(change)).await? {
             Reply::Linked(linked) => Ok(linked),
             other => Err(other.into()),
         }
     }
+}
+
+/// Cuts `items` into runs that weigh at most `limit`, or that have one item.
+pub(crate) fn batches<T>(items: &[T], limit: usize, weight: fn(&T) -> usize) -> Vec<&[T]> {
+    let (mut batches, mut start, mut total) = (Vec::new(), 0, 0);
+    for (index, item) in items.iter().enumerate() {
+        total += weight(item);
+        if total > limit && index > start {
+            batches.push(&items[start..index]);
+            (start, total) = (index, weight(item));
+        }
+    }
+    batches.push(&items[start..]);
+    batches
 }

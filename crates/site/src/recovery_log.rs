@@ -22,7 +22,7 @@ use crate::error::StartError;
 /// Under the site's data folder.
 const FOLDER: &str = "recovery-log";
 /// The first byte of every record.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 pub(crate) const CONFIGURATION: &str = "configuration";
 pub(crate) const LOSSES: &str = "losses";
 const CHECKSUM_BYTES: usize = 8;

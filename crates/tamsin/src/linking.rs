@@ -127,16 +127,32 @@ impl Links {
         (self.persons.iter()).find(|person| person.ids.iter().any(is_unknown))
     }
 
-    /// Returns once all are durable.
-    pub async fn send(&self, site: &Client) -> Result<LinkReply> {
+    /// Returns once all are durable. Links that were withdrawn are made only to `restore` them. The
+    /// reply counts its `withdrawn` rows through all the batches.
+    pub async fn send(&self, site: &Client, restore: bool) -> Result<LinkReply> {
         let mut total = LinkReply::default();
         for batch in self.batches() {
-            let reply = retry(PATIENCE, || site.link(&self.rows[batch.clone()])).await;
+            let rows = &self.rows[batch.clone()];
+            let reply = match restore {
+                true => retry(PATIENCE, || site.restore_links(rows)).await,
+                false => retry(PATIENCE, || site.link(rows)).await,
+            };
             let reply = reply.map_err(|error| self.blame(&batch, error))?;
             total.erasures.extend(reply.erasures);
             total.drafts.extend(reply.drafts);
+            let withdrawn = reply.withdrawn.iter().map(|row| batch.start as u64 + row);
+            total.withdrawn.extend(withdrawn);
         }
         Ok(total)
+    }
+
+    /// The people whom `reply` says were not linked, because a link of theirs had been withdrawn.
+    pub fn withdrawn(&self, reply: &LinkReply) -> impl Iterator<Item = &Person> {
+        let all = 0..self.len();
+        reply
+            .withdrawn
+            .iter()
+            .filter_map(move |&row| self.at(&all, row))
     }
 
     /// Returns the lines whose ids other links still make one person.
@@ -155,7 +171,16 @@ impl Links {
 
     /// What `reply` means, for people.
     pub fn account(&self, reply: &LinkReply) -> String {
-        let mut text = format!("Linked the identifiers of {} people.", self.len());
+        let linked = self.len() - reply.withdrawn.len();
+        let mut text = format!("Linked the identifiers of {linked} people.");
+        for person in self.withdrawn(reply) {
+            _ = write!(
+                text,
+                "\n{}: NOT linked, because a link between two of these ids was withdrawn. If that \
+                 was a mistake, send the line with `tamsin link --restore`.",
+                person.place()
+            );
+        }
         for receipt in &reply.erasures {
             _ = write!(
                 text,

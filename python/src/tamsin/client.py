@@ -81,6 +81,10 @@ class Erasure:
     outcome: Literal["erased", "not_found"] | None
     reference: str | None
     requested_by: str | None
+    drafts: list[str]
+    """Drafts in which a further identifier of the person waits, and so is not erased."""
+    unfinished: list[str]
+    """Later erasures of further identifiers of the person, which are not complete yet."""
 
 
 @dataclass(frozen=True)
@@ -94,10 +98,14 @@ class Forecast:
 
 @dataclass(frozen=True)
 class Linked:
-    """What links to erased people led to: the ids of new requests, and of drafts for the privacy office."""
+    """What came of the links that were not simply made."""
 
     erasures: list[str]
+    """The requests that links to erased people opened."""
     drafts: list[str]
+    """The drafts in which other such links wait for the privacy office."""
+    withdrawn: list[int]
+    """The indexes of the lists that were not linked, because a link in them had been withdrawn."""
 
 
 class Client:
@@ -174,20 +182,33 @@ class Client:
         """What waits for approval at this site, oldest first."""
         return list(self._call("GET", "/v1/drafts").json()["drafts"])
 
-    def approve_draft(self, draft: str) -> list[str]:
-        """Approves another person's draft. Returns the ids of its erasures, to `wait` for."""
-        return [one["id"] for one in self._call("POST", f"/v1/drafts/{draft}/approve").json()["erasures"]]
+    def draft(self, draft: str) -> dict[str, Any]:
+        """One draft, with every identifier that approving it would erase now, and their `review`."""
+        return dict(self._call("GET", f"/v1/drafts/{draft}").json())
+
+    def approve_draft(self, draft: str, review: str | None = None) -> list[str]:
+        """Approves another person's draft. Returns the ids of its erasures, to `wait` for.
+
+        Pass the `review` that you were shown. Without it, the site refuses if links have added to the draft.
+        """
+        query = f"?review={review}" if review else ""
+        reply = self._call("POST", f"/v1/drafts/{draft}/approve{query}").json()
+        return [one["id"] for one in reply["erasures"]]
 
     def cancel_draft(self, draft: str) -> None:
         """Drops a draft. Nobody in it is erased."""
         self._call("POST", f"/v1/drafts/{draft}/cancel")
 
-    def link(self, persons: Iterable[Sequence[str]]) -> Linked:
-        """Says that each list of ids is one person, so that erasing any of them erases all."""
-        replies = [reply for _, reply in self._send_links("/v1/links", persons)]
+    def link(self, persons: Iterable[Sequence[str]], *, restore: bool = False) -> Linked:
+        """Says that each list of ids is one person, so that erasing any of them erases all.
+
+        A link that was withdrawn stays withdrawn, unless you `restore` it.
+        """
+        replies = list(self._send_links("/v1/links?restore=true" if restore else "/v1/links", persons))
         return Linked(
-            [receipt["id"] for reply in replies for receipt in reply["erasures"]],
-            [draft for reply in replies for draft in reply["drafts"]],
+            [receipt["id"] for _, reply in replies for receipt in reply["erasures"]],
+            [draft for _, reply in replies for draft in reply["drafts"]],
+            [start + row - 1 for start, reply in replies for row in reply["withdrawn"]],
         )
 
     def withdraw_links(self, persons: Iterable[Sequence[str]]) -> list[int]:
@@ -208,6 +229,8 @@ class Client:
                 found["outcome"],
                 found["reference"],
                 found["requested_by"],
+                found.get("drafts", []),
+                found.get("unfinished", []),
             )
             for found in self._in_batches("/v1/erasures/lookup", "ids", ids)
         ]

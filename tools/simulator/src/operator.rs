@@ -202,7 +202,7 @@ fn forbidden_calls(site: usize, pseudonyms: &[Pseudonym], ledger: &State) -> Vec
     let removal = (ledger.governance()).propose(site_id(site), change, ledger.epoch(), u64::MAX);
     let removal = ConfigChange::propose(removal, Attachment::None, ORIGIN, &signing_key(site));
     vec![
-        Call::Erase(pseudonyms.to_vec()),
+        Call::erase(pseudonyms.to_vec()),
         Call::RestoreRequests(
             pseudonyms
                 .iter()

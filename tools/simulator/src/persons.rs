@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
-    Event, LinkChange, LinkState, PatientLink, Pseudonym, Revision, State, Subject,
+    Event, Identifier, LinkAction, LinkChange, Linked, PatientLink, Position, Pseudonym, State,
+    Subject, Tag,
 };
 
 use crate::Patients;
@@ -36,7 +37,7 @@ pub enum LinkViolation {
 pub(crate) struct Persons {
     /// As the ledger has them now.
     links: BTreeMap<Ends, PatientLink>,
-    /// Whom clients have asked to erase, or have linked with leave to erase.
+    /// Whom clients have asked to erase.
     asked: Patients,
     /// The links that clients have asked for, and those that they have asked to withdraw.
     made: BTreeSet<Ends>,
@@ -44,8 +45,8 @@ pub(crate) struct Persons {
     /// The links that were acknowledged.
     acknowledged: BTreeSet<Ends>,
     /// Every word on a link in any history, and those of them from before the last rollback.
-    written: BTreeSet<(Ends, Revision)>,
-    restorable: BTreeSet<(Ends, Revision)>,
+    written: BTreeSet<(Ends, Position)>,
+    restorable: BTreeSet<(Ends, Position)>,
     /// Those whose person a restored link enlarged after they were fenced. They stay fenced, and
     /// only their completion waits for the new identifiers.
     grown: Patients,
@@ -56,20 +57,31 @@ pub(crate) fn draw_change(dice: &mut Dice, patients: u64) -> LinkChange {
     let first = dice.within(0..=patients - 1);
     let others = (0..dice.pick(&[1, 1, 2])).map(|_| (first + dice.within(1..=3)) % patients);
     let person = Patients(others.fold(1 << first, |set, number| set | 1 << number));
-    let persons = vec![person.pseudonyms().collect()];
-    match dice.within(0..=9) {
-        0 => LinkChange::Dismiss(Patients::pseudonym(first as u8)),
-        1..=3 => LinkChange::Withdraw(persons),
-        kind => LinkChange::Add {
-            persons,
-            may_erase: kind % 2 == 0,
-        },
-    }
+    let system = Tag::default();
+    let list = person
+        .pseudonyms()
+        .map(|pseudonym| Identifier { pseudonym, system });
+    let lists = vec![list.collect()];
+    let action = match dice.within(0..=9) {
+        0 => LinkAction::Restore(lists),
+        1..=3 => LinkAction::Withdraw(lists),
+        _ => LinkAction::Add(lists),
+    };
+    let author = Tag::default();
+    LinkChange { author, action }
 }
 
-fn pairs(persons: &[Vec<Pseudonym>]) -> impl Iterator<Item = Ends> {
+fn is_active(link: &PatientLink) -> bool {
+    link.holds() && !link.late
+}
+
+fn pairs(persons: &[Vec<Identifier>]) -> impl Iterator<Item = Ends> {
     persons.iter().flat_map(|person| {
-        let with_each = |&one| person.iter().map(move |&other| [one, other]);
+        let with_each = |&one: &Identifier| {
+            person
+                .iter()
+                .map(move |other| [one.pseudonym, other.pseudonym])
+        };
         person.iter().flat_map(with_each).filter(|[a, b]| a < b)
     })
 }
@@ -105,23 +117,26 @@ impl Persons {
     }
 
     pub fn send(&mut self, change: &LinkChange) {
-        match change {
-            LinkChange::Add { persons, may_erase } => {
-                self.made.extend(pairs(persons));
-                let erasable = persons.iter().filter(|_| *may_erase);
-                erasable.for_each(|person| self.ask(person));
-            }
-            LinkChange::Withdraw(persons) => self.withdrawn.extend(pairs(persons)),
-            LinkChange::Dismiss(_) => {}
+        match &change.action {
+            LinkAction::Add(lists) | LinkAction::Restore(lists) => self.made.extend(pairs(lists)),
+            LinkAction::Withdraw(lists) => self.withdrawn.extend(pairs(lists)),
+            LinkAction::Cancel(_) => {}
         }
     }
 
-    pub fn acknowledge(&mut self, change: &LinkChange, disk: &Disk) -> Result<(), LinkViolation> {
-        let (LinkChange::Add { persons, .. } | LinkChange::Withdraw(persons)) = change else {
-            return Ok(());
+    pub fn acknowledge(
+        &mut self,
+        change: &LinkChange,
+        reply: &Linked,
+        disk: &Disk,
+    ) -> Result<(), LinkViolation> {
+        let (persons, is_add) = match &change.action {
+            _ if !reply.withdrawn.is_empty() => return Ok(()),
+            LinkAction::Add(lists) | LinkAction::Restore(lists) => (lists, true),
+            LinkAction::Withdraw(lists) => (lists, false),
+            LinkAction::Cancel(_) => return Ok(()),
         };
         let saved: BTreeSet<Ends> = saved_links(disk).map(|link| link.ends).collect();
-        let is_add = matches!(change, LinkChange::Add { .. });
         self.acknowledged.extend(pairs(persons).filter(|_| is_add));
         let unsaved = pairs(persons).filter(|ends| !saved.contains(ends));
         forbid(unsaved.flatten().collect(), LinkViolation::NotDurable)
@@ -140,13 +155,12 @@ impl Persons {
         let Event::Link(links) = event else {
             return;
         };
-        let is_active = |link: &PatientLink| link.state == LinkState::Active;
         for link in links {
             let was = self.links.insert(link.ends, *link);
-            let is_restored = self.restorable.contains(&(link.ends, link.revision));
-            self.written.insert((link.ends, link.revision));
+            let is_restored = self.restorable.contains(&(link.ends, link.position));
+            self.written.insert((link.ends, link.position));
             if is_restored && is_active(link) && !was.as_ref().is_some_and(is_active) {
-                let active = self.ends(|state| state == LinkState::Active);
+                let active = self.ends(is_active);
                 self.grown |= closure(set(link.ends), active) & fenced;
             }
         }
@@ -170,11 +184,11 @@ impl Persons {
         };
         forbid(ids(true) - self.asked, LinkViolation::Stranger)?;
         // No erasure crosses a late link: its other end waits to be asked for.
-        let active = |start| closure(start, self.ends(|state| state == LinkState::Active));
+        let active = |start| closure(start, self.ends(is_active));
         let persons = match restored {
             true => active(erased),
             false => {
-                let joined = closure(ids(true), self.ends(|state| state != LinkState::Withdrawn));
+                let joined = closure(ids(true), self.ends(PatientLink::holds));
                 joined & active(ids(true) | erased)
             }
         };
@@ -184,7 +198,7 @@ impl Persons {
 
     /// Whoever is linked to somebody at some stage must be at that stage too.
     pub fn check_together(&self, stages: Told) -> Result<(), LinkViolation> {
-        let persons = |start| closure(start, self.ends(|state| state == LinkState::Active));
+        let persons = |start| closure(start, self.ends(is_active));
         let unfenced = persons(stages.fenced - self.grown) - stages.fenced;
         let incomplete = persons(stages.complete) - stages.complete;
         forbid(unfenced | incomplete, LinkViolation::LeftBehind)
@@ -199,7 +213,7 @@ impl Persons {
     ) -> Result<(), LinkViolation> {
         let is_lost = |saved: &PatientLink| {
             let known = self.links.get(&saved.ends);
-            known.is_none_or(|known| known.revision < saved.revision)
+            known.is_none_or(|known| known.rank() < saved.rank())
         };
         let lost = disks
             .flat_map(saved_links)
@@ -208,26 +222,22 @@ impl Persons {
         let unknown = self.acknowledged.iter().copied().filter(|ends| {
             // A late link may have been dismissed.
             let may_be_gone = self.withdrawn.contains(ends) || !(set(*ends) & erased).is_empty();
-            let state = self.links.get(ends).map(|link| link.state);
-            !may_be_gone && state == Some(LinkState::Withdrawn)
+            !may_be_gone && self.links.get(ends).is_some_and(|link| !link.holds())
         });
         forbid(lost.chain(unknown).flatten().collect(), LinkViolation::Lost)?;
 
-        let holding = self
-            .links
-            .values()
-            .filter(|link| link.state != LinkState::Withdrawn);
+        let holding = self.links.values().filter(|link| link.holds());
         holding
             .filter(|link| !(set(link.ends) & erased).is_empty())
             .try_for_each(|link| {
-                let drafts = ledger.late_links(link.by).into_iter();
-                let drafts: Patients = drafts.map(|draft| draft.pseudonym).collect();
+                let drafts = ledger.waiting_links(link.author.site).into_iter();
+                let drafts: Patients = drafts.map(|draft| draft.waiting().pseudonym).collect();
                 forbid(set(link.ends) - erased - drafts, LinkViolation::NoDraft)
             })
     }
 
-    fn ends(&self, wanted: fn(LinkState) -> bool) -> impl Iterator<Item = Ends> + Clone {
-        let links = self.links.values().filter(move |link| wanted(link.state));
+    fn ends(&self, wanted: fn(&PatientLink) -> bool) -> impl Iterator<Item = Ends> + Clone {
+        let links = self.links.values().filter(move |link| wanted(link));
         links.map(|link| link.ends)
     }
 }

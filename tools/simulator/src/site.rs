@@ -267,9 +267,6 @@ impl SiteProcess {
             "{:?} is asked: {request:?}",
             self.process.node
         ));
-        if let ClientRequest::Erase(pseudonyms) = &request {
-            env.oracle.persons.ask(pseudonyms);
-        }
         let waiting = match &request {
             ClientRequest::Link(change) => {
                 env.oracle.persons.send(change);
@@ -278,8 +275,12 @@ impl SiteProcess {
             ClientRequest::Confirm(holdings) => Some(Waiting::Load(
                 holdings.iter().map(|&(pseudonym, _)| pseudonym).collect(),
             )),
-            ClientRequest::Erase(pseudonyms)
-            | ClientRequest::Query(tamsin_protocol::Query::Erasures { pseudonyms, .. }) => {
+            ClientRequest::Erase(orders) => {
+                let pseudonyms: Vec<_> = orders.iter().map(|order| order.pseudonym).collect();
+                env.oracle.persons.ask(&pseudonyms);
+                Some(Waiting::Statuses(pseudonyms, env.oracle.told))
+            }
+            ClientRequest::Query(tamsin_protocol::Query::Erasures { pseudonyms, .. }) => {
                 Some(Waiting::Statuses(pseudonyms.clone(), env.oracle.told))
             }
             _ => None,
@@ -296,7 +297,7 @@ impl SiteProcess {
                 self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
             }
             (Some(Waiting::Link(change)), Outcome::Reply(Reply::Linked(linked))) => {
-                let verdict = env.oracle.persons.acknowledge(&change, disk);
+                let verdict = env.oracle.persons.acknowledge(&change, &linked, disk);
                 env.oracle.require(verdict);
                 let opened = linked.erasures.iter().map(|status| status.pseudonym);
                 env.oracle.acknowledged(opened.collect(), disk);

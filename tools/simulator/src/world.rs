@@ -149,8 +149,8 @@ impl<'t> World<'t> {
                 ClientRequest::Link(draw_change(dice, scenario.patients))
             }
             0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
-            8..=11 => ClientRequest::Erase(one.pseudonyms().collect()),
-            12 => ClientRequest::Erase(few.pseudonyms().collect()),
+            8..=11 => ClientRequest::Erase(one.pseudonyms().map(Into::into).collect()),
+            12 => ClientRequest::Erase(few.pseudonyms().map(Into::into).collect()),
             13 | 14 if scenario.reconfigures => {
                 self.propose_something(site);
                 return (self.env).soon(self.env.scenario.request_gap_ms, Event::Client);

@@ -1,26 +1,38 @@
 //! Erasures that wait for a person: long lists, which this site keeps, and links to erased people,
 //! which the ledger keeps.
 
-use std::sync::atomic::Ordering;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
+use itertools::Itertools;
+use serde::Deserialize;
 use tamsin_client::shapes::{Draft, DraftKind, Drafts, Receipts, Timestamp};
-use tamsin_office::{Action, Error, Event, List};
-use tamsin_protocol::{LateLink, Pseudonym};
+use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
+use tamsin_protocol::{ErasureOrder, LinkRefusal, Position, Pseudonym, WaitingLink};
+use utoipa::IntoParams;
 
 use super::erasures::{Options, acknowledge};
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
-use crate::problem::Result;
+use crate::problem::{Refusal, Result};
+use crate::review::{Names, Review, fingerprint};
 
-/// The id of a late link's draft is this, and then the pseudonym that was linked.
-const LATE_LINK: &str = "link-";
+/// The id of a link's draft is this, and then the link's position.
+const LINK_PREFIX: &str = "link-";
 
 /// Another hospital can cause a draft here, and the hub does not announce it.
-const COUNT_EVERY: Duration = Duration::from_secs(10);
+const REFRESH_EVERY: Duration = Duration::from_secs(10);
+
+pub fn link_draft_id(position: Position) -> String {
+    format!("{LINK_PREFIX}{position}")
+}
+
+fn link_position(id: &str) -> Option<Position> {
+    id.trim_start_matches(LINK_PREFIX).parse().ok()
+}
 
 /// List the drafts that wait for approval here
 #[utoipa::path(
@@ -28,16 +40,17 @@ const COUNT_EVERY: Duration = Duration::from_secs(10);
     responses((status = 200, description = "None of them is requested yet.", body = Drafts))
 )]
 pub async fn list(State(app): State<App>) -> Result<Json<Drafts>> {
-    let links = late_links(&app).await?;
+    let links = refresh(&app).await?;
     let lists = app.office.open_lists();
-    let mut drafts: Vec<_> = (lists.iter().map(|(id, list)| of_list(id, list)))
-        .chain(links.iter().map(|link| of_link(&app, link)))
-        .collect();
+    let mut drafts = summarise(&app, &links).await?;
+    drafts.extend(lists.iter().map(|(id, list)| of_list(id, list)));
     drafts.sort_by_key(|draft| draft.created_at);
     Ok(Json(Drafts { drafts }))
 }
 
-/// See one draft, with the ids that its erasures would have
+/// See one draft, with every identifier that approving it would erase now
+///
+/// A link's draft can be opened at any site, though only some list it.
 #[utoipa::path(
     get, path = "/v1/drafts/{id}", tag = "drafts", params(("id" = String, Path)),
     responses(
@@ -46,28 +59,61 @@ pub async fn list(State(app): State<App>) -> Result<Json<Drafts>> {
     )
 )]
 pub async fn draft(State(app): State<App>, Named(id): Named<String>) -> Result<Json<Draft>> {
-    if let Some(pseudonym) = linked_pseudonym(&id) {
-        return Ok(Json(Draft {
-            erasures: vec![pseudonym],
-            ..of_link(&app, &late_link(&app, pseudonym).await?)
-        }));
+    let names = Names::new(&app);
+    let (mut draft, review) = match link_position(&id) {
+        Some(position) => {
+            let links = app.site.waiting_links(Some(position)).await?;
+            let draft = of_links(&names, &links).ok_or(Error::UnknownDraft)?;
+            (draft, Review::of(&app, waiting_ends(&links)).await?)
+        }
+        None => {
+            let list = app.office.list(&id).filter(List::is_open);
+            let list = list.ok_or(Error::UnknownDraft)?;
+            (of_list(&id, &list), review_list(&app, &list).await?)
+        }
+    };
+    let linked = review.linked();
+    draft
+        .linked
+        .extend(linked.iter().map(|each| names.describe(each)));
+    draft.erasures = review.patients().all().to_vec();
+    draft.patients = draft.erasures.len() as u64;
+    draft.review = Some(fingerprint(&draft.erasures));
+    Ok(Json(draft))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Shown {
+    /// The `review` of the draft as you were shown it. Without it, you approve only the identifiers
+    /// that the draft named when it was made.
+    #[param(nullable = false)]
+    review: Option<String>,
+}
+
+impl Shown {
+    /// Refuses unless the draft `now` has the very identifiers that the approver saw.
+    fn confirm(self, id: &str, original: &[Pseudonym], now: &Patients) -> Result<()> {
+        let shown = self.review.unwrap_or_else(|| fingerprint(original));
+        match shown == fingerprint(now.all()) {
+            true => Ok(()),
+            false => Err(Refusal::DraftChanged(id.into())),
+        }
     }
-    let mut lists = app.office.open_lists().into_iter();
-    let (_, list) = (lists.find(|(name, _)| *name == id)).ok_or(Error::UnknownDraft)?;
-    Ok(Json(Draft {
-        erasures: list.pseudonyms.to_vec(),
-        ..of_list(&id, &list)
-    }))
 }
 
 /// Approve a draft, which requests its erasures
+///
+/// No identifier is erased that the approver was not shown. The approver must not be the author of
+/// the draft, nor of a link that adds to it.
 #[utoipa::path(
-    post, path = "/v1/drafts/{id}/approve", tag = "drafts", params(("id" = String, Path), Options),
+    post, path = "/v1/drafts/{id}/approve", tag = "drafts",
+    params(("id" = String, Path), Options, Shown),
     responses(
         (status = 202, description = "The requests are durable.", body = Receipts),
-        (status = 403, description = "The token lacks the role erase, or is the draft's author's."),
-        (status = 404, description = "No draft has that id."),
-        (status = 409, description = "The draft was cancelled."),
+        (status = 403, description = "The token lacks the role erase, or is an author's."),
+        (status = 404, description = "No such draft is waiting."),
+        (status = 409, description = "The draft was cancelled, or its identifiers are not those that you were shown."),
     )
 )]
 pub async fn approve(
@@ -75,36 +121,107 @@ pub async fn approve(
     Who(caller): Who,
     Named(id): Named<String>,
     Params(options): Params<Options>,
+    Params(shown): Params<Shown>,
 ) -> Result<Response> {
-    let (office, who) = (&app.office, &caller.name);
-    let Some(pseudonym) = linked_pseudonym(&id) else {
-        let pseudonyms = office.approve(&id, who)?.to_vec();
-        office.sync().await?;
-        let reply = acknowledge(&app, pseudonyms, options).await?;
-        office.submitted(&id, who);
-        return Ok(reply);
-    };
-    // Once approved, the draft is gone from the ledger. A repeat must still get its receipt.
-    if office.requests(pseudonym).is_empty() {
-        late_link(&app, pseudonym).await?;
-        if office.link_senders(pseudonym).contains(who) {
+    match link_position(&id) {
+        Some(position) => approve_links(&app, &caller.name, position, shown, options).await,
+        None => approve_list(&app, &caller.name, &id, shown, options).await,
+    }
+}
+
+async fn approve_list(
+    app: &App,
+    who: &str,
+    id: &str,
+    shown: Shown,
+    options: Options,
+) -> Result<Response> {
+    let list = app.office.list(id).ok_or(Error::UnknownDraft)?;
+    let current = review_list(app, &list).await;
+    if let (ListStage::Waiting, Ok(review)) = (list.stage, &current) {
+        let named: HashSet<_> = list.patients.all().iter().collect();
+        let mut added = review.linked();
+        added.retain(|(identifier, _)| !named.contains(&identifier.pseudonym));
+        if added
+            .iter()
+            .any(|&(_, author)| app.site.is_author(author, who))
+        {
             return Err(Error::OwnDraft.into());
         }
-        let event = decision(Action::DraftApproved, who, pseudonym);
-        office.record(event).await?;
+        shown.confirm(id, list.patients.all(), &review.patients())?;
+        app.office.approve_list(id, who, review.patients())?;
+    } else if shown
+        .confirm(id, list.patients.all(), &list.patients)
+        .is_ok()
+    {
+        // While no hub answers, the list can be approved as it was sent. A repeat then submits it.
+        app.office.approve_list(id, who, list.patients.clone())?;
     }
-    office.sync().await?;
-    let reply = acknowledge(&app, vec![pseudonym], options).await?;
-    recount(&app).await;
+    app.office.sync().await?;
+    let mut review = current?;
+    // If another approval came first, its identifiers stand.
+    review.confine_to(app.office.approved_list(id)?.all());
+    let reply = acknowledge(app, review.orders(), options).await?;
+    app.office.submitted(id, who);
     Ok(reply)
 }
 
-/// Cancel a draft. Nobody in it is erased
+async fn approve_links(
+    app: &App,
+    who: &str,
+    position: Position,
+    shown: Shown,
+    options: Options,
+) -> Result<Response> {
+    let id = link_draft_id(position);
+    let links = app.site.waiting_links(Some(position)).await?;
+    let Some(first) = links.first() else {
+        return repeat_approval(app, &id, options).await;
+    };
+    let waiting = waiting_ends(&links);
+    let review = Review::of(app, waiting.clone()).await?;
+    let added = review.linked().into_iter().map(|(_, author)| author);
+    let mut authors = added.chain([first.link.author]);
+    let second_to = match authors.any(|author| app.site.is_author(author, who)) {
+        true => None,
+        false => {
+            let name = Names::new(app).author(first.link.author);
+            Some(name.unwrap_or_else(|| first.link.author.site.to_string()))
+        }
+    };
+    if second_to.is_none() && app.office.needs_approval(who, review.patients().all()) {
+        return Err(Error::OwnDraft.into());
+    }
+    shown.confirm(&id, &waiting, &review.patients())?;
+    app.office
+        .approve_links(&id, who, second_to, review.patients())?;
+    app.office.sync().await?;
+    let reply = acknowledge(app, approving(&review, &links), options).await;
+    conclude(app, &id, who, reply).await
+}
+
+/// Once approved, a draft is gone from the ledger. A repeat must still get its receipts.
+async fn repeat_approval(app: &App, id: &str, options: Options) -> Result<Response> {
+    let approved = app.office.approved_links(id).ok_or(Error::UnknownDraft)?;
+    let statuses = app.site.lookup(approved.asked().to_vec()).await?;
+    if statuses.iter().any(Option::is_none) {
+        return Err(Error::Cancelled.into());
+    }
+    let orders = approved.asked().iter().map(|&erased| ErasureOrder {
+        reviewed: Some(Vec::new()),
+        ..erased.into()
+    });
+    acknowledge(app, orders.collect(), options).await
+}
+
+/// Cancel a draft. Nobody is erased because of it
+///
+/// Cancelling a link's draft withdraws that link and no other. It stays withdrawn if it is sent again.
 #[utoipa::path(
     post, path = "/v1/drafts/{id}/cancel", tag = "drafts", params(("id" = String, Path)),
     responses(
         (status = 200, description = "It is cancelled, durably.", body = Object),
-        (status = 404, description = "No draft has that id."),
+        (status = 404, description = "No such draft is waiting."),
         (status = 409, description = "The draft was approved already."),
     )
 )]
@@ -113,84 +230,150 @@ pub async fn cancel(
     Who(caller): Who,
     Named(id): Named<String>,
 ) -> Result<Json<serde_json::Value>> {
-    if let Some(pseudonym) = linked_pseudonym(&id) {
-        if !app.office.requests(pseudonym).is_empty() {
-            return Err(Error::Approved.into());
+    let who = &caller.name;
+    match link_position(&id) {
+        Some(position) => cancel_links(&app, who, position).await?,
+        None => {
+            app.office.cancel(&id, who)?;
+            app.office.sync().await?;
         }
-        late_link(&app, pseudonym).await?;
-        let event = decision(Action::DraftCancelled, &caller.name, pseudonym);
-        app.office.record(event).await?;
-        app.site.dismiss_late_link(pseudonym).await?;
-        recount(&app).await;
-    } else {
-        app.office.cancel(&id, &caller.name)?;
-        app.office.sync().await?;
     }
     Ok(Json(serde_json::json!({})))
 }
 
-/// Keeps the count of late links fresh, so that a status need not wait for a hub.
-pub async fn count_late_links(app: App) {
+async fn cancel_links(app: &App, who: &str, position: Position) -> Result<()> {
+    let id = link_draft_id(position);
+    let links = app.site.waiting_links(Some(position)).await?;
+    if links.is_empty() {
+        let approved = app.office.approved_links(&id);
+        return Err(approved
+            .map_or(Error::UnknownDraft, |_| Error::Approved)
+            .into());
+    }
+    let event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
+    app.office.record(event.of_draft(&id)).await?;
+    let links = links.iter().map(|waiting| waiting.link).collect();
+    let outcome = app.site.cancel_draft(who, links).await;
+    conclude(app, &id, who, outcome.map_err(Refusal::from)).await
+}
+
+/// A decision is in the audit trail before the ledger hears of it. If the ledger then refuses it,
+/// because another came first, the trail says that too.
+async fn conclude<T>(app: &App, id: &str, who: &str, outcome: Result<T>) -> Result<T> {
+    _ = refresh(app).await;
+    if let Err(Refusal::Site(tamsin_site::Error::Link { refusal, .. })) = outcome
+        && refusal == LinkRefusal::Decided
+    {
+        let event = Event::new(Action::DecisionOvertaken, who).of_draft(id);
+        app.office.record(event).await?;
+        return Err(Refusal::DraftDecided);
+    }
+    outcome
+}
+
+/// The orders of `review`, each on condition that the link by which its identifier waits still holds.
+pub fn approving(review: &Review, links: &[WaitingLink]) -> Vec<ErasureOrder> {
+    let by_end = links
+        .iter()
+        .map(|each| (each.waiting().pseudonym, each.link));
+    let by_end: HashMap<_, _> = by_end.collect();
+    let mut orders = review.orders();
+    for order in &mut orders {
+        order.approves = by_end.get(&order.pseudonym).copied().map(Box::new);
+    }
+    orders
+}
+
+/// The identifiers that wait, each once.
+pub fn waiting_ends(links: &[WaitingLink]) -> Vec<Pseudonym> {
+    let ends = links.iter().map(|each| each.waiting().pseudonym);
+    ends.unique().collect()
+}
+
+/// Keeps [`AppState::waiting_links`](crate::app::AppState::waiting_links) fresh, so that a status
+/// need not wait for a hub. If no hub answers, the last list stands.
+pub async fn watch_links(app: App) {
     loop {
-        recount(&app).await;
-        tokio::time::sleep(COUNT_EVERY).await;
+        _ = refresh(&app).await;
+        tokio::time::sleep(REFRESH_EVERY).await;
     }
 }
 
-/// If no hub answers, the last count stands.
-pub async fn recount(app: &App) {
-    _ = late_links(app).await;
-}
-
-async fn late_links(app: &App) -> Result<Vec<LateLink>> {
-    let links = app.site.late_links().await?;
-    app.late_links.store(links.len(), Ordering::Relaxed);
+pub async fn refresh(app: &App) -> Result<Vec<WaitingLink>> {
+    let links = app.site.waiting_links(None).await?;
+    app.waiting_links.send_replace(links.clone());
     Ok(links)
 }
 
-async fn late_link(app: &App, pseudonym: Pseudonym) -> Result<LateLink> {
-    let mut links = late_links(app).await?.into_iter();
-    Ok((links.find(|link| link.pseudonym == pseudonym)).ok_or(Error::UnknownDraft)?)
+/// Groups waiting links, which come in order of position, into their drafts.
+pub fn by_draft(links: &[WaitingLink]) -> impl Iterator<Item = &[WaitingLink]> {
+    links.chunk_by(|one, other| one.link.position == other.link.position)
 }
 
-fn linked_pseudonym(id: &str) -> Option<Pseudonym> {
-    id.strip_prefix(LATE_LINK)?.parse().ok()
+/// The drafts of these links, each with the number of identifiers that approving it would erase.
+pub async fn summarise(app: &App, links: &[WaitingLink]) -> Result<Vec<Draft>> {
+    let waiting: Vec<Vec<Pseudonym>> = by_draft(links).map(waiting_ends).collect();
+    let (previews, _) = app.site.preview(&waiting.concat()).await?;
+    let (names, mut previews) = (Names::new(app), &previews[..]);
+    let summary = |(links, waiting): (_, Vec<Pseudonym>)| {
+        let own = previews.split_off(..waiting.len())?;
+        let patients = Review::from_previews(waiting, own).patients();
+        Some(Draft {
+            patients: patients.all().len() as u64,
+            ..of_links(&names, links)?
+        })
+    };
+    Ok(by_draft(links).zip(waiting).filter_map(summary).collect())
 }
 
-fn decision(action: Action, who: &str, pseudonym: Pseudonym) -> Event {
-    Event {
-        draft: Some(format!("{LATE_LINK}{pseudonym}")),
-        ..Event::new(action, who).about(vec![pseudonym])
+/// Until a list is approved its links are followed afresh. Afterwards it can only shrink.
+async fn review_list(app: &App, list: &List) -> Result<Review> {
+    let mut review = Review::of(app, list.patients.asked().to_vec()).await?;
+    if list.stage != ListStage::Waiting {
+        review.confine_to(list.patients.all());
     }
+    Ok(review)
 }
 
-fn of_list(id: &str, list: &List) -> Draft {
+pub fn of_list(id: &str, list: &List) -> Draft {
     let request = list.request.clone();
     Draft {
         id: id.into(),
         kind: DraftKind::List,
-        patients: list.pseudonyms.len() as u64,
+        patients: list.patients.all().len() as u64,
         reference: request.reference,
         requested_by: Some(request.requested_by),
         created_at: request.requested_at,
         approved_by: request.approved_by,
         linked_to: None,
         linked_at_site: None,
+        linked: Vec::new(),
         erasures: Vec::new(),
+        review: None,
     }
 }
 
-fn of_link(app: &App, link: &LateLink) -> Draft {
-    Draft {
-        id: format!("{LATE_LINK}{}", link.pseudonym),
+fn of_links(names: &Names, links: &[WaitingLink]) -> Option<Draft> {
+    let &WaitingLink { link, erased } = links.first()?;
+    let waiting = links
+        .iter()
+        .map(WaitingLink::waiting)
+        .unique_by(|end| end.pseudonym);
+    let linked: Vec<_> = waiting
+        .map(|end| names.describe(&(end, link.author)))
+        .collect();
+    Some(Draft {
+        id: link_draft_id(link.position),
         kind: DraftKind::LateLink,
-        patients: 1,
+        patients: linked.len() as u64,
         reference: None,
-        requested_by: app.office.link_senders(link.pseudonym).into_iter().next(),
-        created_at: Timestamp(link.linked_ms),
+        requested_by: names.author(link.author),
+        created_at: Timestamp(link.position.time_ms()),
         approved_by: None,
-        linked_to: Some(link.erased),
-        linked_at_site: Some(link.by.to_string()),
+        linked_to: Some(erased),
+        linked_at_site: Some(link.author.site.to_string()),
+        linked,
         erasures: Vec::new(),
-    }
+        review: None,
+    })
 }

@@ -13,12 +13,14 @@ use tamsin_client::shapes::{
 };
 use tamsin_office::{Office, Ruling};
 use tamsin_protocol::overview::PAGE_MAX;
-use tamsin_protocol::{Answer, ErasureStatus, Pseudonym, Query};
+use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
+use super::drafts::link_draft_id;
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Who, check_ids, limit_ids};
 use crate::problem::{Refusal, Result};
+use crate::review::Review;
 use crate::{pools, reference};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
@@ -58,20 +60,24 @@ pub async fn erase(
     let reference = request.reference.map(|text| reference::check(&text, &ids));
     let reference = reference.transpose()?;
     let pseudonyms = app.site.identify(&ids).await?;
+    let review = Review::of_request(&app, pseudonyms, request.reviewed.as_deref()).await?;
+    let patients = review.patients();
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.
-    let ruling = (app.office).request(&caller.name, reference, pseudonyms.clone())?;
+    let ruling = app
+        .office
+        .request(&caller.name, reference, patients.clone())?;
     let kept = app.office.sync().await;
     if let Ruling::Draft(id) = ruling {
         kept?;
         return Err(Refusal::ApprovalRequired(id));
     }
-    log(&caller.name, &pseudonyms).await;
+    log(&caller.name, patients.all()).await;
     if let Err(error) = kept {
         // A broken disk here withholds the acknowledgement, but must keep no patient in the model.
-        app.site.erase_pseudonyms(pseudonyms, None).await?;
+        app.site.erase(review.orders(), None).await?;
         return Err(error.into());
     }
-    acknowledge(&app, pseudonyms, options).await
+    acknowledge(&app, review.orders(), options).await
 }
 
 async fn log(who: &str, pseudonyms: &[Pseudonym]) {
@@ -87,19 +93,23 @@ async fn log(who: &str, pseudonyms: &[Pseudonym]) {
 /// Gives the ledger requests that the audit trail has, and makes their 202.
 pub async fn acknowledge(
     app: &App,
-    pseudonyms: Vec<Pseudonym>,
+    orders: Vec<ErasureOrder>,
     options: Options,
 ) -> Result<Response> {
     let wait = options.wait.map(|state| (state.into(), WAIT_MAX));
-    let statuses = app.site.erase_pseudonyms(pseudonyms, wait).await?;
-    let receipt = |status: &ErasureStatus| Receipt {
-        id: status.pseudonym,
-        state: status.stage.into(),
-    };
+    let statuses = app.site.erase(orders, wait).await?;
     let reply = reply(statuses.len(), move || Receipts {
         erasures: statuses.iter().map(receipt).collect(),
     });
     Ok((StatusCode::ACCEPTED, reply.await).into_response())
+}
+
+pub fn receipt(status: &ErasureStatus) -> Receipt {
+    Receipt {
+        id: status.pseudonym,
+        state: status.stage.into(),
+        drafts: status.drafts.iter().copied().map(link_draft_id).collect(),
+    }
 }
 
 /// Follow one erasure
@@ -239,6 +249,8 @@ pub fn shown(office: &Office, status: &ErasureStatus) -> Erasure {
         purged_at: status.purged_ms.map(Timestamp),
         outcome: status.outcome.map(Into::into),
         identifiers: status.identifiers,
+        drafts: status.drafts.iter().copied().map(link_draft_id).collect(),
+        unfinished: status.unfinished.clone(),
         reference,
         requested_by,
         approved_by,

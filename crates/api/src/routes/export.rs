@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use serde::Deserialize;
 use tamsin_client::shapes::{Account, Erasure, Outcome, Percentiles, Timestamp};
 use tamsin_office::{Action, Event};
@@ -22,7 +23,8 @@ use crate::problem::Result;
 use crate::spreadsheet;
 
 const COLUMNS: &str = "id,state,accepted_at,fenced_at,completed_at,due_at,wait_ms,late,waiting_for,\
-                       outcome,purged_at,reference,requested_by,approved_by,later_references\n";
+                       outcome,purged_at,reference,requested_by,approved_by,later_references,\
+                       linked_not_erased\n";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -122,6 +124,8 @@ fn line(erasure: &Erasure, now: Timestamp) -> String {
     let (outcome, purged_at) = (or_blank(erasure.outcome), or_blank(erasure.purged_at));
     let later = erasure.later_requests.iter();
     let later: Vec<_> = later.filter_map(|each| each.reference.as_deref()).collect();
+    let unfinished = erasure.unfinished.iter().map(ToString::to_string);
+    let left = erasure.drafts.iter().cloned().chain(unfinished).join(" ");
     // Only these are people's words. No other value can hold a comma or a quote.
     let [reference, requested_by, approved_by, later] = [
         &erasure.reference,
@@ -132,7 +136,7 @@ fn line(erasure: &Erasure, now: Timestamp) -> String {
     .map(|text| spreadsheet::cell(text.as_deref().unwrap_or_default()));
     format!(
         "{id},{state},{accepted_at},{fenced_at},{completed_at},{due_at},{wait_ms},{late},{sites},\
-         {outcome},{purged_at},{reference},{requested_by},{approved_by},{later}\n"
+         {outcome},{purged_at},{reference},{requested_by},{approved_by},{later},{left}\n"
     )
 }
 
@@ -216,6 +220,8 @@ mod tests {
             reference: None,
             requested_by: None,
             approved_by: None,
+            drafts: Vec::new(),
+            unfinished: Vec::new(),
             later_requests: Vec::new(),
         }
     }
@@ -255,7 +261,7 @@ mod tests {
             })
         );
         assert!(
-            line(&erasure(10, None), now).ends_with("Z,,1970-01-04T00:00:00.010Z,,true,,,,,,,\n")
+            line(&erasure(10, None), now).ends_with("Z,,1970-01-04T00:00:00.010Z,,true,,,,,,,,\n")
         );
     }
 }

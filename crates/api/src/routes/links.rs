@@ -4,81 +4,122 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
-use tamsin_client::shapes::{LinkReply, Links, Receipt, WithdrawReply};
+use itertools::Itertools;
+use serde::Deserialize;
+use tamsin_client::shapes::{LinkReply, Links, WithdrawReply};
 use tamsin_node::access::Role;
-use tamsin_office::{Action, Event, Ruling};
-use tamsin_protocol::Pseudonym;
+use tamsin_office::{Action, Event};
+use tamsin_protocol::{ErasureStatus, Identifier, LinkAction, Pseudonym, WaitingLink};
 use tamsin_records::PatientId;
 use tamsin_site::Error;
+use utoipa::IntoParams;
 
 use super::drafts;
+use super::erasures::receipt;
 use crate::app::App;
-use crate::extract::{Object, Who, limit_ids};
+use crate::extract::{Object, Params, Who, limit_ids};
 use crate::problem::Result;
+use crate::review::Review;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Options {
+    /// Make these links even if they were withdrawn, or their drafts cancelled.
+    #[serde(default)]
+    restore: bool,
+}
 
 /// Say that identifiers are one person
 ///
 /// From then on, erasing any of them erases them all. A link to a person who is erased already
 /// opens a new request if the caller may erase and needs no approval, and is otherwise a draft for
-/// the privacy office. Sending a link again changes nothing. If a row is refused because the
-/// person would have too many identifiers, earlier rows may have been kept.
+/// the privacy office. A link that was withdrawn stays withdrawn, and the reply names its row. If a
+/// row is refused because the person would have too many identifiers, earlier rows may have been
+/// kept.
 #[utoipa::path(
-    post, path = "/v1/links", tag = "links", request_body = Links,
+    post, path = "/v1/links", tag = "links", params(Options), request_body = Links,
     responses((status = 200, description = "The links are durable.", body = LinkReply))
 )]
 pub async fn link(
     State(app): State<App>,
     Who(caller): Who,
+    Params(options): Params<Options>,
     Object(links, _room): Object<Links>,
 ) -> Result<Json<LinkReply>> {
-    let persons = persons(&app, links).await?;
-    let (office, who) = (&app.office, &caller.name);
-    let may_erase = caller.may(Role::Erase) && !office.demands_approval();
-    let event = Event::new(Action::Linked, who).about(persons.concat());
-    office.record_if_room(event).await?;
-    let mut linked = app.site.link(persons, may_erase).await?;
-    if !linked.erasures.is_empty() {
-        let opened = linked.erasures.iter().map(|status| status.pseudonym);
-        let event = Event::new(Action::ErasureRequested, who).about(opened.collect());
-        office.record(event.detail("by a link")).await?;
+    let (persons, who) = (persons(&app, links).await?, &caller.name);
+    let (recorded, action): (_, fn(_) -> _) = match options.restore {
+        true => (Action::LinksRestored, LinkAction::Restore),
+        false => (Action::Linked, LinkAction::Add),
+    };
+    let event = Event::new(recorded, who).about(pseudonyms(&persons));
+    app.office.record_if_room(event).await?;
+    let linked = app.site.change_links(who, action, &persons).await?;
+    let (mut erasures, mut waiting) = (linked.erasures, linked.waiting);
+    let has_drafts = !waiting.is_empty();
+    if caller.may(Role::Erase) {
+        erasures.extend(erase_late_ends(&app, who, &mut waiting).await?);
     }
-    // Where approval depends on the number of patients, only the ledger's reply tells that number.
-    if caller.may(Role::Erase) && request_alone(&app, who, &linked.drafts).await? {
-        let late = std::mem::take(&mut linked.drafts);
-        linked.erasures = app.site.erase_pseudonyms(late, None).await?;
-        drafts::recount(&app).await;
+    if !waiting.is_empty() {
+        let event = Event::new(Action::LateLinkHeld, who).about(drafts::waiting_ends(&waiting));
+        app.office.record(event).await?;
     }
-    if !linked.drafts.is_empty() {
-        let event = Event::new(Action::LateLinkHeld, who).about(linked.drafts.clone());
-        office.record(event).await?;
-        drafts::recount(&app).await;
+    if has_drafts {
+        _ = drafts::refresh(&app).await;
     }
-    let erasures = linked.erasures.iter().map(|status| Receipt {
-        id: status.pseudonym,
-        state: status.stage.into(),
-    });
+    let positions = waiting
+        .iter()
+        .map(|each| each.link.position)
+        .sorted()
+        .dedup();
     Ok(Json(LinkReply {
-        erasures: erasures.collect(),
-        drafts: linked.drafts,
+        erasures: erasures.iter().map(receipt).collect(),
+        drafts: positions.map(drafts::link_draft_id).collect(),
+        withdrawn: counted_from_one(linked.withdrawn),
     }))
 }
 
-/// Puts a request for `late` in the audit trail, unless `who` would need a second person for it.
-async fn request_alone(app: &App, who: &str, late: &[Pseudonym]) -> Result<bool> {
-    let office = &app.office;
-    // Asked first, since a refused request would leave a second draft beside the ledger's.
-    if late.is_empty() || office.needs_approval(who, late) {
-        return Ok(false);
+/// Approves the drafts of the late links among `waiting` in the name of their sender, and takes them
+/// out, unless the sender would need a second person. A link that an officer's review left out was
+/// not late, and goes on waiting for an officer.
+async fn erase_late_ends(
+    app: &App,
+    who: &str,
+    waiting: &mut Vec<WaitingLink>,
+) -> Result<Vec<ErasureStatus>> {
+    let late = waiting
+        .iter()
+        .filter(|each| each.link.late)
+        .copied()
+        .collect_vec();
+    if late.is_empty() {
+        return Ok(Vec::new());
     }
-    let ruling = office.request(who, None, late.to_vec())?;
-    office.sync().await?;
-    Ok(ruling == Ruling::Proceed)
+    let review = Review::of_request(app, drafts::waiting_ends(&late), None).await?;
+    if !app
+        .office
+        .request_alone(who, review.patients(), "by a link")
+    {
+        return Ok(Vec::new());
+    }
+    app.office.sync().await?;
+    waiting.retain(|each| !each.link.late);
+    match app
+        .site
+        .erase(drafts::approving(&review, &late), None)
+        .await
+    {
+        Err(Error::Link { .. }) => {
+            let reason = "the draft of one of these links was cancelled meanwhile; send them again";
+            Err(Error::unavailable(reason).into())
+        }
+        outcome => Ok(outcome?),
+    }
 }
 
 /// Withdraw links that were wrong
 ///
-/// Withdrawing a link that was never made changes nothing. If a row is refused because it names
-/// somebody who is erased, earlier rows may have been withdrawn.
+/// A link stays withdrawn if it is sent later, even one that had never been made. If a row is refused
+/// because it names somebody who is erased, earlier rows may have been withdrawn.
 #[utoipa::path(
     post, path = "/v1/links/withdraw", tag = "links", request_body = Links,
     responses(
@@ -92,16 +133,24 @@ pub async fn withdraw(
     Object(links, _room): Object<Links>,
 ) -> Result<Json<WithdrawReply>> {
     let persons = persons(&app, links).await?;
-    let event = Event::new(Action::Unlinked, &caller.name).about(persons.concat());
+    let who = &caller.name;
+    let event = Event::new(Action::Unlinked, who).about(pseudonyms(&persons));
     app.office.record_if_room(event).await?;
-    let rows = app.site.unlink(persons).await?;
-    Ok(Json(WithdrawReply {
-        still_linked: rows.into_iter().map(|row| row as u64 + 1).collect(),
-    }))
+    let withdrawal = app.site.change_links(who, LinkAction::Withdraw, &persons);
+    let still_linked = counted_from_one(withdrawal.await?.still_linked);
+    Ok(Json(WithdrawReply { still_linked }))
 }
 
-/// The pseudonyms in each row, without repeats. Two spellings of one id are a repeat.
-async fn persons(app: &App, Links { links }: Links) -> Result<Vec<Vec<Pseudonym>>> {
+fn pseudonyms(persons: &[Vec<Identifier>]) -> Vec<Pseudonym> {
+    persons.iter().flatten().map(|end| end.pseudonym).collect()
+}
+
+fn counted_from_one(rows: Vec<usize>) -> Vec<u64> {
+    rows.into_iter().map(|row| row as u64 + 1).collect()
+}
+
+/// The identifiers in each row, without repeats. Two spellings of one id are a repeat.
+async fn persons(app: &App, Links { links }: Links) -> Result<Vec<Vec<Identifier>>> {
     limit_ids(links.iter().map(Vec::len).sum::<usize>().max(links.len()))?;
     let refuse = |row, rule: &str| Error::Identifier {
         row,
@@ -116,14 +165,15 @@ async fn persons(app: &App, Links { links }: Links) -> Result<Vec<Vec<Pseudonym>
             rows.push(row);
         }
     }
-    let pseudonyms = app.site.identify(&ids).await.map_err(|error| match error {
+    let identifiers = app.site.identify_with_systems(&ids).await;
+    let identifiers = identifiers.map_err(|error| match error {
         Error::Identifier { row: index, rule } => refuse(rows[index], &rule),
         other => other,
     })?;
     let mut seen = BTreeSet::new();
-    for (row, pseudonym) in rows.into_iter().zip(pseudonyms) {
-        if seen.insert((row, pseudonym)) {
-            persons[row].push(pseudonym);
+    for (row, identifier) in rows.into_iter().zip(identifiers) {
+        if seen.insert((row, identifier)) {
+            persons[row].push(identifier);
         }
     }
     match persons.iter().position(|person| person.len() < 2) {

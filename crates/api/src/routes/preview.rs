@@ -7,12 +7,14 @@ use axum::response::{IntoResponse, Response};
 use tamsin_client::shapes::{Erasures, Forecast, PatientIds, PatientPreview, Preview};
 use tamsin_office::{Action, Event};
 
+use super::drafts::link_draft_id;
 use super::erasures::shown;
 use super::records;
 use crate::app::App;
 use crate::extract::{Patients, Who};
 use crate::pools;
 use crate::problem::Result;
+use crate::review::{Names, Review};
 
 /// See who would be found, without requesting anything
 ///
@@ -29,16 +31,23 @@ pub async fn preview(
     let pseudonyms = app.site.identify_for_lookup(&ids).await?;
     let event = Event::new(Action::Previewed, &caller.name).about(pseudonyms.clone());
     app.office.record(event).await?;
-    let (persons, unknown_sites) = app.site.preview(pseudonyms.clone()).await?;
+    let (persons, unknown_sites) = app.site.preview(&pseudonyms).await?;
     let erasures = app.site.lookup(pseudonyms.clone()).await?;
     let gather = move || {
-        let engine = app.site.engine();
+        let (engine, names) = (app.site.engine(), Names::new(&app));
+        let reviewed = Review::from_previews(pseudonyms.clone(), &persons).patients();
         let places = engine.placements(&pseudonyms);
         let patients: Vec<_> = (pseudonyms.iter().zip(persons).zip(places).zip(erasures))
             .map(|(((&id, person), places), erasure)| PatientPreview {
                 id,
                 forecast: forecast(&person),
                 identifiers: person.identifiers,
+                linked: person
+                    .linked
+                    .iter()
+                    .map(|each| names.describe(each))
+                    .collect(),
+                drafts: person.drafts.into_iter().map(link_draft_id).collect(),
                 hospitals: person.holders,
                 records: engine.holding(id).map_or(0, |holding| holding.rows()),
                 placements: places.iter().map(records::shown).collect(),
@@ -51,7 +60,7 @@ pub async fn preview(
             not_found: count(Forecast::NotFound),
             already_requested: count(Forecast::AlreadyRequested),
             unknown_sites: unknown_sites.iter().map(ToString::to_string).collect(),
-            needs_approval: app.office.needs_approval(&caller.name, &pseudonyms),
+            needs_approval: app.office.needs_approval(&caller.name, reviewed.all()),
             patients,
         })
         .into_response()

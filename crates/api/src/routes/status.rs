@@ -12,6 +12,7 @@ use tamsin_office::{Action, Event};
 use tamsin_protocol::overview::{Period, Standing};
 use tamsin_protocol::{Answer, HospitalName, Query};
 
+use super::drafts::by_draft;
 use crate::app::App;
 use crate::extract::Who;
 use crate::metrics::{self, Scrape};
@@ -107,7 +108,8 @@ async fn status_of(app: &App) -> Result<Status> {
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),
-        drafts: (app.office.open_list_count() + app.late_links.load(Ordering::Relaxed)) as u64,
+        drafts: (app.office.open_list_count() + by_draft(&app.waiting_links.borrow()).count())
+            as u64,
     })
 }
 

@@ -1,7 +1,6 @@
 //! Links, which say that several identifiers are one person.
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::Pseudonym;
 use utoipa::ToSchema;
 
 use super::Receipt;
@@ -15,15 +14,17 @@ pub struct Links {
     pub links: Vec<Vec<String>>,
 }
 
-/// What came of links to people who had been erased. Any other link just holds.
+/// What came of the links that were not simply made.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LinkReply {
-    /// The requests that such links opened, since the caller may erase.
+    /// The requests that links to erased people opened, since the caller may erase.
     pub erasures: Vec<Receipt>,
-    /// The ids that such requests would have, had the caller the authority. They are drafts, and
-    /// nothing is erased or suppressed until the privacy office approves them.
-    #[schema(value_type = Vec<String>)]
-    pub drafts: Vec<Pseudonym>,
+    /// The ids of the drafts in which other such links wait. Nothing in a draft is erased or
+    /// suppressed until the privacy office approves it.
+    pub drafts: Vec<String>,
+    /// The rows, counted from 1, that were NOT linked, because a link between two of their ids has
+    /// been withdrawn. Send them with `?restore=true` to overrule that.
+    pub withdrawn: Vec<u64>,
 }
 
 /// What is left after links were withdrawn.

@@ -165,13 +165,16 @@ impl fmt::Display for State {
 }
 
 /// An acknowledged erasure.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     /// The same for the same patient, at every site.
     #[schema(value_type = String)]
     pub id: Pseudonym,
     /// Its state when the reply was made.
     pub state: State,
+    /// The first few drafts in which a linked identifier waits, and so is NOT erased.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drafts: Vec<String>,
 }
 
 /// The acknowledgement of a request to erase.
@@ -209,6 +212,15 @@ pub struct Erasure {
     pub outcome: Option<Outcome>,
     /// How many identifiers the person had. All are erased.
     pub identifiers: u32,
+    /// The first few drafts in which a further identifier of the person waits. That identifier is
+    /// NOT erased, whatever `state` says. Any site can open the draft by this id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drafts: Vec<String>,
+    /// Once it is complete: the first few erasures of the person's further identifiers that were
+    /// requested later, and are not complete yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub unfinished: Vec<Pseudonym>,
     /// The case reference of the first request that this site took; null at other sites.
     pub reference: Option<String>,
     /// Who sent that request; null at other sites.

@@ -24,6 +24,26 @@ pub struct EraseRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(min_length = 1, max_length = 128)]
     pub reference: Option<String>,
+    /// The ids of the linked identifiers that a preview has shown you, which may be none. No other
+    /// linked identifier is then erased: one that was linked meanwhile waits in a draft, which the
+    /// reply names. Left out, the request follows every link.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub reviewed: Option<Vec<Pseudonym>>,
+}
+
+/// An identifier that a link brings into an erasure.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LinkedIdentifier {
+    /// The id that its erasure would have.
+    #[schema(value_type = String)]
+    pub id: Pseudonym,
+    /// Whose number it is, such as `site-2` or `national`.
+    pub system: Option<String>,
+    /// The site that sent the link.
+    pub linked_at_site: String,
+    /// The token or person that sent it. Only that site knows the name.
+    pub linked_by: Option<String>,
 }
 
 /// One request for an erasure, as the site that took it remembers it.
@@ -46,7 +66,7 @@ pub struct Request {
 pub enum DraftKind {
     /// A list of more patients than one person may erase alone.
     List,
-    /// An identifier that was linked to an erased person, by someone who could not erase it alone.
+    /// A link that no erasure has followed, between an erased person and identifiers that are not.
     LateLink,
 }
 
@@ -57,7 +77,8 @@ pub struct Draft {
     pub id: String,
     /// Why it waits.
     pub kind: DraftKind,
-    /// How many patients it names.
+    /// How many identifiers it would erase, linked ones included. In a list of drafts, a long
+    /// list has the number that it had when it was sent.
     pub patients: u64,
     /// The case reference, if one was given.
     pub reference: Option<String>,
@@ -72,10 +93,16 @@ pub struct Draft {
     pub linked_to: Option<Pseudonym>,
     /// For a late link, the site that sent it.
     pub linked_at_site: Option<String>,
-    /// The ids that its erasures would have. Only when one draft is asked for.
+    /// The identifiers that links bring in. A list of drafts gives only those that a late link names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub linked: Vec<LinkedIdentifier>,
+    /// The ids that its erasures would have now. Only when one draft is asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub erasures: Vec<Pseudonym>,
+    /// A fingerprint of `erasures`, to pass when approving. Only when one draft is asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub review: Option<String>,
 }
 
 /// All that waits for approval at a site.
@@ -103,6 +130,8 @@ pub enum Action {
     ErasureRequested,
     /// Someone sent links between identifiers.
     Linked,
+    /// Someone sent links, and asked that those which had been withdrawn hold again.
+    LinksRestored,
     /// Someone asked for links to be withdrawn.
     Unlinked,
     /// A link to an erased person became a draft.
@@ -115,6 +144,8 @@ pub enum Action {
     DraftSubmitted,
     /// A draft was cancelled.
     DraftCancelled,
+    /// This person's approval or cancellation did nothing, because another had come first.
+    DecisionOvertaken,
     /// A certificate was given out.
     CertificateIssued,
     /// The requests of a period, or the trail itself, were exported.
@@ -157,6 +188,12 @@ pub struct Event {
     pub reference: Option<String>,
     /// The draft that it concerned.
     pub draft: Option<String>,
+    /// When a link's draft is approved: who sent the link, or else which site.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft_author: Option<String>,
+    /// How many of the patients, at the end of the list, were not named but brought in by links.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub linked: Option<u64>,
     /// More, in words.
     pub detail: Option<String>,
     /// The patients, by the ids that their erasures have or would have.
@@ -199,6 +236,8 @@ impl Event {
             count: 1,
             reference: None,
             draft: None,
+            draft_author: None,
+            linked: None,
             detail: None,
             pseudonyms: Vec::new(),
         }
@@ -209,6 +248,14 @@ impl Event {
         Self {
             count: pseudonyms.len() as u64,
             pseudonyms,
+            ..self
+        }
+    }
+
+    /// The same, concerning the draft with this id.
+    pub fn of_draft(self, id: &str) -> Self {
+        Self {
+            draft: Some(id.into()),
             ..self
         }
     }

@@ -63,7 +63,13 @@ pub struct PatientPreview {
     pub forecast: Forecast,
     /// How many identifiers the person has, this one included.
     pub identifiers: u32,
-    /// How many hospitals hold any of them.
+    /// The other identifiers that would be erased. Send their ids as `reviewed` with the request.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub linked: Vec<super::LinkedIdentifier>,
+    /// The first few drafts in which an identifier of the person waits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drafts: Vec<String>,
+    /// How many hospitals hold any of the person's identifiers.
     pub hospitals: u32,
     /// The records here under this identifier.
     pub records: u32,
@@ -233,6 +239,9 @@ pub enum Happening {
     /// The erasures have been open for long enough that they may run late.
     #[serde(rename = "erasure.at_risk")]
     AtRisk,
+    /// Drafts wait for somebody to approve or cancel them.
+    #[serde(rename = "draft.waiting")]
+    DraftWaiting,
 }
 
 /// The body of a webhook.
@@ -247,4 +256,7 @@ pub struct Notice {
     pub site: String,
     /// The erasures that it happened to.
     pub erasures: Vec<Erasure>,
+    /// The drafts that wait, in a notice of that kind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drafts: Vec<super::Draft>,
 }

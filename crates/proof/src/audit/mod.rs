@@ -239,6 +239,7 @@ impl Report {
             trusted,
             silent: Vec::new(),
             recovered: false,
+            identifiers_remain: false,
             favourable,
         }
     }

@@ -50,12 +50,12 @@ fn work(retirements: &[Retirement], unlisted: Option<Digest>) -> Result<Work, In
 
 impl Evidence {
     pub(super) fn check(&self, issuer: SiteId, trust: &Trust) -> Result<(), Invalid> {
+        let mut hubs = trust.hubs.iter();
+        let hub = hubs.find(|hub| self.head.is_by(hub, &trust.origin));
+        let hub = hub.ok_or(Invalid::UnsignedHead)?;
         require(
-            trust
-                .hubs
-                .iter()
-                .any(|hub| self.head.is_by(hub, &trust.origin)),
-            Invalid::UnsignedHead,
+            self.remainder.is_by(hub, self.id, self.head.head),
+            Invalid::Unproven("the hub has said what is left of the person"),
         )?;
 
         self.check_person()?;
@@ -109,6 +109,8 @@ impl Evidence {
                 accepted_ms: shown.accepted_ms,
                 asked: shown.asked,
                 linked: shown.linked,
+                position: shown.position,
+                reviewed: shown.reviewed,
             };
             let fact = Fact::ErasureRequest {
                 site: shown.taken_by,

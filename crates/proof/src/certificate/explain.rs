@@ -79,6 +79,9 @@ impl Certificate {
         ));
 
         let mut verdict = format!("Valid: erasure {id} was complete at {completed_at}.");
+        if let Some(remainder) = self.remainder() {
+            verdict = format!("{verdict} {remainder}");
+        }
         if let Some(not_found) = summary.not_found() {
             verdict = format!("{verdict} {not_found}");
         }
@@ -91,14 +94,33 @@ impl Certificate {
             trusted,
             silent,
             recovered: *recovered,
+            identifiers_remain: summary.identifiers_remain,
             favourable: true,
         }
+    }
+
+    /// What to say if the erasure is not all that there is to the person.
+    pub(super) fn remainder(&self) -> Option<String> {
+        let left = &self.evidence.remainder.left;
+        let drafts = left.drafts.iter().map(|draft| {
+            format!("A linked identifier is NOT erased: it waits in the draft link-{draft}.")
+        });
+        let unfinished = left.unfinished.iter().map(|id| {
+            format!("A linked identifier is NOT erased yet: its erasure {id} is under way.")
+        });
+        let elsewhere = (left.found && self.summary.holders.is_empty()).then(|| {
+            "The patient was held under an identifier that was linked later, and whose erasure has a \
+             certificate of its own."
+                .to_owned()
+        });
+        let sentences: Vec<String> = drafts.chain(unfinished).chain(elsewhere).collect();
+        (!sentences.is_empty()).then(|| sentences.join(" "))
     }
 
     fn explain_person(&self, checked: &mut Vec<String>, trusted: &mut Vec<String>) {
         let (line, caveat) = match &self.evidence.person {
             None => (
-                "No other identifier was linked to this one.".into(),
+                "No other identifier was erased together with this one.".into(),
                 "The patient has no records under an identifier that nobody had linked.",
             ),
             Some(person) => (
@@ -116,10 +138,17 @@ impl Certificate {
         trusted.push(caveat.into());
         // Only a recovery can add to a person, and the sites sign the epoch with the head.
         let links = match self.evidence.head.head.epoch {
-            0 => "The hub followed every link that it had.",
-            _ => "The hub followed every link that it had, and those that a recovery gave back.",
+            0 => "every link that it had",
+            _ => "every link that it had, and those that a recovery gave back",
         };
-        trusted.push(links.into());
+        let finding = match self.summary.identifiers_remain {
+            true => "found an identifier that was not erased yet",
+            false => "found no identifier that was not erased",
+        };
+        let as_of = self.evidence.remainder.as_of;
+        trusted.push(format!(
+            "The hub signed that at entry {as_of} it followed {links}, and {finding}."
+        ));
     }
 
     fn explain_clearing(
@@ -166,6 +195,7 @@ impl Summary {
     pub(super) fn not_found(&self) -> Option<String> {
         let what = match self.identifiers {
             1 => "this identifier",
+            _ if self.identifiers_remain => "the identifiers that were erased",
             _ => "this identifier, or any linked to it",
         };
         let finding = match self.recovered {

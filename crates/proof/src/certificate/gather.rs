@@ -1,13 +1,15 @@
 //! Cuts one erasure's evidence from the ledger.
 
+use ed25519_dalek::SigningKey;
 use tamsin_protocol::hub::RosterSnapshot;
 use tamsin_protocol::{
-    Attestation, Claim, Digest, Fact, Header, LogIndex, Pseudonym, Retirement, SiteId, State, Work,
+    Attestation, Claim, Digest, Fact, Header, LogIndex, Pseudonym, Remainder, Retirement, SiteId,
+    State, Work,
 };
 
 use super::{
     Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included, Person,
-    Place, RosterExcerpt, Word,
+    Place, RosterExcerpt, SignedRemainder, Word,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
 
@@ -22,6 +24,8 @@ pub(crate) struct ErasureEntries {
     /// The last version and the last fence that any identifier waited for, if any was held.
     clearing: Option<(Stub, Stub)>,
     completed: Stub,
+    /// What is left of the person, and the log index at which that was so.
+    remainder: (LogIndex, Remainder),
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +82,7 @@ impl ErasureEntries {
             clearing: (!holdings.is_empty()).then(|| (stub(cleared), stub(fenced))),
             holdings,
             completed: stub(own.completed),
+            remainder: (state.last_index(), state.remainder(pseudonym)),
         })
     }
 
@@ -92,7 +97,10 @@ impl ErasureEntries {
         &self,
         archive: &mut Archive,
         roster_snapshot: &RosterSnapshot,
+        key: &SigningKey,
     ) -> Result<Evidence, Unprovable> {
+        let (id, head) = (self.own.identifier, roster_snapshot.head);
+        let (as_of, left) = self.remainder.clone();
         let holders = self
             .holdings
             .iter()
@@ -110,8 +118,9 @@ impl ErasureEntries {
                 .collect(),
         });
         let mut evidence = Evidence {
-            id: self.own.identifier,
-            head: roster_snapshot.head,
+            id,
+            head,
+            remainder: SignedRemainder::sign(id, as_of, left, head.head, key),
             last_entry: included(roster_snapshot, roster_snapshot.header),
             request: self.own.request(archive, roster_snapshot)?,
             person: self.person(archive, roster_snapshot)?,
@@ -184,6 +193,8 @@ impl Accepted {
             restored,
             asked: request.asked,
             linked: request.linked,
+            position: request.position,
+            reviewed: request.reviewed,
             place,
         })
     }

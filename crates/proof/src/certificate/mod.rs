@@ -14,18 +14,19 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ed25519_dalek::Signature;
+use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 pub(crate) use gather::ErasureEntries;
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
-    Commitment, Departure, Digest, Finding, Header, LogIndex, Pseudonym, Retirement, SignedHead,
-    SiteId,
+    Commitment, Departure, Digest, Finding, Header, LogIndex, Position, Pseudonym, Remainder,
+    Retirement, SignedHead, SiteId,
 };
 use tamsin_transparency::{Branch, Hash, Head, RosterProof};
 
+use crate::encoding::encode;
 use crate::explanation::{names, timestamp};
 use crate::invalid::require;
 use crate::{Content, Explanation, Invalid};
@@ -48,6 +49,9 @@ pub struct Summary {
     pub outcome: Finding,
     /// How many identifiers the person had, the one asked for included.
     pub identifiers: u32,
+    /// Whether a further identifier of the person was NOT erased yet when this was issued: it waited
+    /// in a draft, or its own erasure was not complete.
+    pub identifiers_remain: bool,
     /// When the request became durable.
     pub accepted_at: String,
     /// When no prediction could owe anything to the patient any more.
@@ -80,6 +84,8 @@ pub struct Evidence {
     pub request: ErasureRequest,
     /// Absent only if the request says that `id` was linked to no other identifier.
     pub person: Option<Person>,
+    /// What was left of the person when the certificate was issued.
+    pub remainder: SignedRemainder,
     /// One for every site that joined after the founding, in order.
     pub membership: Vec<Record>,
     /// One for every site ever admitted, in order.
@@ -120,7 +126,40 @@ pub struct ErasureRequest {
     asked: bool,
     /// Whether the ledger lists a person for it.
     linked: bool,
+    position: Position,
+    reviewed: bool,
     place: Place,
+}
+
+/// The hub's word on the links that the erasure did not follow. No entry of the ledger can show that
+/// there are none, so every certificate has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedRemainder {
+    #[serde(with = "tamsin_transparency::signature")]
+    signature: Signature,
+    /// How many entries the ledger had.
+    as_of: LogIndex,
+    left: Remainder,
+}
+
+impl SignedRemainder {
+    fn sign(id: Pseudonym, as_of: LogIndex, left: Remainder, head: Head, key: &SigningKey) -> Self {
+        let signature = key.sign(&Self::statement(id, as_of, &left, head));
+        Self {
+            signature,
+            as_of,
+            left,
+        }
+    }
+
+    fn is_by(&self, hub: &VerifyingKey, id: Pseudonym, head: Head) -> bool {
+        let statement = Self::statement(id, self.as_of, &self.left, head);
+        hub.verify_strict(&statement, &self.signature).is_ok()
+    }
+
+    fn statement(id: Pseudonym, as_of: LogIndex, left: &Remainder, head: Head) -> Vec<u8> {
+        encode(&("tamsin remainder 1", id, as_of, left, head))
+    }
 }
 
 /// The identifiers that the ledger fixed as one person for this request.
@@ -313,14 +352,16 @@ impl Evidence {
         let is_recovered = |request: &ErasureRequest| {
             request.restored || request.place.entry.header.epoch != completion.epoch
         };
+        let left = &self.remainder.left;
         Summary {
             id: self.id,
-            outcome: if holders.is_empty() {
+            outcome: if holders.is_empty() && !left.found {
                 Finding::NotFound
             } else {
                 Finding::Erased
             },
             identifiers: requests().count() as u32,
+            identifiers_remain: !(left.drafts.is_empty() && left.unfinished.is_empty()),
             accepted_at: timestamp(accepted_ms),
             fenced_at: timestamp(fenced_ms),
             purged_at: timestamp(purged_ms),
@@ -342,7 +383,7 @@ impl From<Evidence> for Certificate {
 }
 
 impl Content for Certificate {
-    const FORMAT: &str = "tamsin certificate 3";
+    const FORMAT: &str = "tamsin certificate 4";
 
     fn membership(&self) -> &[Record] {
         &self.evidence.membership

@@ -17,6 +17,9 @@ impl Signed<Certificate> {
         let Certificate { summary, evidence } = &self.content;
         let not_found = summary.not_found();
         let title = match not_found {
+            _ if summary.identifiers_remain => {
+                "Certificate of erasure: a linked identifier remains"
+            }
             None => "Certificate of erasure",
             Some(_) => "Certificate of erasure: nobody held this identifier",
         };
@@ -47,6 +50,7 @@ impl Signed<Certificate> {
                         }
                         "The hospitals' own medical records are not affected."
                     }
+                    @if let Some(remainder) = self.content.remainder() { p { strong { (remainder) } } }
                     @if summary.recovered { p { (RECOVERED) } }
                     dl {
                         dt { "Patient (to be filled in by hand)" } dd.blank {}

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
 use crate::{
-    Call, CallId, Commitment, Event, LinkChange, Pseudonym, Query, Receipt, Reply, SiteId, Subject,
+    Call, CallId, Commitment, ErasureOrder, Event, Pseudonym, Query, Receipt, Reply, SiteId,
+    Subject,
 };
 
 /// The most patients, or links, in one call.
@@ -24,8 +25,11 @@ impl EntryBuilder<'_> {
         }
         let outcome = match call {
             Call::Query(query) => return DeferredReply::Answer(id, query),
-            Call::Erase(pseudonyms) => match self.erase(quotas, site, &pseudonyms) {
-                Ok(()) => return DeferredReply::Statuses(id, pseudonyms),
+            Call::Erase(orders) => match self.erase(quotas, site, &orders) {
+                Ok(()) => {
+                    let asked = orders.iter().map(|order| order.pseudonym);
+                    return DeferredReply::Statuses(id, asked.collect());
+                }
                 refused => refused,
             },
             Call::Link(change) => match self.change_links(quotas, site, &change) {
@@ -173,17 +177,20 @@ impl EntryBuilder<'_> {
 }
 
 impl Call {
+    /// Erases these persons, with all the identifiers that the ledger has linked to them.
+    pub fn erase(pseudonyms: impl IntoIterator<Item = Pseudonym>) -> Self {
+        Self::Erase(pseudonyms.into_iter().map(ErasureOrder::from).collect())
+    }
+
     pub(super) fn pseudonyms(&self) -> usize {
         match self {
-            Self::Erase(pseudonyms)
-            | Self::Enrol { pseudonyms, .. }
+            Self::Erase(orders) => orders.iter().map(ErasureOrder::identifiers).sum(),
+            Self::Enrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }
             | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms)) => {
                 pseudonyms.len()
             }
-            Self::Link(change) => (change.persons().iter())
-                .map(|person| LinkChange::links_in(person).max(1))
-                .sum(),
+            Self::Link(change) => change.links(),
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
             Self::Vouch { excused } => excused.len(),

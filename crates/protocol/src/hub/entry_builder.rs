@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::quota::{OVERHEAD_BYTES, Priority, Quotas};
 use crate::state::Graph;
 use crate::{
-    Admission, CallId, Denial, Event, Hello, Incarnation, Millis, Pseudonym, Query, ReceiptKey,
-    Reply, SiteId, State, encoded_bytes,
+    Admission, CallId, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Position,
+    Pseudonym, Query, ReceiptKey, Reply, SiteId, State, encoded_bytes,
 };
 
 /// Manifests, attestations and calls each get about this much of an entry, so that none can crowd
@@ -25,11 +25,9 @@ pub(super) fn over_quota() -> Reply {
 /// What a site hears of a change to links.
 #[derive(Default)]
 pub(super) struct LinkReply {
-    /// The links that it named, and the erased identifiers among their ends. It keeps receipts.
+    /// The links that it named. It keeps their receipts, and those of their erased ends.
     pub(super) links: Vec<[Pseudonym; 2]>,
-    pub(super) erased: Vec<Pseudonym>,
-    pub(super) opened: Vec<Pseudonym>,
-    pub(super) drafts: Vec<Pseudonym>,
+    pub(super) withdrawn: Vec<usize>,
     pub(super) still_linked: Vec<usize>,
 }
 
@@ -53,8 +51,10 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) now: Millis,
     pub(super) wall_ms: u64,
     pub(super) events: Vec<Event>,
-    /// The identifiers that it erases, and whether each was asked for.
-    pub(super) erasing: BTreeMap<Pseudonym, bool>,
+    /// The last position that was given to a link or a request.
+    pub(super) position: Position,
+    /// The identifiers that it erases.
+    pub(super) erasing: BTreeMap<Pseudonym, ErasureRequest>,
     /// How many identifiers its persons list.
     pub(super) listed: usize,
     pub(super) links: Graph<'a>,
@@ -77,6 +77,7 @@ impl<'a> EntryBuilder<'a> {
             now,
             wall_ms,
             events: Vec::new(),
+            position: state.last_position(),
             erasing: BTreeMap::new(),
             listed: 0,
             links: state.links().graph(),
@@ -84,6 +85,11 @@ impl<'a> EntryBuilder<'a> {
             vouching: BTreeSet::new(),
             sealed: false,
         }
+    }
+
+    pub(super) fn next_position(&mut self) -> Position {
+        self.position = self.position.next(self.state.epoch(), self.wall_ms);
+        self.position
     }
 
     /// Takes events from `next` until they fill one share of the entry.
@@ -109,6 +115,7 @@ impl<'a> EntryBuilder<'a> {
             Event::Erase { requests, .. } => requests.len(),
             Event::Enrol { pseudonyms, .. } => pseudonyms.len(),
             Event::Link(links) => links.len(),
+            Event::ShowDrafts { links, .. } => links.len(),
             _ => 0,
         };
         let bytes = encoded_bytes(&event) + (1 + patients) * OVERHEAD_BYTES;

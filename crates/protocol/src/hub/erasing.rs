@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Priority, Quotas};
-use crate::{ErasureRequest, Event, Pseudonym, Reply, SiteId};
+use crate::{ErasureOrder, ErasureRequest, Event, LinkRefusal, Pseudonym, Reply, SiteId};
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
 /// keeps it well under its limit in bytes however many of them each request brings along.
@@ -17,8 +17,8 @@ const LISTING_BYTES: usize = 32;
 #[derive(Default)]
 struct Batch {
     requests: Vec<ErasureRequest>,
-    /// The identifiers in `requests`, and whether each was asked for.
-    asked: BTreeMap<Pseudonym, bool>,
+    /// The last of `requests` for each identifier.
+    latest: BTreeMap<Pseudonym, ErasureRequest>,
     persons: Vec<Vec<Pseudonym>>,
     /// How many identifiers they list.
     listed: usize,
@@ -26,20 +26,40 @@ struct Batch {
 
 impl Batch {
     fn push(&mut self, request: ErasureRequest) {
-        self.asked.insert(request.pseudonym, request.asked);
+        self.latest.insert(request.pseudonym, request);
         self.requests.push(request);
+    }
+
+    /// Notes that somebody has asked for an identifier that is erased already, if that is news.
+    fn ask_by_name(&mut self, earlier: ErasureRequest) {
+        if !earlier.asked {
+            // A certificate may rest on either request, so this one too says that there is a person.
+            self.push(ErasureRequest {
+                asked: true,
+                linked: true,
+                ..earlier
+            });
+        }
+    }
+
+    fn add_person(&mut self, person: BTreeSet<Pseudonym>) {
+        self.listed += person.len();
+        self.persons.push(person.into_iter().collect());
     }
 }
 
 impl EntryBuilder<'_> {
     pub(super) fn is_erased(&self, pseudonym: Pseudonym) -> bool {
-        self.was_asked(&Batch::default(), pseudonym).is_some()
+        self.erasing.contains_key(&pseudonym) || self.state.erasures().get(pseudonym).is_some()
     }
 
-    /// Nothing if `pseudonym` is not erased. If it is, whether anybody has asked for it by name.
-    fn was_asked(&self, batch: &Batch, pseudonym: Pseudonym) -> Option<bool> {
-        let unwritten = (batch.asked.get(&pseudonym)).or_else(|| self.erasing.get(&pseudonym));
-        let written = || Some(self.state.erasures().get(pseudonym)?.asked);
+    /// The request that erases `pseudonym`, whether it is in the ledger, the entry or the batch.
+    fn request_for(&self, batch: &Batch, pseudonym: Pseudonym) -> Option<ErasureRequest> {
+        let unwritten = batch
+            .latest
+            .get(&pseudonym)
+            .or(self.erasing.get(&pseudonym));
+        let written = || self.state.erasures().request_for(pseudonym);
         unwritten.copied().or_else(written)
     }
 
@@ -48,40 +68,79 @@ impl EntryBuilder<'_> {
         erased.max(self.listed + batch.listed) >= IDENTIFIERS_MAX
     }
 
-    /// Erases the persons who have these identifiers.
+    /// Carries out all the orders, or none if one approves a draft that has been cancelled.
     pub(super) fn erase(
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,
-        pseudonyms: &[Pseudonym],
+        orders: &[ErasureOrder],
     ) -> Outcome {
+        let is_overtaken = |order: &ErasureOrder| {
+            let approved = order.approves.as_deref();
+            approved.is_some_and(|&link| self.links.get(link.ends) != Some(link))
+        };
+        if let Some(row) = orders.iter().position(is_overtaken) {
+            return Err(Reply::LinkRefused(row, LinkRefusal::Decided));
+        }
+        let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
-        for &pseudonym in pseudonyms {
-            let request = ErasureRequest::new(pseudonym, self.wall_ms);
-            match self.was_asked(&batch, pseudonym) {
-                Some(true) => {}
-                // A certificate may rest on either request, so this one too says that there is a
-                // person.
-                Some(false) => batch.push(ErasureRequest {
-                    linked: true,
-                    ..request
-                }),
+        for order in orders {
+            match self.request_for(&batch, order.pseudonym) {
+                Some(earlier) => batch.ask_by_name(earlier),
                 None if self.is_full(&batch) => {
                     let reason = "too many identifiers are being erased at once; ask again";
                     outcome = Err(Reply::Unavailable(reason.into()));
                     break;
                 }
                 None => {
-                    let others = self.unfinished(pseudonym);
-                    let linked = others.len() > 1;
-                    batch.push(ErasureRequest { linked, ..request });
-                    if linked {
-                        self.add_person(&mut batch, others, self.wall_ms);
+                    let index = batch.requests.len();
+                    batch.push(ErasureRequest {
+                        position,
+                        reviewed: order.reviewed.is_some(),
+                        ..ErasureRequest::new(order.pseudonym, self.wall_ms)
+                    });
+                    let reviewed = order.reviewed.as_deref().unwrap_or_default();
+                    let person = self.follow_links(&mut batch, order.pseudonym, reviewed);
+                    if person.len() > 1 {
+                        batch.requests[index].linked = true;
+                        batch.add_person(person);
                     }
                 }
             }
         }
         self.commit(Some(quotas), site, batch, false).and(outcome)
+    }
+
+    /// Erases every identifier that the erasures around `start` take with them. A reviewed erasure
+    /// takes only those in `reviewed`. Returns the person: all the erased identifiers that links
+    /// join to `start`, whenever they were erased.
+    fn follow_links(
+        &self,
+        batch: &mut Batch,
+        start: Pseudonym,
+        reviewed: &[Pseudonym],
+    ) -> BTreeSet<Pseudonym> {
+        let mut taken_along = BTreeSet::from([start]);
+        self.links.reach(start, |link, to| {
+            if self.request_for(batch, to).is_some() {
+                return true;
+            }
+            let from = link.other_end(to).pseudonym;
+            let cause = self.request_for(batch, from);
+            let cause = cause.expect("only erased identifiers are reached");
+            let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
+            let follows = link.is_followed_at(cause.position) && (!cause.reviewed || was_shown());
+            if follows {
+                taken_along.extend(taken_along.contains(&from).then_some(to));
+                batch.push(ErasureRequest {
+                    pseudonym: to,
+                    asked: false,
+                    linked: true,
+                    ..cause
+                });
+            }
+            follows
+        })
     }
 
     /// Puts back those of `requests` that the ledger has lost. Their links are followed later, by
@@ -94,8 +153,11 @@ impl EntryBuilder<'_> {
     ) -> Outcome {
         let mut batch = Batch::default();
         for request in requests {
-            if self.was_asked(&batch, request.pseudonym) < Some(request.asked) {
-                batch.push(request);
+            self.position = self.position.join(request.position);
+            match self.request_for(&batch, request.pseudonym) {
+                None => batch.push(request),
+                Some(earlier) if request.asked => batch.ask_by_name(earlier),
+                Some(_) => {}
             }
         }
         self.commit(Some(quotas), site, batch, true)
@@ -111,37 +173,13 @@ impl EntryBuilder<'_> {
             } else if resolved.contains(&pseudonym) {
                 continue;
             }
-            let person = self.unfinished(pseudonym);
-            resolved.extend(person.iter().copied());
             let mut batch = Batch::default();
-            self.add_person(&mut batch, person, erasure.accepted_ms);
+            let person = self.follow_links(&mut batch, pseudonym, &[]);
+            resolved.extend(person.iter().copied());
+            batch.add_person(person);
             // No erasure waits for quota, and only links that were paid for lead here.
             _ = self.commit(None, erasure.taken_at, batch, true);
         }
-    }
-
-    /// The identifiers that the erasure of this one waits for. One that is complete has nothing
-    /// left to wait for, and its certificate stands alone.
-    fn unfinished(&self, pseudonym: Pseudonym) -> Vec<Pseudonym> {
-        let person = self.links.covered(pseudonym, |to| self.is_erased(to));
-        let erasures = self.state.erasures();
-        let is_open = |&member: &Pseudonym| erasures.get(member).is_none_or(|e| e.completed == 0);
-        person.into_iter().filter(is_open).collect()
-    }
-
-    fn add_person(&self, batch: &mut Batch, person: Vec<Pseudonym>, accepted_ms: u64) {
-        for &pseudonym in &person {
-            if self.was_asked(batch, pseudonym).is_none() {
-                batch.push(ErasureRequest {
-                    pseudonym,
-                    accepted_ms,
-                    asked: false,
-                    linked: true,
-                });
-            }
-        }
-        batch.listed += person.len();
-        batch.persons.push(person);
     }
 
     fn commit(
@@ -168,7 +206,7 @@ impl EntryBuilder<'_> {
                 None => self.events.push(event),
             }
         }
-        self.erasing.extend(batch.asked);
+        self.erasing.extend(batch.latest);
         self.listed += batch.listed;
         self.events
             .extend(batch.persons.into_iter().map(Event::Person));

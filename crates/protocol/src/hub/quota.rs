@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use crate::{Millis, SiteId};
 
-/// What a site may add in a day, unless a hub's settings say otherwise: 1.7 million patients or
-/// requests.
+/// What a site may add in a day, unless a hub's settings say otherwise: 1.6 million requests, or
+/// a few more patients.
 pub const QUOTA_BYTES_DEFAULT: u64 = 256 << 20;
 /// What a hub spends on a patient, or on an entry, besides the bytes that a site sends.
 pub(super) const OVERHEAD_BYTES: usize = 128;

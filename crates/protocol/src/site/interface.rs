@@ -10,8 +10,9 @@ use crate::governance::{Governance, Unsound};
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::{Credentials, Identity, Members};
 use crate::{
-    CallId, ConfigChange, Digest, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym,
-    Query, Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans, Version,
+    CallId, ConfigChange, Digest, ErasureOrder, Holding, Incarnation, LinkChange, LogIndex, Millis,
+    Pseudonym, Query, Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans,
+    Version,
 };
 
 /// What a site is told when it starts.
@@ -61,7 +62,7 @@ pub enum ClientRequest {
     /// After a load: records what the disk now holds.
     Confirm(Vec<(Pseudonym, Holding)>),
     /// Erases patients.
-    Erase(Vec<Pseudonym>),
+    Erase(Vec<ErasureOrder>),
     /// Makes or withdraws links.
     Link(LinkChange),
     /// Asks a question.

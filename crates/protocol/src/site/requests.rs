@@ -21,7 +21,7 @@ impl Session {
                 ClientRequest::Confirm(holdings) => {
                     (id, Call::Confirm(core.holdings.confirm(holdings)))
                 }
-                ClientRequest::Erase(pseudonyms) => (id, Call::Erase(pseudonyms.clone())),
+                ClientRequest::Erase(orders) => (id, Call::Erase(orders.clone())),
                 ClientRequest::Link(change) => (id, Call::Link(change.clone())),
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),

@@ -1,4 +1,4 @@
-//! The late links that await a request, filed by the sites whose privacy offices should see them.
+//! The links that wait in drafts, filed by the sites whose privacy offices should see them.
 //!
 //! It is only an index of the links and erasures, so that a site's list costs the leader nothing
 //! for the drafts of others, nor for those of the past.
@@ -6,71 +6,85 @@
 use itertools::Itertools;
 
 use super::State;
-use crate::{LateLink, LinkState, PatientLink, Pseudonym, SiteId};
+use crate::{PatientLink, Position, Pseudonym, SiteId, WaitingLink};
 
 /// The rest are shown once these are approved or cancelled.
 const SHOWN_MAX: usize = 50_000;
 
-fn key(site: SiteId, link: PatientLink) -> (SiteId, u64, [Pseudonym; 2]) {
-    (site, link.changed_ms, link.ends)
+fn key(site: SiteId, link: PatientLink) -> (SiteId, Position, [Pseudonym; 2]) {
+    (site, link.position, link.ends)
 }
 
 impl State {
-    /// Files the draft that `link` is now, or takes out the one that it was.
-    pub(super) fn file_draft(&mut self, link: PatientLink) {
-        if link.state != LinkState::Late {
-            return;
-        }
-        let [one, other] = link.ends;
-        let takers = (link.ends).map(|end| Some(self.erasures.get(end)?.taken_at));
-        // A repetition by another site leaves the draft where it was, and adds that site.
-        let stands =
-            |now: PatientLink| (now.state, now.changed_ms) == (link.state, link.changed_ms);
-        let stands = self.links.get(link.ends).is_some_and(stands);
-        let (pseudonym, erased) = match takers {
-            [None, Some(_)] if stands => (one, other),
-            [Some(_), None] if stands => (other, one),
-            _ => {
-                let sites: Vec<SiteId> = self.sites_with_drafts().collect();
-                return (sites.into_iter()).for_each(|site| self.drafts.remove(key(site, link)));
+    /// `link` as part of a draft, if it holds and exactly one of its ends is erased.
+    pub(crate) fn as_waiting(&self, link: PatientLink) -> Option<WaitingLink> {
+        let ends = link.ends.into_iter();
+        let erased = ends.filter(|&end| self.erasures.get(end).is_some());
+        let erased = erased.exactly_one().ok().filter(|_| link.holds())?;
+        Some(WaitingLink { link, erased })
+    }
+
+    /// If `link` waits, shows its draft at `site`, and at the site that took the erased end's request.
+    pub(super) fn file_draft(&mut self, site: SiteId, link: PatientLink) {
+        let erasure = self.as_waiting(link).map(|waiting| waiting.erased);
+        if let Some(erasure) = erasure.and_then(|erased| self.erasures.get(erased)) {
+            for site in [site, erasure.taken_at] {
+                self.drafts.insert(key(site, link), ());
             }
-        };
-        let draft = LateLink {
-            pseudonym,
-            erased,
-            by: link.by,
-            linked_ms: link.changed_ms,
-        };
-        for site in takers.into_iter().flatten().chain([link.by]) {
-            self.drafts.insert(key(site, link), draft);
         }
     }
 
-    pub(crate) fn has_draft(&self, site: SiteId, link: PatientLink) -> bool {
+    pub(super) fn unfile_draft(&mut self, link: PatientLink) {
+        for site in self.sites_with_drafts().collect_vec() {
+            self.drafts.remove(key(site, link));
+        }
+    }
+
+    pub(crate) fn shows_draft(&self, site: SiteId, link: PatientLink) -> bool {
         self.drafts.get(key(site, link)).is_some()
     }
 
     /// Not only members: a recovery can bring back a link of a hospital whose admission is lost.
     fn sites_with_drafts(&self) -> impl Iterator<Item = SiteId> {
         let first_from = |number| {
-            let mut drafts = (self.drafts).starting_at((SiteId(number), 0, Default::default()));
-            drafts.next().map(|((site, ..), _)| site)
+            let least = (SiteId(number), Position::default(), Default::default());
+            let ((site, ..), ()) = self.drafts.starting_at(least).next()?;
+            Some(site)
         };
         std::iter::successors(first_from(0), move |site| {
             first_from(site.0.checked_add(1)?)
         })
     }
 
-    /// The oldest drafts that the privacy office at `site` should see: those of links that the site
-    /// sent, and of requests that it took. Those of a hospital that is gone are everyone's.
-    pub fn late_links(&self, site: SiteId) -> Vec<LateLink> {
-        let from = |site| self.drafts.starting_at((site, 0, Default::default()));
-        let lists = self
-            .sites_with_drafts()
-            .filter(|&whose| whose == site || !self.belongs(whose))
-            .map(|whose| from(whose).map_while(move |(key, it)| (key.0 == whose).then_some(it)));
-        let drafts = lists.kmerge_by(|one, other| one.linked_ms < other.linked_ms);
-        let oldest = drafts.take(SHOWN_MAX);
-        oldest.unique_by(|draft| draft.pseudonym).collect()
+    /// The waiting links that are filed at any of `sites`, oldest first, from `start` on.
+    fn filed_at(
+        &self,
+        sites: impl Iterator<Item = SiteId>,
+        start: Position,
+    ) -> impl Iterator<Item = WaitingLink> {
+        let filed_at_one = |site| {
+            let keys = self.drafts.starting_at((site, start, Default::default()));
+            keys.map_while(move |((whose, position, ends), ())| {
+                (whose == site).then_some((position, ends))
+            })
+        };
+        let links = sites.map(filed_at_one).kmerge().dedup();
+        links.filter_map(|(_, ends)| self.as_waiting(self.links.get(ends)?))
+    }
+
+    /// The oldest waiting links that the privacy office at `site` should see: those that the site
+    /// sent, and those to requests that it took. Those of a hospital that is gone are everyone's.
+    pub fn waiting_links(&self, site: SiteId) -> Vec<WaitingLink> {
+        let sites = self.sites_with_drafts();
+        let sites = sites.filter(|&whose| whose == site || !self.belongs(whose));
+        let links = self.filed_at(sites, Position::default());
+        links.take(SHOWN_MAX).collect()
+    }
+
+    /// The links of one draft, wherever it is filed. None if it has been decided.
+    pub fn draft(&self, position: Position) -> Vec<WaitingLink> {
+        self.filed_at(self.sites_with_drafts(), position)
+            .take_while(|waiting| waiting.link.position == position)
+            .collect()
     }
 }

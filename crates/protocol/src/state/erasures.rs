@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::paged::Map;
 use super::persons::Persons;
 use crate::{
-    Attestation, Claim, ErasureRequest, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, Stage,
+    Attestation, Claim, ErasureRequest, LogIndex, Position, Pseudonym, RosterStatus, Seal, SiteId,
+    Stage,
 };
 
 /// The erasure of one identifier, with the log index at which it took each step; zero for a step
@@ -24,6 +25,10 @@ pub struct Erasure {
     pub accepted_ms: u64,
     /// Whether somebody asked for this identifier. Lists and counts leave out the others.
     pub asked: bool,
+    /// See [`ErasureRequest::position`].
+    pub position: Position,
+    /// See [`ErasureRequest::reviewed`].
+    pub reviewed: bool,
     /// The request.
     pub accepted: LogIndex,
     /// The first version that owes nothing to the patient. With no holder, no version ever did,
@@ -169,6 +174,8 @@ impl Erasures {
             taken_at,
             accepted_ms: request.accepted_ms,
             asked: request.asked,
+            position: request.position,
+            reviewed: request.reviewed,
             accepted: log_index,
             cleared: 0,
             fenced: 0,
@@ -405,6 +412,11 @@ impl Erasures {
             .map(|index| self.request(index))
     }
 
+    /// The request that erases `pseudonym`, if one was accepted.
+    pub(crate) fn request_for(&self, pseudonym: Pseudonym) -> Option<ErasureRequest> {
+        Some(self.request(self.indexes.get(pseudonym)? as usize))
+    }
+
     fn request(&self, index: usize) -> ErasureRequest {
         let (pseudonym, erasure) = self.all[index];
         ErasureRequest {
@@ -412,6 +424,8 @@ impl Erasures {
             accepted_ms: erasure.accepted_ms,
             asked: erasure.asked,
             linked: self.persons.is_linked(index),
+            position: erasure.position,
+            reviewed: erasure.reviewed,
         }
     }
 

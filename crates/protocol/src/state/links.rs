@@ -6,52 +6,62 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::paged::Map;
-use crate::{LinkState, LogIndex, PatientLink, Pseudonym, Revision, SiteId};
+use crate::{Author, LinkState, LogIndex, PatientLink, Position, Pseudonym, Tag};
+
+/// A [`PatientLink`] without its ends, which are its key.
+type Details = ([Tag; 2], LinkState, bool, Author, Position);
 
 /// Every link ever made or withdrawn.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Links {
-    by_ends: Map<[Pseudonym; 2], (LinkState, SiteId, u64, Revision)>,
+    by_ends: Map<[Pseudonym; 2], Details>,
     /// Those not withdrawn, once from each end.
-    neighbours: Map<[Pseudonym; 2], LinkState>,
+    neighbours: Map<[Pseudonym; 2], ()>,
     /// Where each changed, oldest first.
     changes: Vector<(LogIndex, [Pseudonym; 2])>,
 }
 
 impl Links {
     pub(super) fn set(&mut self, log_index: LogIndex, link: PatientLink) {
-        let PatientLink { ends, state, .. } = link;
-        self.by_ends
-            .insert(ends, (state, link.by, link.changed_ms, link.revision));
+        let ends = link.ends;
+        let details = (
+            link.systems,
+            link.state,
+            link.late,
+            link.author,
+            link.position,
+        );
+        self.by_ends.insert(ends, details);
         for way in [ends, [ends[1], ends[0]]] {
-            match state {
-                LinkState::Withdrawn => self.neighbours.remove(way),
-                _ => self.neighbours.insert(way, state),
+            match link.holds() {
+                true => self.neighbours.insert(way, ()),
+                false => self.neighbours.remove(way),
             }
         }
         self.changes.push_back((log_index, ends));
     }
 
     pub(crate) fn get(&self, ends: [Pseudonym; 2]) -> Option<PatientLink> {
-        let (state, by, changed_ms, revision) = self.by_ends.get(ends)?;
+        let (systems, state, late, author, position) = self.by_ends.get(ends)?;
         Some(PatientLink {
             ends,
+            systems,
             state,
-            by,
-            changed_ms,
-            revision,
+            late,
+            author,
+            position,
         })
     }
 
-    pub(super) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = (Pseudonym, LinkState)> {
+    pub(super) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
         let ways = self.neighbours.starting_at([of, Pseudonym::default()]);
-        ways.map_while(move |([from, to], state)| (from == of).then_some((to, state)))
+        ways.map_while(move |([from, to], ())| (from == of).then_some(to))
     }
 
     /// The links of one identifier that are not withdrawn.
     pub(super) fn of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = PatientLink> {
         self.neighbours(pseudonym)
-            .filter_map(move |(other, _)| self.get(ends(pseudonym, other)))
+            .filter_map(move |other| self.get(ends(pseudonym, other)))
     }
 
     /// Those that changed at `log_index` or after it. One that changed twice comes twice.
@@ -97,12 +107,12 @@ impl Graph<'_> {
     }
 
     /// The identifiers that are linked to `of`.
-    pub(crate) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = (Pseudonym, LinkState)> {
-        let written = (self.written.neighbours(of))
-            .filter(move |&(to, _)| !self.unwritten.contains_key(&[of, to]));
+    fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+        let written = self.written.neighbours(of);
+        let written = written.filter(move |&to| !self.unwritten.contains_key(&[of, to]));
         let ways = [of, Pseudonym::default()]..=[of, Pseudonym([u8::MAX; 16])];
-        let unwritten = (self.unwritten.range(ways)).map(|(&[_, to], link)| (to, link.state));
-        written.chain(unwritten.filter(|&(_, state)| state != LinkState::Withdrawn))
+        let unwritten = self.unwritten.range(ways).filter(|(_, link)| link.holds());
+        written.chain(unwritten.map(|(&[_, to], _)| to))
     }
 
     /// Every identifier of the person who has this one.
@@ -110,46 +120,38 @@ impl Graph<'_> {
         self.reach(pseudonym, |_, _| true)
     }
 
-    /// Those whom the erasure of `pseudonym` covers. A late link is followed only to its erased
-    /// end: the other is a draft, which waits for an approval of its own.
-    pub(crate) fn covered(
-        &self,
-        pseudonym: Pseudonym,
-        is_erased: impl Fn(Pseudonym) -> bool,
-    ) -> BTreeSet<Pseudonym> {
-        self.reach(pseudonym, |to, state| {
-            state == LinkState::Active || is_erased(to)
-        })
-    }
-
     /// How many links the persons who have these identifiers have in all.
     pub(crate) fn links_among(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> usize {
         let (mut counted, mut ways) = (BTreeSet::new(), 0);
         for pseudonym in pseudonyms {
             if !counted.contains(&pseudonym) {
-                let person = self.reach(pseudonym, |_, _| {
-                    ways += 1;
-                    true
-                });
+                let person = self.person(pseudonym);
+                ways += person.iter().flat_map(|&end| self.neighbours(end)).count();
                 counted.extend(person);
             }
         }
         ways / 2
     }
 
-    /// Those that can be reached from `start`, if a link is taken only where `follows` allows.
+    /// Those that can be reached from `start`. `follows` is asked about each link that leads to an
+    /// identifier that has not been reached yet, and is given that identifier.
     pub(crate) fn reach(
         &self,
         start: Pseudonym,
-        mut follows: impl FnMut(Pseudonym, LinkState) -> bool,
+        mut follows: impl FnMut(PatientLink, Pseudonym) -> bool,
     ) -> BTreeSet<Pseudonym> {
         let (mut reached, mut frontier) = (BTreeSet::from([start]), vec![start]);
         while let Some(from) = frontier.pop() {
-            let next = self.neighbours(from);
-            frontier.extend(
-                next.filter(|&(to, state)| follows(to, state) && reached.insert(to))
-                    .map(|(to, _)| to),
-            );
+            for to in self.neighbours(from) {
+                if !reached.contains(&to)
+                    && self
+                        .get(ends(from, to))
+                        .is_some_and(|link| follows(link, to))
+                {
+                    reached.insert(to);
+                    frontier.push(to);
+                }
+            }
         }
         reached
     }

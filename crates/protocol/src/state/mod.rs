@@ -7,6 +7,7 @@ mod member;
 mod membership;
 mod paged;
 mod persons;
+mod previews;
 mod proposals;
 mod receipts;
 mod recovery;
@@ -29,9 +30,8 @@ use timeline::as_of;
 use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::{
-    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LateLink, LinkState,
-    LogIndex, Millis, PatientLink, Provenance, Pseudonym, Publication, SiteId, SlotChange,
-    TrainingPlans,
+    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, Millis,
+    PatientLink, Position, Provenance, Pseudonym, Publication, SiteId, SlotChange, TrainingPlans,
 };
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -53,8 +53,10 @@ pub struct State {
     incarnations: BTreeSet<Incarnation>,
     erasures: Erasures,
     links: Links,
-    /// The late links that await a request, by site, time and ends.
-    drafts: Map<(SiteId, u64, [Pseudonym; 2]), LateLink>,
+    /// The links that wait in drafts, by site, position and ends.
+    drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
+    /// No link or request is ahead of this.
+    last_position: Position,
     versions: Map<Digest, LogIndex>,
     watermark: LogIndex,
     fenced_watermark: LogIndex,
@@ -90,6 +92,7 @@ impl State {
             erasures: Erasures::default(),
             links: Links::default(),
             drafts: Map::default(),
+            last_position: Position::default(),
             versions: Map::default(),
             watermark: 0,
             fenced_watermark: 0,
@@ -177,8 +180,12 @@ impl State {
                     .iter()
                     .for_each(|&(pseudonym, seal)| self.erasures.confirm(*site, pseudonym, seal));
             }
-            Event::Erase { site, requests, .. } => {
-                (requests.iter()).for_each(|&request| self.accept(log_index, *site, request));
+            Event::Erase {
+                site,
+                requests,
+                restored,
+            } => {
+                self.accept(log_index, *site, requests, *restored);
                 // In a halt, versions from the lost history may still be leased, so nothing can be
                 // fenced.
                 if !self.is_halted() {
@@ -187,6 +194,12 @@ impl State {
             }
             Event::Person(identifiers) => self.erasures.resolve(log_index, identifiers),
             Event::Link(links) => self.link(log_index, links),
+            Event::ShowDrafts { site, links } => {
+                for &ends in links {
+                    let link = self.links.get(ends).expect("only known links are drafts");
+                    self.file_draft(*site, link);
+                }
+            }
             Event::Publish(publication) => self.publish(log_index, publication),
             Event::Fence { watermark, .. } => {
                 self.fenced_watermark = *watermark;
@@ -207,32 +220,50 @@ impl State {
         }
     }
 
-    fn accept(&mut self, log_index: LogIndex, site: SiteId, mut request: ErasureRequest) {
-        let mut late = Vec::new();
-        for (other, state) in self.links.neighbours(request.pseudonym) {
-            match state {
-                LinkState::Late => late.extend(self.links.get(ends(request.pseudonym, other))),
+    fn accept(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        requests: &[ErasureRequest],
+        restored: bool,
+    ) {
+        let mut links = Vec::new();
+        for &(mut request) in requests {
+            for link in self.links.of(request.pseudonym) {
                 // A restored request may meet links that its own history did not have.
-                _ => request.linked = true,
+                request.linked |= restored && link.is_followed_at(request.position);
+                links.push(link);
+            }
+            self.last_position = self.last_position.join(request.position);
+            self.erasures.accept(log_index, site, request);
+        }
+        for link in links {
+            match self.as_waiting(link) {
+                Some(_) => self.file_draft(link.author.site, link),
+                None => self.unfile_draft(link),
             }
         }
-        self.erasures.accept(log_index, site, request);
-        late.into_iter().for_each(|link| self.file_draft(link));
     }
 
     fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {
-        let is_active = |link: PatientLink| link.state == LinkState::Active;
-        // Only a link that was restored can become active after one of its ends was erased.
-        let activated = links
-            .iter()
-            .filter(|&&link| is_active(link) && !self.links.get(link.ends).is_some_and(is_active));
-        self.erasures
-            .doubt_persons(activated.flat_map(|link| link.ends));
+        let mut overtaken = Vec::new();
         for &link in links {
             let before = self.links.get(link.ends);
+            // Only a recovery writes a link after an erasure that it precedes.
+            overtaken.extend(link.ends.into_iter().filter(|&end| {
+                self.erasures.get(end).is_some_and(|erasure| {
+                    let is_followed = |link: PatientLink| link.is_followed_at(erasure.position);
+                    is_followed(link) && !before.is_some_and(is_followed)
+                })
+            }));
+            if let Some(waiting) = before.and_then(|before| self.as_waiting(before)) {
+                self.unfile_draft(waiting.link);
+            }
             self.links.set(log_index, link);
-            (before.into_iter().chain([link])).for_each(|link| self.file_draft(link));
+            self.last_position = self.last_position.join(link.position);
+            self.file_draft(link.author.site, link);
         }
+        self.erasures.doubt_persons(overtaken.into_iter());
     }
 
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {
@@ -287,6 +318,10 @@ impl State {
     /// Every erasure ever accepted.
     pub fn erasures(&self) -> &Erasures {
         &self.erasures
+    }
+
+    pub(crate) fn last_position(&self) -> Position {
+        self.last_position
     }
 
     pub(crate) fn links(&self) -> &Links {

@@ -19,7 +19,7 @@ pub(super) struct Persons {
     /// Each erasure's person, as an index in `all`.
     of: Map<u32, u32>,
     /// Each erasure, with every person that lists it. A request that follows a late link lists the
-    /// earlier erasures that are still open, and those keep their own person.
+    /// earlier erasures too, and those keep their own person.
     listings: Map<(u32, u32), ()>,
     /// The erasures whose persons the leader has yet to write down. Ordinarily it does so in the
     /// same entry; in a recovery, only once the sites have given back their links.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::{Erasure, State, ends};
-use crate::{ErasureRequest, LinkState, LogIndex, PatientLink, Pseudonym, SiteId, Subject};
+use crate::{ErasureRequest, LogIndex, PatientLink, Pseudonym, SiteId, Subject};
 
 impl State {
     /// What `site` should keep and may not have, if it has seen the head at `log_index`.
@@ -33,9 +33,9 @@ impl State {
         let requests = news.chain(owed).map(|(pseudonym, _)| pseudonym);
 
         let links = self.links_since(log_index).filter(|link| {
-            link.state == LinkState::Withdrawn
-                || link.by == site
-                || !self.belongs(link.by)
+            !link.holds()
+                || link.author.site == site
+                || !self.belongs(link.author.site)
                 || link.ends.iter().any(holds)
         });
         let roster = (member.enrolled_at >= log_index).then(|| member.roster.iter());
@@ -72,7 +72,7 @@ impl State {
         let all = self.erasures.all().iter();
         let taken = all.filter(|(_, erasure)| erasure.taken_at == site);
         let mut subjects = self.subjects_for(taken.map(|&(pseudonym, _)| pseudonym));
-        let links = self.links.since(0).filter(|link| link.by == site);
+        let links = self.links.since(0).filter(|link| link.author.site == site);
         subjects.extend(links.map(Subject::Link));
         subjects
     }
@@ -94,7 +94,7 @@ impl State {
             |&ErasureRequest {
                  pseudonym: from, ..
              }| {
-                let others = self.links.neighbours(from).map(|(to, _)| to);
+                let others = self.links.neighbours(from);
                 let seen = &seen;
                 others
                     .filter(move |to| from < *to || !seen.contains(to))

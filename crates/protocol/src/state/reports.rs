@@ -5,11 +5,26 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::State;
-use crate::{ErasureStatus, Finding, LinkState, Preview, Pseudonym, RosterStatus, SiteId, Stage};
+use super::previews::Remainders;
+use crate::{ErasureStatus, Finding, Pseudonym, Remainder, RosterStatus, SiteId, Stage};
 
 impl State {
     /// What a client is told of the erasure of `pseudonym`, and so of its whole person.
     pub fn status(&self, pseudonym: Pseudonym) -> Option<ErasureStatus> {
+        self.status_with(pseudonym, &mut Remainders::new(self))
+    }
+
+    /// What is left of the person whom the erasure of `pseudonym` belongs to.
+    pub fn remainder(&self, pseudonym: Pseudonym) -> Remainder {
+        let members = self.erasures.members(pseudonym);
+        Remainders::new(self).of(members.map(|&(member, _)| member))
+    }
+
+    fn status_with(
+        &self,
+        pseudonym: Pseudonym,
+        remainders: &mut Remainders,
+    ) -> Option<ErasureStatus> {
         let erasures = &self.erasures;
         let (erasure, stage) = (erasures.get(pseudonym)?, erasures.stage(pseudonym)?);
         let (person, is_open) = (erasures.members(pseudonym), stage < Stage::Complete);
@@ -33,13 +48,23 @@ impl State {
         let purged_ms = last_purge.and_then(|last| time_ms(last.unwrap_or(erasure.accepted)));
         let completed_ms =
             time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
-        let finding = (last_purge.flatten()).map_or(Finding::NotFound, |_| Finding::Erased);
+        let remainder = remainders.of(person.clone().map(|&(member, _)| member));
+        let finding = match remainder.found || last_purge.flatten().is_some() {
+            true => Finding::Erased,
+            false => Finding::NotFound,
+        };
         let removed = waiting_for.iter().filter(|&&site| !self.belongs(site));
         Some(ErasureStatus {
             pseudonym,
             stage,
             outcome: (!is_open).then_some(finding),
             identifiers: person.count() as u32,
+            drafts: remainder.drafts,
+            unfinished: if is_open {
+                Vec::new()
+            } else {
+                remainder.unfinished
+            },
             removed: removed.copied().collect(),
             unknown,
             waiting_for,
@@ -52,10 +77,10 @@ impl State {
 
     /// The same for many. A person is looked at once, however many of its identifiers are named.
     pub fn statuses(&self, pseudonyms: &[Pseudonym]) -> Vec<Option<ErasureStatus>> {
-        let mut found = BTreeMap::new();
+        let (mut found, mut remainders) = (BTreeMap::new(), Remainders::new(self));
         let status = |&pseudonym| {
             let Some(person) = self.erasures.person_number(pseudonym) else {
-                return self.status(pseudonym);
+                return self.status_with(pseudonym, &mut remainders);
             };
             let own = self.erasures.get(pseudonym)?;
             let steps = (own.accepted, own.accepted_ms, own.completed);
@@ -64,36 +89,14 @@ impl State {
                 steps,
                 self.erasures.has_grown_since_fenced(pseudonym),
             ));
-            let status = alike.or_insert_with(|| self.status(pseudonym)).clone()?;
+            let status = alike.or_insert_with(|| self.status_with(pseudonym, &mut remainders));
+            let status = status.clone()?;
             Some(ErasureStatus {
                 pseudonym,
                 ..status
             })
         };
         pseudonyms.iter().map(status).collect()
-    }
-
-    /// What erasing each of these now would find. A person's links are followed once.
-    pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
-        let (graph, mut found) = (self.links.graph(), BTreeMap::new());
-        let is_erased = |pseudonym| self.erasures.get(pseudonym).is_some();
-        let preview = |&pseudonym| {
-            if !found.contains_key(&pseudonym) {
-                let person = graph.covered(pseudonym, is_erased);
-                let holders = (person.iter()).flat_map(|&member| self.erasures.waiting_for(member));
-                let counts = (person.len() as u32, holders.sorted().dedup().count() as u32);
-                // Not all of `person`: a draft covers the erased, and they do not cover it.
-                let alike = graph.reach(pseudonym, |_, state| state == LinkState::Active);
-                found.extend(alike.into_iter().map(|member| (member, counts)));
-            }
-            let (identifiers, holders) = found[&pseudonym];
-            Preview {
-                identifiers,
-                holders,
-                erased: is_erased(pseudonym),
-            }
-        };
-        pseudonyms.iter().map(preview).collect()
     }
 
     /// Where each pseudonym of a site's roster stands.

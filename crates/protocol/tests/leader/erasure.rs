@@ -33,7 +33,7 @@ fn nothing_is_said_before_the_write_succeeds_and_nothing_at_all_if_it_is_overtak
     let mut script = Script::new();
     script
         .hub
-        .receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
+        .receive(script.now, 2, ToHub::Call(0, Call::erase([PATIENT])));
     script.hub.receive(
         script.now,
         2,

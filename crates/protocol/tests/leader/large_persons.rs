@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::*;
 
-use crate::links::{add, linked};
+use crate::links::{add, change, linked, withdraw};
 use crate::script::*;
 
 const DAY_MS: Millis = 24 * 3_600_000;
@@ -16,8 +16,8 @@ fn person(number: usize, identifiers: usize) -> Vec<Pseudonym> {
     (0..identifiers).map(identifier).collect()
 }
 
-fn link(persons: Vec<Vec<Pseudonym>>, may_erase: bool) -> Call {
-    Call::Link(LinkChange::Add { persons, may_erase })
+fn link(persons: Vec<Vec<Pseudonym>>) -> Call {
+    change(LinkAction::Add, &persons)
 }
 
 /// Sends the calls together, and lets the leader write once.
@@ -32,8 +32,8 @@ fn at_once(script: &mut Script, calls: impl Iterator<Item = Call>) {
 #[test]
 fn a_person_who_is_named_many_times_is_looked_up_once() {
     let (mut script, large) = (Script::new(), person(0, PERSON_IDENTIFIERS_MAX));
-    script.call(HOLDER, add(&[&large], false));
-    script.call(HOLDER, Call::Erase(vec![large[0]]));
+    script.call(HOLDER, add(&[&large]));
+    script.call(HOLDER, Call::erase([large[0]]));
     let named = Vec::from_iter(large.iter().copied().cycle().take(CALL_PATIENTS_MAX));
     let (state, start) = (script.hub.state(), Instant::now());
     let (previews, statuses) = (state.previews(&named), state.statuses(&named));
@@ -53,8 +53,8 @@ fn a_person_who_is_named_many_times_is_looked_up_once() {
 #[test]
 fn one_entry_answers_only_so_many_calls_that_bring_back_thousands_of_receipts() {
     let (mut script, large) = (Script::new(), person(0, PERSON_IDENTIFIERS_MAX));
-    script.call(HOLDER, add(&[&large], false));
-    at_once(&mut script, (0..1_000).map(|_| Call::Erase(vec![large[0]])));
+    script.call(HOLDER, add(&[&large]));
+    at_once(&mut script, (0..1_000).map(|_| Call::erase([large[0]])));
     let receipts = script.receipts(HOLDER).len();
     assert!((1..=CALL_PATIENTS_MAX).contains(&receipts), "{receipts}");
 }
@@ -62,7 +62,7 @@ fn one_entry_answers_only_so_many_calls_that_bring_back_thousands_of_receipts() 
 #[test]
 fn the_links_of_one_entry_reach_another_site_in_one_message() {
     let mut script = Script::new();
-    let withdraw = |number| Call::Link(LinkChange::Withdraw(vec![person(number, 2)]));
+    let withdraw = |number| withdraw(&person(number, 2));
     at_once(&mut script, (0..1_000).map(withdraw));
     let messages = script.said.iter().filter(|&&(to, _)| to == BYSTANDER);
     assert_eq!(script.receipts(BYSTANDER).len(), 1_000);
@@ -78,12 +78,16 @@ fn late_links_to_large_persons_do_not_make_one_entry_too_large() {
     let persons = Vec::from_iter((0..6_000).map(|number| person(number, PERSON_IDENTIFIERS_MAX)));
     for some in persons.chunks(750) {
         let pairs = some.iter().flat_map(|person| person[1..].windows(2));
-        linked(script.call(HOLDER, link(pairs.map(<[_]>::to_vec).collect(), false)));
-        script.call(HOLDER, Call::Erase(some.iter().map(|it| it[1]).collect()));
+        linked(script.call(HOLDER, link(pairs.map(<[_]>::to_vec).collect())));
+        script.call(HOLDER, Call::erase(some.iter().map(|it| it[1])));
         script.said.clear();
         script.now += DAY_MS;
     }
-    let late = link(persons.iter().map(|it| it[..2].to_vec()).collect(), true);
+    linked(script.call(
+        HOLDER,
+        link(persons.iter().map(|person| person[..2].to_vec()).collect()),
+    ));
+    let late = Call::erase(persons.iter().map(|person| person[0]));
     let before = script.entries.len();
     (0..2).for_each(|_| _ = script.call(HOLDER, late.clone()));
     assert!(
@@ -100,17 +104,17 @@ fn one_sites_late_links_do_not_slow_the_drafts_of_another() {
     let mut script = Script::new();
     let persons = Vec::from_iter((0..750).map(|number| person(number, PERSON_IDENTIFIERS_MAX)));
     let erased = persons.iter().map(|person| person[0]);
-    script.call(HOLDER, Call::Erase(erased.collect()));
+    script.call(HOLDER, Call::erase(erased));
     let late = persons
         .iter()
         .flat_map(|it| it[1..].iter().map(|&other| vec![it[0], other]));
-    linked(script.call(HOLDER, link(late.collect(), false)));
+    linked(script.call(HOLDER, link(late.collect())));
     let (state, start) = (script.hub.state(), Instant::now());
-    assert!((0..1_000).all(|_| state.late_links(SiteId(BYSTANDER)).is_empty()));
+    assert!((0..1_000).all(|_| state.waiting_links(SiteId(BYSTANDER)).is_empty()));
     assert!(
         start.elapsed() < Duration::from_secs(3),
         "{:?}",
         start.elapsed()
     );
-    assert_eq!(state.late_links(SiteId(HOLDER)).len(), 750 * 63);
+    assert_eq!(state.waiting_links(SiteId(HOLDER)).len(), 750 * 63);
 }

@@ -48,7 +48,7 @@ fn a_removed_hospital_can_attest_what_it_owes_once_and_nothing_else() {
         script.commitment(HOLDER, &pseudonyms(0, 1)),
     );
     for call in [
-        Call::Erase(new.clone()),
+        Call::erase(new.clone()),
         Call::Enrol {
             pseudonyms: new.clone(),
             commitment,
@@ -114,7 +114,7 @@ fn a_member_that_floods_uses_up_its_own_quota_and_delays_no_other_request() {
         script.hub.receive(
             script.now,
             1,
-            ToHub::Call(1, Call::Erase(pseudonyms(batch, CALL_PATIENTS_MAX))),
+            ToHub::Call(1, Call::erase(pseudonyms(batch, CALL_PATIENTS_MAX))),
         );
     }
     let before = script.hub.state().last_index();
@@ -125,7 +125,7 @@ fn a_member_that_floods_uses_up_its_own_quota_and_delays_no_other_request() {
     );
     let refused =
         |said: &&(u16, ToSite)| matches!(said, (HOLDER, ToSite::Reply(_, Reply::Unavailable(_))));
-    assert_eq!(script.said.iter().filter(refused).count(), 11);
+    assert_eq!(script.said.iter().filter(refused).count(), 12);
     assert!(matches!(
         script.enrol(HOLDER, Pseudonym([9; 16])),
         Some(Reply::Unavailable(_))
@@ -308,7 +308,7 @@ fn a_removed_hospital_cannot_keep_the_leader_busy_with_listing_its_roster() {
 fn a_member_cannot_hold_up_versions_by_proposing_candidates() {
     let mut script = Script::new();
     script.enrol(BYSTANDER, Pseudonym([9; 16]));
-    script.call(BYSTANDER, Call::Erase(vec![Pseudonym([9; 16])]));
+    script.call(BYSTANDER, Call::erase([Pseudonym([9; 16])]));
     script.offer(BYSTANDER, script.hub.state().last_index(), "clean");
     // It keeps its slot, and leaves the leader with no offer that could fill it.
     script.decide(BYSTANDER, training(1));

@@ -32,7 +32,7 @@ fn recovered_without_the_holder() -> (Script, Hello) {
 fn a_site_that_a_recovery_left_out_holds_everyone_until_it_has_restored_its_roster() {
     let (mut script, memory) = recovered_without_the_holder();
     let stranger = Pseudonym([8; 16]);
-    script.call(BYSTANDER, Call::Erase(vec![PATIENT, stranger]));
+    script.call(BYSTANDER, Call::erase([PATIENT, stranger]));
     script.pass(10 * LEASE_MS, &[BYSTANDER]);
     let status = |script: &Script, pseudonym| {
         script
@@ -174,7 +174,7 @@ fn a_removal_that_comes_back_says_nothing_of_whom_the_hospital_holds() {
     script.pass(LEASE_MS + 500, &[]);
     vouch(&mut script, BYSTANDER, &[]);
     script.hello(BYSTANDER, 0, None);
-    script.call(BYSTANDER, Call::Erase(vec![PATIENT]));
+    script.call(BYSTANDER, Call::erase([PATIENT]));
     script.pass(3 * LEASE_MS, &[BYSTANDER]);
     assert_eq!(script.stage(), Stage::Fenced);
 }
@@ -268,7 +268,7 @@ fn a_member_that_keeps_showing_a_lost_head_holds_up_no_version() {
     script.pass(1_000, &[BYSTANDER]);
     script
         .hub
-        .receive(script.now, 2, ToHub::Call(0, Call::Erase(vec![PATIENT])));
+        .receive(script.now, 2, ToHub::Call(0, Call::erase([PATIENT])));
     // A hello arrives before each of the leader's turns.
     for link in 100..2_000 {
         script.now += 20;
@@ -289,7 +289,7 @@ fn a_member_pays_for_vouching_again_and_again() {
     // It spends all that it has.
     let mut numbers = (1 << 64..).map(|number: u128| Pseudonym(number.to_le_bytes()));
     for count in [50_000, 5_000, 500, 50, 5, 1] {
-        let mut erase = || script.call(HOLDER, Call::Erase(numbers.by_ref().take(count).collect()));
+        let mut erase = || script.call(HOLDER, Call::erase(numbers.by_ref().take(count)));
         while matches!(erase(), Some(Reply::Accepted(_))) {}
     }
     let before = script.entries.len();

@@ -339,7 +339,7 @@ impl Script {
 
     /// Returns the log index of the pending erasure.
     pub fn erase(&mut self) -> LogIndex {
-        self.say(BYSTANDER, ToHub::Call(0, Call::Erase(vec![PATIENT])));
+        self.say(BYSTANDER, ToHub::Call(0, Call::erase([PATIENT])));
         self.hub.state().erasures().get(PATIENT).unwrap().accepted
     }
 

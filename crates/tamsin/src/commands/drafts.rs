@@ -1,12 +1,14 @@
 //! `tamsin drafts`.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use tamsin_client::retry;
 use tamsin_client::shapes::{Draft, Drafts};
 
 use crate::target::{PATIENCE, Target};
 
-/// List, approve or cancel the erasures that wait for a second person
+/// List, show, approve or cancel the erasures that wait for a second person
 ///
 /// A draft is a list of more patients than the site lets one person erase, or an identifier that
 /// was linked to an erased person by someone who could not erase it. Nothing in it is requested
@@ -27,9 +29,25 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Show every identifier that approving a draft would erase now, whose number it is, and who
+    /// linked it
+    Show {
+        #[command(flatten)]
+        choice: Choice,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Request the erasures of another person's draft. This cannot be undone
-    Approve(Choice),
-    /// Drop a draft. Nobody in it is erased
+    Approve {
+        #[command(flatten)]
+        choice: Choice,
+        /// The fingerprint that `drafts show` printed. It is needed if links have added to the draft,
+        /// and nothing is erased if the identifiers have changed since
+        #[arg(long, value_name = "FINGERPRINT")]
+        review: Option<String>,
+    },
+    /// Drop a draft. Nobody is erased because of it
     Cancel(Choice),
 }
 
@@ -55,9 +73,18 @@ pub async fn run(args: Args) -> Result<()> {
                 drafts.iter().for_each(|draft| println!("{}", line(draft)));
             }
         }
-        Command::Approve(Choice { target, draft }) => {
-            let site = target.site().await?;
-            for receipt in retry(PATIENCE, || site.approve_draft(&draft)).await? {
+        Command::Show { choice, json } => {
+            let site = choice.target.site().await?;
+            let draft = retry(PATIENCE, || site.draft(&choice.draft)).await?;
+            match json {
+                true => println!("{}", serde_json::to_string(&draft)?),
+                false => show(&draft),
+            }
+        }
+        Command::Approve { choice, review } => {
+            let site = choice.target.site().await?;
+            let approve = || site.approve_draft(&choice.draft, review.as_deref());
+            for receipt in retry(PATIENCE, approve).await? {
                 println!("{}  {}", receipt.id, receipt.state);
             }
         }
@@ -70,9 +97,34 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+fn show(draft: &Draft) {
+    println!("{}", line(draft));
+    let linked: HashMap<_, _> = draft.linked.iter().map(|each| (each.id, each)).collect();
+    for id in &draft.erasures {
+        match linked.get(id) {
+            None => println!("  {id}  on the list"),
+            Some(linked) => println!(
+                "  {id}  a number of {}, linked by {} at {}",
+                linked.system.as_deref().unwrap_or("an unknown system"),
+                linked.linked_by.as_deref().unwrap_or("somebody"),
+                linked.linked_at_site
+            ),
+        }
+    }
+    println!(
+        "`tamsin erase --dry-run --json` gives the same ids for the numbers in your case file."
+    );
+    if let Some(review) = &draft.review {
+        println!("To erase exactly these, approve the draft with `--review {review}`.");
+    }
+}
+
 fn line(draft: &Draft) -> String {
     let what = match draft.linked_to {
-        Some(erasure) => format!("an identifier of the person erased as {erasure}"),
+        Some(erasure) => format!(
+            "{} more of the identifiers of the person erased as {erasure}",
+            draft.patients
+        ),
         None => format!("a list of {}", draft.patients),
     };
     let labelled = |label, text: Option<&String>| text.map(|text| format!(", {label} {text}"));

@@ -18,8 +18,8 @@ pub struct Args {
     /// The federation's public keys: the trust.json that `tamsin init` wrote
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
-    /// Also fail if any hospital was silent, so that the hub had to speak for its roster, or if the
-    /// ledger has lost part of the erasure's history
+    /// Also fail if any hospital was silent, so that the hub had to speak for its roster; if the
+    /// ledger has lost part of the erasure's history; or if a linked identifier is not erased yet
     #[arg(long)]
     strict: bool,
     /// Print the result as JSON
@@ -61,6 +61,10 @@ pub fn run(
     ensure!(
         !(strict && explanation.recovered),
         "the ledger has lost part of this erasure's history"
+    );
+    ensure!(
+        !(strict && explanation.identifiers_remain),
+        "an identifier that is linked to this person is not erased yet"
     );
     Ok(())
 }

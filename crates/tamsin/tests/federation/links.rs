@@ -22,7 +22,7 @@ const HELD: [[&str; 2]; 3] = [
 ];
 const PERSON: [&str; 2] = ["site-1|100234", "site-2|B-77120"];
 
-fn ids(texts: &[&str]) -> Vec<PatientId> {
+pub fn ids(texts: &[&str]) -> Vec<PatientId> {
     texts
         .iter()
         .map(|&text| PatientId::new(text).unwrap())
@@ -51,7 +51,7 @@ async fn hospitals() -> Result<Cluster> {
     Ok(cluster)
 }
 
-async fn link(site: &Client, person: &[&str]) -> Result<LinkReply, Error> {
+pub async fn link(site: &Client, person: &[&str]) -> Result<LinkReply, Error> {
     let persons = [ids(person)];
     retry(PATIENCE, || site.link(&persons)).await
 }
@@ -161,17 +161,18 @@ async fn a_late_link_erases_only_if_its_sender_may() -> Result<()> {
 
     let held = link(&site.with_token(&token)?, &PERSON).await?;
     assert_eq!((held.erasures.len(), held.drafts.len()), (0, 1));
-    assert_eq!(site.lookup(&held.drafts).await?, [None]);
+    let waiting = site.draft(&held.drafts[0]).await?.erasures;
+    assert_eq!(site.lookup(&waiting).await?, [None]);
     assert_eq!(gone(&cluster).await?, PERSON[..1]);
 
     let opened = link(site, &PERSON).await?;
     assert_eq!(
         (opened.erasures[0].id, opened.drafts.len()),
-        (held.drafts[0], 0)
+        (waiting[0], 0)
     );
-    complete(site, &held.drafts).await?;
+    complete(site, &waiting).await?;
     assert_eq!(gone(&cluster).await?, PERSON);
-    retry(PATIENCE, || site.certificate(held.drafts[0])).await?;
+    retry(PATIENCE, || site.certificate(waiting[0])).await?;
     Ok(())
 }
 

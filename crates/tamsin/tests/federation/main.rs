@@ -10,6 +10,7 @@ mod certificates;
 mod changeover;
 mod columns;
 mod command_line;
+mod drafts;
 mod erasure;
 mod exactness;
 mod examples;

@@ -27,13 +27,13 @@ fn ids<const N: usize>(texts: [&str; N]) -> [PatientId; N] {
 
 async fn ask(site: &Client, reference: &str, patient: &PatientId) -> Result<Pseudonym> {
     let patients = std::slice::from_ref(patient);
-    let call = || site.erase_under(Some(reference), patients, State::Accepted);
+    let call = || site.erase_under(Some(reference), patients, None, State::Accepted);
     Ok(retry(PATIENCE, call).await?[0].id)
 }
 
 /// The draft that a list must become.
 async fn draft(site: &Client, patients: &[PatientId]) -> String {
-    let call = || site.erase_under(Some("DSR-9"), patients, State::Accepted);
+    let call = || site.erase_under(Some("DSR-9"), patients, None, State::Accepted);
     let refusal = retry(PATIENCE, call).await.unwrap_err();
     assert_eq!(refusal.status(), Some(409));
     refusal.draft().unwrap().into()
@@ -190,7 +190,7 @@ async fn a_long_list_waits_for_a_second_person_even_in_parts() -> Result<()> {
     assert_eq!(draft(&ann, &list).await, id);
     assert_eq!(ann.find(&list).await?, [None, None, None]);
     assert_eq!(
-        ann.approve_draft(&id).await.unwrap_err().status(),
+        ann.approve_draft(&id, None).await.unwrap_err().status(),
         Some(403)
     );
     tamsin(cluster.dir(), "status site-1").fails(4, "drafts that wait for approval (1)");
@@ -202,7 +202,12 @@ async fn a_long_list_waits_for_a_second_person_even_in_parts() -> Result<()> {
 
     // An approval that no hub heard of stays on the list until it is repeated.
     cluster.kill("hub-1");
-    assert!(bob.approve_draft(&id).await.unwrap_err().is_transient());
+    assert!(
+        bob.approve_draft(&id, None)
+            .await
+            .unwrap_err()
+            .is_transient()
+    );
     cluster.start("hub-1")?;
     crash(&cluster).await?;
     let waiting = retry(PATIENCE, || ann.drafts()).await?;
@@ -223,7 +228,7 @@ async fn a_long_list_waits_for_a_second_person_even_in_parts() -> Result<()> {
     tamsin(cluster.dir(), &format!("drafts cancel site-1 {id}")).succeeds();
     crash(&cluster).await?;
     assert_eq!(
-        bob.approve_draft(&id).await.unwrap_err().status(),
+        bob.approve_draft(&id, None).await.unwrap_err().status(),
         Some(409)
     );
     assert_eq!(retry(PATIENCE, || ann.drafts()).await?, []);
@@ -267,11 +272,14 @@ async fn a_late_link_is_a_draft_like_any_other() -> Result<()> {
         (DraftKind::LateLink, Some(erased))
     );
     assert_eq!(
-        ann.approve_draft(&own.id).await.unwrap_err().status(),
+        ann.approve_draft(&own.id, None).await.unwrap_err().status(),
         Some(403)
     );
-    let receipts = bob.approve_draft(&own.id).await?;
-    assert_eq!(bob.approve_draft(&own.id).await?[0].id, receipts[0].id);
+    let receipts = bob.approve_draft(&own.id, None).await?;
+    assert_eq!(
+        bob.approve_draft(&own.id, None).await?[0].id,
+        receipts[0].id
+    );
     ann.cancel_draft(&other.id).await?;
     let [right, wrong] = bob.find(&[right, wrong]).await?.try_into().unwrap();
     assert_eq!(right.unwrap().approved_by.as_deref(), Some("bob"));

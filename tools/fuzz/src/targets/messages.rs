@@ -255,7 +255,7 @@ impl Hospital {
             ClientRequest::Reconfigure(ConfigChange::Approve(unknown, approval)),
             ClientRequest::Reconfigure(ConfigChange::Withdraw(unknown)),
             ClientRequest::Query(Query::Version(Digest::default())),
-            ClientRequest::Erase(vec![PATIENT]),
+            ClientRequest::Erase(vec![PATIENT.into()]),
             ClientRequest::Confirm(vec![(PATIENT, first_holding())]),
             ClientRequest::Enrol(vec![PATIENT]),
         ];

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::{LeaderState, Written};
 use crate::governance::Change;
 use crate::hub::calls::CALL_PATIENTS_MAX;
@@ -12,7 +14,7 @@ use crate::hub::relay::Keyrings;
 use crate::hub::settings::GRACE_MS;
 use crate::hub::slots::Slots;
 use crate::{
-    Claim, Denial, ErasureStatus, Event, LinkState, Linked, PatientLink, Pseudonym, Reply,
+    Claim, Denial, ErasureStatus, Event, Linked, PatientLink, Pseudonym, Reply,
     SignedConfiguration, SignedHead, SiteId, State, Subject, ToSite,
 };
 
@@ -103,11 +105,11 @@ impl LeaderState {
             }
         };
         let keepers = |link: PatientLink| {
-            if link.state == LinkState::Withdrawn || !state.belongs(link.by) {
+            if !link.holds() || !state.belongs(link.author.site) {
                 return everyone().collect();
             }
             let holders = (link.ends.into_iter()).flat_map(|end| state.erasures().waiting_for(end));
-            holders.chain([link.by]).collect()
+            holders.chain([link.author.site]).collect()
         };
         for event in written.events {
             match event {
@@ -254,12 +256,8 @@ impl LeaderState {
                 ToSite::Reply(id, Reply::Accepted(statuses(state, &pseudonyms)))
             }
             DeferredReply::Linked(id, reply) => {
-                self.tell_receipts(state, outputs, site, subjects(state, &reply));
-                let linked = Linked {
-                    erasures: statuses(state, &reply.opened),
-                    drafts: reply.drafts,
-                    still_linked: reply.still_linked,
-                };
+                let (subjects, linked) = conclude_linking(state, site, reply);
+                self.tell_receipts(state, outputs, site, subjects);
                 ToSite::Reply(id, Reply::Linked(linked))
             }
         };
@@ -352,12 +350,35 @@ fn statuses(state: &State, pseudonyms: &[Pseudonym]) -> Vec<ErasureStatus> {
         .expect("invariant 3: a request is in the ledger before it is acknowledged")
 }
 
-fn subjects(state: &State, reply: &LinkReply) -> Vec<Subject> {
-    let mut subjects = state.subjects_for(reply.erased.iter().chain(&reply.opened).copied());
-    let links = reply
-        .links
-        .iter()
-        .filter_map(|&ends| state.links().get(ends));
-    subjects.extend(links.map(Subject::Link));
-    subjects
+/// What `site` should keep of the links that it has named, and what it is told of them.
+fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subject>, Linked) {
+    let links = reply.links.iter().unique();
+    let links = links
+        .filter_map(|&ends| state.links().get(ends))
+        .collect_vec();
+    let (mut erased, mut opened) = (Vec::new(), Vec::new());
+    for link in &links {
+        for end in link.ends {
+            let Some(erasure) = state.erasures().get(end) else {
+                continue;
+            };
+            erased.push(end);
+            let is_own = erasure.asked && erasure.taken_at == site;
+            if is_own && link.late && link.position.precedes(erasure.position) {
+                opened.push(end);
+            }
+        }
+    }
+    let linked = Linked {
+        erasures: statuses(state, &opened.into_iter().unique().collect_vec()),
+        waiting: links
+            .iter()
+            .filter_map(|&link| state.as_waiting(link))
+            .collect(),
+        withdrawn: reply.withdrawn,
+        still_linked: reply.still_linked,
+    };
+    let mut subjects = state.subjects_for(erased.into_iter());
+    subjects.extend(links.into_iter().map(Subject::Link));
+    (subjects, linked)
 }

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
+
 use super::LeaderState;
 use crate::hub::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::hub::quota::Priority;
 use crate::hub::session::Session;
 use crate::sealing::Sampling;
 use crate::{
-    Call, Event, Incarnation, LinkChange, Millis, PatientLink, Pseudonym, Query, SiteId, State,
-    Wanted,
+    Call, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, SiteId, State, Wanted,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -202,7 +203,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             .map_or(0, |member| member.roster.len() * size_of::<Pseudonym>()),
         Call::Query(
             Query::Backlog
-            | Query::LateLinks
+            | Query::Drafts(_)
             | Query::Network
             | Query::Proposals
             | Query::Sampling(Sampling::Fetch(_))
@@ -211,13 +212,14 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::Received { .. }
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,
-        Call::Erase(named)
-        | Call::Query(Query::Erasures {
+        Call::Erase(orders) => bytes(links(
+            &orders.iter().map(|order| order.pseudonym).collect_vec(),
+        )),
+        Call::Query(Query::Erasures {
             pseudonyms: named, ..
         }) => bytes(links(named)),
         Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
-        Call::Link(LinkChange::Dismiss(named)) => bytes(links(&[*named])),
-        Call::Link(change) => bytes(call.pseudonyms() + links(&change.persons().concat())),
+        Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),
         _ => 0,
     }
 }

@@ -128,7 +128,7 @@ async fn request(site: &Client, patients: &[PatientId], args: &Args) -> Result<V
     let reference = args.reference.as_deref();
     for some in patients.chunks(IDS_MAX) {
         match retry(PATIENCE, || {
-            site.erase_under(reference, some, State::Accepted)
+            site.erase_under(reference, some, None, State::Accepted)
         })
         .await
         {

@@ -17,7 +17,7 @@ use crate::target::{PATIENCE, Target};
 /// Erasing any of a person's identifiers then erases them all. The file has a line for each
 /// identifier, with the columns enterprise_id, system and value; or a line for each person, with a
 /// column for each system; or no heading, and on each line one person's ids as SYSTEM|VALUE.
-/// Linking again is harmless. A link to a person who is erased erases the other identifiers too,
+/// A link that was withdrawn stays withdrawn if it is sent again. A link to a person who is erased erases the other identifiers too,
 /// if your token may erase; otherwise it is a draft for the privacy office.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -31,6 +31,9 @@ pub struct Args {
     /// Take these links back. That is refused once either end is erased
     #[arg(long)]
     withdraw: bool,
+    /// Make these links even if they were withdrawn, or their drafts cancelled
+    #[arg(long, conflicts_with = "withdraw")]
+    restore: bool,
     #[command(flatten)]
     systems: Systems,
     /// Print the result as JSON
@@ -86,12 +89,13 @@ pub async fn run(args: Args) -> Result<()> {
             }
         }
     } else {
-        let reply = links.send(&site).await?;
+        let reply = links.send(&site, args.restore).await?;
         if args.json {
+            let withdrawn: Vec<usize> = links.withdrawn(&reply).map(|person| person.line).collect();
             let (erasures, drafts) = (reply.erasures, reply.drafts);
             println!(
                 "{}",
-                json!({"persons": persons, "erasures": erasures, "drafts": drafts})
+                json!({"persons": persons, "erasures": erasures, "drafts": drafts, "withdrawn": withdrawn})
             );
         } else {
             println!("{}", links.account(&reply));

@@ -80,7 +80,7 @@ impl Args {
         let links = Links::new(persons)?;
         declare(site, &systems).await?;
         if links.len() > 0 {
-            eprintln!("{}", links.account(&links.send(site).await?));
+            eprintln!("{}", links.account(&links.send(site, false).await?));
         }
         Ok(export.stays)
     }

@@ -1,0 +1,131 @@
+//! Whom a request would erase. What is shown, approved, counted, recorded and sent to the ledger all
+//! comes from one [`Review`], so that a link which arrives in between cannot add anybody.
+
+use std::collections::{BTreeSet, HashSet};
+
+use tamsin_client::shapes::LinkedIdentifier;
+use tamsin_office::Patients;
+use tamsin_protocol::{Author, Digest, ErasureOrder, Identifier, Preview, Pseudonym};
+
+use crate::app::App;
+use crate::problem::Result;
+
+/// The identifiers that were asked for, and those that links add to each.
+pub struct Review {
+    asked: Vec<Pseudonym>,
+    /// For each of `asked`. Absent if the ledger is to follow whatever links it has.
+    linked: Option<Vec<Vec<(Identifier, Author)>>>,
+}
+
+impl Review {
+    /// Asks the ledger whom erasing these identifiers would erase now.
+    pub async fn of(app: &App, asked: Vec<Pseudonym>) -> Result<Self> {
+        let (previews, _) = app.site.preview(&asked).await?;
+        Ok(Self::from_previews(asked, &previews))
+    }
+
+    pub fn from_previews(asked: Vec<Pseudonym>, previews: &[Preview]) -> Self {
+        let linked = previews.iter().map(|preview| preview.linked.clone());
+        let linked = Some(linked.collect());
+        Self { asked, linked }
+    }
+
+    /// The review of a request whose sender was `shown` these linked identifiers, or nothing. If
+    /// nobody has looked and no limit applies, the ledger is not asked first, which saves a write.
+    pub async fn of_request(
+        app: &App,
+        asked: Vec<Pseudonym>,
+        shown: Option<&[Pseudonym]>,
+    ) -> Result<Self> {
+        if shown.is_none() && !app.office.demands_approval() {
+            let linked = None;
+            return Ok(Self { asked, linked });
+        }
+        let mut review = Self::of(app, asked).await?;
+        if let Some(shown) = shown {
+            review.confine_to(shown);
+        }
+        Ok(review)
+    }
+
+    /// Leaves out the linked identifiers that are not in `shown`. Their links become drafts.
+    pub fn confine_to(&mut self, shown: &[Pseudonym]) {
+        let shown: HashSet<&Pseudonym> = shown.iter().chain(&self.asked).collect();
+        for linked in self.linked.iter_mut().flatten() {
+            linked.retain(|(identifier, _)| shown.contains(&identifier.pseudonym));
+        }
+    }
+
+    /// The identifiers that only links bring in, each once, with the author of such a link.
+    pub fn linked(&self) -> Vec<(Identifier, Author)> {
+        let Some(linked) = &self.linked else {
+            return Vec::new();
+        };
+        let mut seen: HashSet<Pseudonym> = self.asked.iter().copied().collect();
+        let all = linked.iter().flatten().copied();
+        all.filter(|(identifier, _)| seen.insert(identifier.pseudonym))
+            .collect()
+    }
+
+    /// All the identifiers, as the audit trail keeps them.
+    pub fn patients(&self) -> Patients {
+        let linked = self.linked().into_iter();
+        let linked = linked.map(|(identifier, _)| identifier.pseudonym);
+        Patients::new(&self.asked, linked)
+    }
+
+    /// What to send to the ledger.
+    pub fn orders(&self) -> Vec<ErasureOrder> {
+        let order = |(index, &pseudonym): (usize, &Pseudonym)| {
+            let linked = self.linked.as_ref().map(|linked| linked[index].iter());
+            let reviewed = linked.map(|linked| linked.map(|(other, _)| other.pseudonym).collect());
+            ErasureOrder {
+                reviewed,
+                ..pseudonym.into()
+            }
+        };
+        self.asked.iter().enumerate().map(order).collect()
+    }
+}
+
+/// Names a set of identifiers, so that an approval can say which list it has seen.
+pub fn fingerprint(pseudonyms: &[Pseudonym]) -> String {
+    let sorted: BTreeSet<_> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
+    let bytes: Vec<u8> = sorted.into_iter().flatten().collect();
+    let digest = Digest::of("tamsin review 1", &[&bytes]).to_string();
+    digest[..32].into()
+}
+
+/// Puts names to the keyed hashes by which the ledger knows identifier systems and authors.
+pub struct Names {
+    systems: tamsin_site::Names,
+    /// Those who have sent links at this site.
+    senders: tamsin_site::Names,
+    app: App,
+}
+
+impl Names {
+    pub fn new(app: &App) -> Self {
+        Self {
+            systems: app.site.system_names(),
+            senders: app.site.tag_names(app.office.link_senders()),
+            app: app.clone(),
+        }
+    }
+
+    /// Nothing for another hospital's people, or if the audit trail has been lost.
+    pub fn author(&self, author: Author) -> Option<String> {
+        let name = self.senders.get(&author.name);
+        name.filter(|name| self.app.site.is_author(author, name))
+            .cloned()
+    }
+
+    pub fn describe(&self, &(identifier, author): &(Identifier, Author)) -> LinkedIdentifier {
+        LinkedIdentifier {
+            id: identifier.pseudonym,
+            system: self.systems.get(&identifier.system).cloned(),
+            linked_at_site: author.site.to_string(),
+            linked_by: self.author(author),
+        }
+    }
+}

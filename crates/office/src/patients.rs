@@ -1,0 +1,51 @@
+//! The identifiers of one request, as the audit trail has them.
+
+use std::sync::Arc;
+
+use tamsin_client::shapes::Event;
+use tamsin_protocol::Pseudonym;
+
+/// Whom a request erases: the identifiers that were asked for, and those that links add.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Patients {
+    all: Arc<[Pseudonym]>,
+    /// How many at the start of `all` were asked for.
+    asked: usize,
+}
+
+impl Patients {
+    /// `linked` has no repeats, and none of `asked`.
+    pub fn new(asked: &[Pseudonym], linked: impl IntoIterator<Item = Pseudonym>) -> Self {
+        Self {
+            all: asked.iter().copied().chain(linked).collect(),
+            asked: asked.len(),
+        }
+    }
+
+    /// Those that were asked for, in the order sent.
+    pub fn asked(&self) -> &[Pseudonym] {
+        &self.all[..self.asked]
+    }
+
+    /// Those that were asked for, and then the linked ones.
+    pub fn all(&self) -> &[Pseudonym] {
+        &self.all
+    }
+
+    pub(crate) fn of(event: &Event) -> Self {
+        let linked = event.linked.unwrap_or_default() as usize;
+        Self {
+            all: event.pseudonyms.as_slice().into(),
+            asked: event.pseudonyms.len().saturating_sub(linked),
+        }
+    }
+
+    /// `event`, concerning these patients.
+    pub(crate) fn in_event(&self, event: Event) -> Event {
+        let linked = (self.all.len() - self.asked) as u64;
+        Event {
+            linked: (linked > 0).then_some(linked),
+            ..event.about(self.all.to_vec())
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! One order for links and requests, which survives the loss of the ledger.
+//!
+//! An erasure follows the links that came before it, and no later one. Log indexes cannot say which
+//! those are, because a recovery writes links and requests again in whatever order the sites return.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// Where a link or a request stands among all others. It is a hybrid logical clock (Kulkarni et al.,
+/// 2014) within the ledger's epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// How often the ledger had been found to have lost entries.
+    pub epoch: u32,
+    /// The hub's wall clock in microseconds, or more if that is needed to pass every earlier position.
+    pub tick: u64,
+}
+
+impl Position {
+    /// The position that follows `self` in one history.
+    pub(crate) fn next(self, epoch: u32, wall_ms: u64) -> Self {
+        Self {
+            epoch: self.epoch.max(epoch),
+            tick: (self.tick + 1).max(wall_ms * 1_000),
+        }
+    }
+
+    /// The least position that neither of the two is ahead of, in epoch or in tick.
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self {
+            epoch: self.epoch.max(other.epoch),
+            tick: self.tick.max(other.tick),
+        }
+    }
+
+    /// Whether `self` came no later than `other`. That is exact within one history. Between two histories the epoch
+    /// and the clock must agree; if they do not, neither position precedes the other.
+    pub fn precedes(self, other: Self) -> bool {
+        self.epoch <= other.epoch && self.tick <= other.tick
+    }
+
+    /// About when it was, since 1970.
+    pub fn time_ms(self) -> u64 {
+        self.tick / 1_000
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.epoch, self.tick)
+    }
+}
+
+impl FromStr for Position {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (epoch, tick) = text.split_once('-').unwrap_or_default();
+        Ok(Self {
+            epoch: epoch.parse()?,
+            tick: tick.parse()?,
+        })
+    }
+}

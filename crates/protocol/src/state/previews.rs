@@ -1,0 +1,105 @@
+//! What the links say of a person beyond one erasure: whom a request would erase, and what is left.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use itertools::Itertools;
+
+use super::State;
+use crate::{Preview, Pseudonym, Remainder};
+
+/// A [`Remainder`] lists this many drafts, and as many erasures. One reply may have 50,000.
+const LISTED_MAX: usize = 4;
+
+/// One answer has no more previews once their persons have this many identifiers and links. The
+/// site then asks for the rest.
+const PREVIEW_WORK_MAX: usize = 200_000;
+
+/// Finds remainders, and follows the links of each person only once.
+pub(super) struct Remainders<'a> {
+    state: &'a State,
+    found: BTreeMap<Pseudonym, Rc<Remainder>>,
+}
+
+impl<'a> Remainders<'a> {
+    pub(super) fn new(state: &'a State) -> Self {
+        let found = BTreeMap::new();
+        Self { state, found }
+    }
+
+    /// The remainder of the person whom these `erased` identifiers belong to.
+    pub(super) fn of(&mut self, erased: impl Iterator<Item = Pseudonym>) -> Remainder {
+        let links = &self.state.links;
+        let linked = erased.filter(|&pseudonym| links.neighbours(pseudonym).next().is_some());
+        let parts = linked.map(|pseudonym| self.around(pseudonym)).collect_vec();
+        Remainder {
+            drafts: first_few(parts.iter().flat_map(|part| part.drafts.clone())),
+            unfinished: first_few(parts.iter().flat_map(|part| part.unfinished.clone())),
+            found: parts.iter().any(|part| part.found),
+        }
+    }
+
+    fn around(&mut self, pseudonym: Pseudonym) -> Rc<Remainder> {
+        if let Some(known) = self.found.get(&pseudonym) {
+            return Rc::clone(known);
+        }
+        let (erasures, mut drafts) = (&self.state.erasures, Vec::new());
+        let erased = self.state.links.graph().reach(pseudonym, |link, to| {
+            let is_erased = erasures.get(to).is_some();
+            drafts.extend((!is_erased).then_some(link.position));
+            is_erased
+        });
+        let is_open = |member: &Pseudonym| erasures.get(*member).is_some_and(|e| e.completed == 0);
+        let was_held = |member: &Pseudonym| erasures.attestations(*member).next().is_some();
+        let remainder = Rc::new(Remainder {
+            drafts: first_few(drafts.into_iter()),
+            unfinished: first_few(erased.iter().copied().filter(is_open)),
+            found: erased.iter().any(was_held),
+        });
+        let shared = erased
+            .into_iter()
+            .map(|member| (member, Rc::clone(&remainder)));
+        self.found.extend(shared);
+        remainder
+    }
+}
+
+fn first_few<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+    items.sorted().dedup().take(LISTED_MAX).collect()
+}
+
+impl State {
+    /// What erasing each of these now would find, or each of the first ones if their persons are large.
+    pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
+        let (mut remainders, mut work) = (Remainders::new(self), 0);
+        let preview = |&pseudonym| {
+            (work < PREVIEW_WORK_MAX).then(|| self.preview(pseudonym, &mut remainders, &mut work))
+        };
+        pseudonyms.iter().map_while(preview).collect()
+    }
+
+    fn preview(&self, asked: Pseudonym, remainders: &mut Remainders, work: &mut usize) -> Preview {
+        let is_erased = |pseudonym| self.erasures.get(pseudonym).is_some();
+        let mut linked = Vec::new();
+        let person = self.links.graph().reach(asked, |link, to| {
+            let from = link.other_end(to).pseudonym;
+            let is_followed = !link.late && !is_erased(from) && !is_erased(to);
+            if is_followed {
+                linked.push((link.other_end(from), link.author));
+            }
+            is_followed || is_erased(to)
+        });
+        let members = || person.iter().copied();
+        *work += 1 + members().flat_map(|end| self.links.neighbours(end)).count();
+        let holders = members().flat_map(|member| self.erasures.waiting_for(member));
+        Preview {
+            linked,
+            identifiers: person.len() as u32,
+            holders: holders.sorted().dedup().count() as u32,
+            erased: is_erased(asked),
+            drafts: remainders
+                .of(members().filter(|&member| is_erased(member)))
+                .drafts,
+        }
+    }
+}

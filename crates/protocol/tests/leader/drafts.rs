@@ -1,0 +1,258 @@
+//! Links that no erasure has followed, and how they are decided.
+
+use tamsin_protocol::*;
+
+use crate::links::*;
+use crate::script::*;
+
+const STRANGER: Pseudonym = Pseudonym([10; 16]);
+
+fn approve(waiting: WaitingLink, reviewed: &[Pseudonym]) -> Call {
+    Call::Erase(vec![ErasureOrder {
+        pseudonym: waiting.waiting().pseudonym,
+        reviewed: Some(reviewed.to_vec()),
+        approves: Some(Box::new(waiting.link)),
+    }])
+}
+
+fn cancel(waiting: WaitingLink) -> Call {
+    by_somebody(LinkAction::Cancel(vec![waiting.link]))
+}
+
+fn erase_reviewed(pseudonym: Pseudonym, reviewed: &[Pseudonym]) -> Call {
+    Call::Erase(vec![ErasureOrder {
+        reviewed: Some(reviewed.to_vec()),
+        ..pseudonym.into()
+    }])
+}
+
+impl Script {
+    /// Sends a link that has to wait.
+    fn link_late(&mut self, site: u16, person: &[Pseudonym]) -> WaitingLink {
+        linked(self.call(site, add(&[person]))).waiting[0]
+    }
+
+    /// The identifiers that wait in the drafts of `site`.
+    fn waiting(&self, site: u16) -> Vec<Pseudonym> {
+        let links = self.hub.state().waiting_links(SiteId(site));
+        links.iter().map(|link| link.waiting().pseudonym).collect()
+    }
+}
+
+#[test]
+fn an_approved_late_link_is_a_request_that_also_waits_for_the_first() {
+    let mut script = Script::new();
+    script.erase();
+    let draft = script.link_late(HOLDER, &[PATIENT, UNHELD]);
+    assert_eq!(script.status(UNHELD), None);
+    assert_eq!(
+        [HOLDER, BYSTANDER].map(|site| script.waiting(site)),
+        [[UNHELD]; 2]
+    );
+
+    script.call(HOLDER, approve(draft, &[]));
+    assert_eq!(script.status(UNHELD).unwrap().waiting_for, [SiteId(HOLDER)]);
+    assert_eq!(
+        script.status(PATIENT).unwrap().identifiers,
+        1,
+        "that one is fixed"
+    );
+    script.retrain(HOLDER);
+    script.attest(HOLDER);
+    assert_eq!(script.status(UNHELD).unwrap().stage, Stage::Complete);
+}
+
+#[test]
+fn approving_one_draft_leaves_the_others_to_the_same_person_waiting() {
+    let mut script = with_alias();
+    script.erase();
+    script.call(HOLDER, add(&[&[PATIENT, UNHELD], &[PATIENT, ALIAS]]));
+    let preview = script.hub.state().previews(&[UNHELD]).remove(0);
+    script.call(HOLDER, Call::erase([UNHELD]));
+    assert_eq!(script.status(ALIAS), None);
+    assert_eq!(script.waiting(HOLDER), [ALIAS]);
+    assert_eq!((preview.identifiers, preview.holders), (2, 1));
+    assert_eq!((preview.linked.len(), preview.drafts.len()), (0, 2));
+}
+
+#[test]
+fn a_reviewed_request_erases_only_what_was_shown_and_leaves_the_rest_in_a_draft() {
+    let mut script = with_alias();
+    script.call(HOLDER, add(&[&[PATIENT, UNHELD], &[UNHELD, ALIAS]]));
+    script.call(HOLDER, erase_reviewed(PATIENT, &[UNHELD, STRANGER]));
+    let is_erased = [UNHELD, ALIAS, STRANGER].map(|id| script.status(id).is_some());
+    assert_eq!(
+        is_erased,
+        [true, false, false],
+        "shown and linked, linked, shown"
+    );
+    assert_eq!(script.waiting(HOLDER), [ALIAS]);
+    assert_eq!(script.status(PATIENT).unwrap().drafts.len(), 1);
+}
+
+#[test]
+fn of_an_approval_and_a_cancellation_in_one_entry_only_the_first_takes_effect() {
+    for approves_first in [true, false] {
+        let mut script = with_alias();
+        script.erase();
+        let draft = script.link_late(HOLDER, &[PATIENT, ALIAS]);
+        let mut calls = [approve(draft, &[]), cancel(draft)];
+        calls.rotate_left(usize::from(!approves_first));
+        script.said.clear();
+        for call in calls.clone() {
+            script
+                .hub
+                .receive(script.now, HOLDER.into(), ToHub::Call(0, call));
+        }
+        script.write_once();
+        let refusal = Reply::LinkRefused(0, LinkRefusal::Decided);
+        let replies = script.said.iter().filter_map(|said| match said {
+            (_, ToSite::Reply(_, reply)) => Some(*reply == refusal),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(replies), [false, true]);
+        assert_eq!(script.status(ALIAS).is_some(), approves_first);
+
+        let repeats = calls.map(|call| script.call(HOLDER, call) == Some(refusal.clone()));
+        assert_eq!(repeats, [false, true], "a new leader is sent both again");
+    }
+}
+
+#[test]
+fn cancelling_one_late_link_leaves_another_to_the_same_identifier() {
+    let mut script = with_alias();
+    script.call(HOLDER, Call::erase([STRANGER]));
+    script.call(BYSTANDER, Call::erase([UNHELD]));
+    script.link_late(BYSTANDER, &[UNHELD, ALIAS]);
+    let wrong = script.link_late(HOLDER, &[STRANGER, ALIAS]);
+    script.call(HOLDER, cancel(wrong));
+    assert_eq!(
+        (script.waiting(HOLDER), script.waiting(BYSTANDER)),
+        (vec![], vec![ALIAS])
+    );
+}
+
+#[test]
+fn a_withdrawn_link_stays_withdrawn_until_it_is_restored() {
+    let mut script = with_alias();
+    script.call(BYSTANDER, withdraw(&[PATIENT, ALIAS]));
+    let again = add(&[&[STRANGER, UNHELD], &[PATIENT, ALIAS, UNHELD]]);
+    assert_eq!(linked(script.call(HOLDER, again)).withdrawn, [1]);
+    let identifiers = |script: &Script| script.hub.state().previews(&[PATIENT])[0].identifiers;
+    assert_eq!(identifiers(&script), 1, "not through the third either");
+    linked(script.call(HOLDER, change(LinkAction::Restore, &[[PATIENT, ALIAS]])));
+    assert_eq!(identifiers(&script), 2);
+}
+
+#[test]
+fn the_outcome_is_the_whole_persons() {
+    let mut script = Script::new();
+    script.call(HOLDER, Call::erase([UNHELD]));
+    let draft = script.link_late(HOLDER, &[UNHELD, PATIENT]);
+    let said = |script: &Script, pseudonym| {
+        let status = script.status(pseudonym).unwrap();
+        (status.outcome.unwrap(), status.drafts, status.unfinished)
+    };
+    let position = draft.link.position;
+    assert_eq!(
+        said(&script, UNHELD),
+        (Finding::NotFound, vec![position], vec![])
+    );
+    script.call(HOLDER, approve(draft, &[]));
+    assert_eq!(
+        said(&script, UNHELD),
+        (Finding::NotFound, vec![], vec![PATIENT])
+    );
+    script.retrain(HOLDER);
+    script.attest(HOLDER);
+    assert_eq!(said(&script, UNHELD), (Finding::Erased, vec![], vec![]));
+
+    let draft = script.link_late(HOLDER, &[PATIENT, STRANGER]);
+    script.call(HOLDER, approve(draft, &[]));
+    assert_eq!(said(&script, STRANGER), (Finding::Erased, vec![], vec![]));
+}
+
+#[test]
+fn a_link_that_is_sent_again_still_names_the_request_that_it_opened() {
+    let mut script = with_alias();
+    script.erase();
+    let draft = script.link_late(BYSTANDER, &[PATIENT, ALIAS]);
+    script.call(BYSTANDER, approve(draft, &[]));
+    let mut opened = |site| {
+        let reply = linked(script.call(site, add(&[&[PATIENT, ALIAS]])));
+        Vec::from_iter(reply.erasures.iter().map(|status| status.pseudonym))
+    };
+    assert_eq!(opened(BYSTANDER), [ALIAS]);
+    assert_eq!(opened(HOLDER), [], "it opened nothing here");
+}
+
+#[test]
+fn a_late_link_is_a_draft_at_every_site_that_sends_it_until_one_decides() {
+    for decide in [cancel, |draft| approve(draft, &[])] {
+        let mut script = Script::founded(4);
+        script.call(1, Call::erase([PATIENT]));
+        let send =
+            |script: &mut Script| [2, 3].map(|site| script.link_late(site, &[PATIENT, UNHELD]));
+        let drafts = |script: &Script| [1, 2, 3, 4].map(|site| script.waiting(site).len());
+        let [draft, _] = send(&mut script);
+        assert_eq!(drafts(&script), [1, 1, 1, 0]);
+        assert_eq!(send(&mut script), [draft; 2]);
+        let events = script.entries.iter().flat_map(|entry| &entry.events);
+        let links =
+            events.filter(|event| matches!(event, Event::Link(_) | Event::ShowDrafts { .. }));
+        assert_eq!(links.count(), 2, "each site's repetition writes nothing");
+        script.call(2, decide(draft));
+        assert_eq!(drafts(&script), [0; 4]);
+    }
+}
+
+/// The receipts that the holder keeps of `call`, in a history that is then lost.
+fn lost(call: Call) -> Call {
+    let mut lost = with_alias();
+    lost.call(HOLDER, call);
+    Call::RestoreRequests(lost.receipts(HOLDER))
+}
+
+/// A history that goes on after [`lost`] has ended.
+fn later_history() -> Script {
+    let mut script = with_alias();
+    script.pass(1_000, &[HOLDER, BYSTANDER]);
+    script
+}
+
+#[test]
+fn a_link_that_was_repeated_too_late_regains_its_place_when_the_first_copy_returns() {
+    let mut script = later_history();
+    script.erase();
+    script.link_late(BYSTANDER, &[PATIENT, ALIAS]);
+    script.call(HOLDER, lost(add(&[&[PATIENT, ALIAS]])));
+    assert!(script.status(ALIAS).is_some());
+    assert_eq!(script.waiting(BYSTANDER), []);
+}
+
+#[test]
+fn a_request_that_returns_follows_no_link_that_was_made_after_it() {
+    let mut script = later_history();
+    script.call(BYSTANDER, add(&[&[PATIENT, ALIAS]]));
+    script.call(HOLDER, lost(Call::erase([PATIENT])));
+    assert_eq!(script.status(ALIAS), None);
+    assert_eq!(script.waiting(BYSTANDER), [ALIAS]);
+}
+
+#[test]
+fn a_link_that_returns_does_not_add_to_a_reviewed_request() {
+    let mut script = later_history();
+    script.call(HOLDER, erase_reviewed(PATIENT, &[]));
+    script.call(HOLDER, lost(add(&[&[PATIENT, ALIAS]])));
+    assert_eq!(script.status(ALIAS), None);
+    assert_eq!(script.waiting(HOLDER), [ALIAS]);
+}
+
+#[test]
+fn a_withdrawal_that_returns_overrules_a_later_plain_link() {
+    let mut script = later_history();
+    script.call(BYSTANDER, add(&[&[PATIENT, ALIAS]]));
+    script.call(HOLDER, lost(withdraw(&[PATIENT, ALIAS])));
+    script.erase();
+    assert_eq!(script.status(ALIAS), None);
+}

@@ -1,0 +1,329 @@
+//! What an officer is shown is what is approved, counted and erased, whatever links do meanwhile.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tamsin_client::shapes::{Action, Outcome, State, Timestamp};
+use tamsin_client::{Client, Error, retry};
+use tamsin_node::access::{self, Role};
+use tamsin_records::{PatientId, Stay};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
+
+use crate::links::{forget, holds, ids, link};
+use crate::support::{stays, tamsin};
+
+/// Every hospital has a patient of its own under each of these numbers.
+const NUMBERS: [&str; 4] = ["A", "B", "C", "D"];
+
+/// Hospitals with local ids. At the first, one person may erase `alone` identifiers, if that is set.
+async fn hospitals(sites: usize, alone: Option<u32>) -> Result<Cluster> {
+    let cluster = Cluster::init(crate::TAMSIN, Spec::new(sites).with(["--ids=local"]))?;
+    if let Some(above) = alone {
+        let approval = format!("\n[approval]\nabove = {above}\n");
+        cluster.edit("site-1", "site.toml", |settings| settings + &approval)?;
+    }
+    cluster.start_all().await?;
+    let named = stays(NUMBERS.len() as u32).into_iter().zip(ids(&NUMBERS));
+    let stays = Vec::from_iter(named.map(|(stay, patient)| Stay { patient, ..stay }));
+    for site in cluster.sites() {
+        load(site, &stays).await?;
+    }
+    cluster.settle().await?;
+    Ok(cluster)
+}
+
+fn caller(cluster: &Cluster, site: usize, name: &str, role: Role) -> Result<Client> {
+    let folder = cluster.dir().join(format!("site-{site}"));
+    let token = access::create(&folder, name, &[role], None)?;
+    fs::write(cluster.dir().join(format!("{name}.token")), &token)?;
+    Ok(cluster.site(site).with_token(&token)?)
+}
+
+/// The numbers that `site` still holds, run together.
+async fn held(site: &Client) -> Result<String> {
+    let held = NUMBERS.into_iter().zip(holds(site, &NUMBERS).await?);
+    Ok(held
+        .filter_map(|(number, held)| held.then_some(number))
+        .collect())
+}
+
+/// The last part of a refusal's type.
+fn refusal<T>(outcome: Result<T, Error>) -> String {
+    match outcome {
+        Err(Error::Refused { problem, .. }) => problem.kind.replace("urn:tamsin:problem:", ""),
+        _ => panic!("it was not refused"),
+    }
+}
+
+async fn approve(site: &Client, draft: &str, review: Option<&str>) -> Result<()> {
+    let receipts = site.approve_draft(draft, review).await?;
+    complete(
+        site,
+        &Vec::from_iter(receipts.iter().map(|receipt| receipt.id)),
+    )
+    .await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn nobody_approves_her_own_link_even_if_the_trail_has_lost_her_name() -> Result<()> {
+    let cluster = hospitals(2, Some(0)).await?;
+    let mallory = caller(&cluster, 1, "mallory", Role::Erase)?;
+    erase(cluster.site(2), &ids(&["A"])).await?;
+    let reply = link(&mallory, &["site-2|A", "decoy", "site-2|B", "site-2|C"]).await?;
+    let [draft] = mallory.drafts().await?.try_into().unwrap();
+    assert_eq!(
+        (reply.drafts, reply.erasures),
+        (vec![draft.id.clone()], vec![])
+    );
+    assert_eq!(
+        (draft.patients, draft.requested_by.as_deref()),
+        (3, Some("mallory"))
+    );
+    assert_eq!(
+        refusal(mallory.approve_draft(&draft.id, None).await),
+        "own-draft"
+    );
+
+    cluster.kill("site-1");
+    cluster.wipe("site-1")?;
+    cluster.start("site-1")?;
+    let shown = retry(PATIENCE, || mallory.draft(&draft.id)).await?;
+    assert_eq!(shown.requested_by, None);
+    assert_eq!(
+        refusal(mallory.approve_draft(&draft.id, None).await),
+        "own-draft"
+    );
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_limit_counts_linked_identifiers_and_an_approval_covers_only_those_shown() -> Result<()> {
+    let cluster = hospitals(2, Some(1)).await?;
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let [ann, bob, eve] = ["ann", "bob", "eve"].map(|name| caller(&cluster, 1, name, Role::Erase));
+    let (ann, bob, eve) = (ann?, bob?, eve?);
+    link(&feed, &["A", "site-2|A"]).await?;
+    assert!(ann.preview(&ids(&["A"])).await?.needs_approval);
+    let refused = ann.erase(&ids(&["A"]), State::Accepted).await.unwrap_err();
+    let id = refused.draft().unwrap();
+    let first = bob.draft(id).await?;
+    assert_eq!(first.patients, 2);
+
+    link(&eve, &["A", "site-2|B"]).await?;
+    for review in [None, first.review.as_deref()] {
+        assert_eq!(
+            refusal(bob.approve_draft(id, review).await),
+            "draft-changed"
+        );
+    }
+    let second = bob.draft(id).await?;
+    let review = second.review.as_deref();
+    assert_eq!(refusal(eve.approve_draft(id, review).await), "own-draft");
+    assert_eq!(held(cluster.site(2)).await?, "ABCD");
+
+    let shown = tamsin(cluster.dir(), &format!("drafts show site-1 {id}")).succeeds();
+    assert!(
+        shown.contains("a number of site-2, linked by eve at site-1"),
+        "{shown}"
+    );
+    let review = review.unwrap();
+    let line = format!("drafts approve site-1 {id} --review {review} --token-file bob.token");
+    tamsin(cluster.dir(), &line).succeeds();
+    complete(&bob, &second.erasures).await?;
+    assert_eq!(held(cluster.site(2)).await?, "CD");
+    let trail = bob.audit_trail(Timestamp(0)).await?;
+    let approval = trail
+        .iter()
+        .find(|event| event.action == Action::DraftApproved);
+    assert_eq!(approval.unwrap().pseudonyms, second.erasures);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_link_draft_that_has_grown_is_approved_only_as_it_is_now() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Load)?);
+    forget(&cluster, "A").await?;
+    let id = link(&feed, &["A", "B"]).await?.drafts.remove(0);
+    link(&feed, &["B", "site-2|C", "site-2|D"]).await?;
+    assert_eq!(
+        refusal(site.approve_draft(&id, None).await),
+        "draft-changed"
+    );
+    assert_eq!(site.drafts().await?[0].patients, 3);
+    approve(site, &id, site.draft(&id).await?.review.as_deref()).await?;
+    assert_eq!(
+        [held(site).await?, held(cluster.site(2)).await?],
+        ["CD", "AB"]
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_link_that_arrives_after_the_review_waits_and_the_request_goes_ahead() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    let (site, patients) = (cluster.site(1), ids(&["A"]));
+    link(site, &["A", "site-2|A"]).await?;
+    let shown = site.preview(&patients).await?.patients.remove(0).linked;
+    assert_eq!(shown[0].system.as_deref(), Some("site-2"));
+    link(site, &["A", "site-2|B"]).await?;
+    let reviewed = [shown[0].id];
+    let erasure = site.erase_under(None, &patients, Some(&reviewed), State::Complete);
+    let drafts = erasure.await?.remove(0).drafts;
+    assert_eq!(link(site, &["A", "site-2|B"]).await?.drafts, drafts);
+    complete(site, &reviewed).await?;
+    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    approve(site, &drafts[0], None).await?;
+    assert_eq!(held(cluster.site(2)).await?, "CD");
+    Ok(())
+}
+
+#[tokio::test]
+async fn of_an_approval_and_a_cancellation_at_two_sites_exactly_one_succeeds() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    let feed = caller(&cluster, 2, "feed", Role::Load)?;
+    for round in 0..20 {
+        let person = [
+            format!("site-1|gone-{round}"),
+            format!("site-2|late-{round}"),
+        ];
+        let person = person.each_ref().map(String::as_str);
+        erase(cluster.site(1), &ids(&person[..1])).await?;
+        let id = link(&feed, &person).await?.drafts.remove(0);
+        let (approval, cancellation) = tokio::join!(
+            cluster.site(1).approve_draft(&id, None),
+            cluster.site(2).cancel_draft(&id)
+        );
+        let is_erased = cluster.site(1).find(&ids(&person[1..])).await?[0].is_some();
+        assert_eq!(
+            (approval.is_ok(), cancellation.is_ok()),
+            (is_erased, !is_erased)
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_withdrawn_or_cancelled_link_stays_so_until_it_is_restored() -> Result<()> {
+    let cluster = hospitals(2, None).await?;
+    let site = cluster.site(1);
+    let index = "site-1|A,site-2|A\nsite-1|B,site-2|B\n";
+    fs::write(cluster.scratch().join("mpi.csv"), index)?;
+    let send = |flags: &str| tamsin(cluster.dir(), &format!("link site-1 ../mpi.csv {flags}"));
+    let wrong: [Vec<PatientId>; 1] = [ids(&["site-1|A", "A"])];
+    cluster.site(2).link(&wrong).await?;
+    cluster.site(2).withdraw_links(&wrong).await?;
+    forget(&cluster, "A").await?;
+    forget(&cluster, "B").await?;
+    let feed = caller(&cluster, 2, "feed", Role::Load)?;
+    site.cancel_draft(&link(&feed, &["site-1|B", "B"]).await?.drafts[0])
+        .await?;
+
+    assert_eq!(
+        send("--json").json()["withdrawn"],
+        serde_json::json!([1, 2])
+    );
+    assert!(
+        send("--system X=site-1")
+            .succeeds()
+            .contains("line 2: NOT linked")
+    );
+    assert_eq!(
+        site.find(&ids(&["site-2|A", "site-2|B"])).await?,
+        [None, None]
+    );
+    send("--restore").succeeds();
+    eventually("both to be erased", PATIENCE, || async {
+        ensure!(held(cluster.site(2)).await? == "CD");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn status_preview_and_certificate_say_that_a_linked_identifier_waits() -> Result<()> {
+    let cluster = hospitals(3, None).await?;
+    let (elsewhere, feed) = (cluster.site(3), caller(&cluster, 2, "feed", Role::Load)?);
+    let id = forget(&cluster, "nobody").await?;
+    let drafts = link(&feed, &["site-1|nobody", "B"]).await?.drafts;
+    let certify = |id| async move {
+        let certificate = retry(PATIENCE, || elsewhere.certificate(id)).await?;
+        let summary = serde_json::from_slice::<Value>(&certificate)?["content"]["summary"].take();
+        anyhow::Ok((certificate, summary))
+    };
+    let verify = |certificate, flags: &str| {
+        fs::write(cluster.scratch().join("proof.json"), certificate).unwrap();
+        tamsin(
+            cluster.dir(),
+            &format!("verify ../proof.json --trust trust.json{flags}"),
+        )
+    };
+
+    let again = ids(&["site-1|nobody"]);
+    assert_eq!(elsewhere.preview(&again).await?.patients[0].drafts, drafts);
+    assert_eq!(
+        elsewhere.erase(&again, State::Complete).await?[0].drafts,
+        drafts
+    );
+    assert_eq!(elsewhere.erasure(id).await?.drafts, drafts);
+    let (certificate, summary) = certify(id).await?;
+    assert_eq!(summary["identifiers_remain"], true);
+    assert!(
+        verify(certificate.clone(), "")
+            .succeeds()
+            .contains(&drafts[0])
+    );
+    verify(certificate, " --strict").fails(1, "is not erased yet");
+
+    approve(elsewhere, &drafts[0], None).await?;
+    let late = link(cluster.site(2), &["B", "unheld"]).await?.erasures[0].id;
+    for erasure in complete(elsewhere, &[id, late]).await? {
+        assert_eq!(
+            (erasure.outcome, erasure.drafts),
+            (Some(Outcome::Erased), vec![])
+        );
+        let (certificate, summary) = certify(erasure.id).await?;
+        assert_eq!(summary["outcome"], "erased");
+        verify(certificate, " --strict").succeeds();
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_recovery_keeps_the_order_of_links_and_requests() -> Result<()> {
+    let cluster = hospitals(3, None).await?;
+    let (site, absent) = (cluster.site(1), cluster.site(3));
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    link(absent, &["A", "site-2|national-1"]).await?;
+    complete(absent, &erase(absent, &ids(&["B"])).await?).await?;
+    cluster.kill("site-3");
+    cluster.kill("hub-1");
+    cluster.wipe("hub-1")?;
+    cluster.start("hub-1")?;
+    tamsin(cluster.dir(), "recover . --without site-3").succeeds();
+
+    let request = erase(site, &ids(&["site-2|national-1"])).await?;
+    let repeated = link(&feed, &["site-3|A", "site-2|national-1"]).await?;
+    assert_eq!(
+        repeated.drafts.len(),
+        1,
+        "the ledger takes it for a late link"
+    );
+    let late = link(&feed, &["site-3|B", "C"]).await?;
+    assert_eq!(
+        late.drafts.len(),
+        0,
+        "the ledger takes it for a timely link"
+    );
+
+    cluster.start("site-3")?;
+    tamsin(cluster.dir(), "recover .").succeeds();
+    complete(site, &request).await?;
+    assert_eq!([held(site).await?, held(absent).await?], ["ABCD", "CD"]);
+    let [draft] = site.drafts().await?.try_into().unwrap();
+    assert_eq!(draft.linked[0].system.as_deref(), Some("site-1"));
+    Ok(())
+}
