@@ -5,10 +5,22 @@ use std::collections::{BTreeSet, HashSet};
 
 use tamsin_client::shapes::LinkedIdentifier;
 use tamsin_office::Patients;
-use tamsin_protocol::{Author, Digest, ErasureOrder, Identifier, Preview, Pseudonym};
+use tamsin_protocol::{Author, Digest, ErasureOrder, Identifier, Position, Preview, Pseudonym};
 
 use crate::app::App;
 use crate::problem::Result;
+
+/// The id of a link's draft is this, and then the link's position.
+const LINK_PREFIX: &str = "link-";
+
+pub fn link_draft_id(position: Position) -> String {
+    format!("{LINK_PREFIX}{position}")
+}
+
+/// Nothing for the id of a list's draft.
+pub fn link_position(id: &str) -> Option<Position> {
+    id.trim_start_matches(LINK_PREFIX).parse().ok()
+}
 
 /// The identifiers that were asked for, and those that links add to each.
 pub struct Review {

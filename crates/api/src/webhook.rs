@@ -26,6 +26,7 @@ use tamsin_protocol::{Answer, Digest, Query, WaitingLink};
 use crate::app::App;
 use crate::error::Error;
 use crate::outbound;
+use crate::review::link_draft_id;
 use crate::routes::drafts;
 use crate::routes::erasures::shown;
 
@@ -148,7 +149,7 @@ impl Notifier {
     async fn announce_drafts(&mut self) -> Result<u32, String> {
         let lists = self.app.office.open_lists();
         let mut links = self.app.waiting_links.borrow().clone();
-        let id_of = |each: &WaitingLink| drafts::link_draft_id(each.link.position);
+        let id_of = |each: &WaitingLink| link_draft_id(each.link.position);
         let list_ids = lists.iter().map(|(id, _)| id.clone());
         let waiting: HashSet<String> = list_ids.chain(links.iter().map(id_of)).collect();
         self.announced.retain(|id| waiting.contains(id));

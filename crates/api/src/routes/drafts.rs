@@ -18,21 +18,10 @@ use super::erasures::{Options, acknowledge};
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
 use crate::problem::{Refusal, Result};
-use crate::review::{Names, Review, fingerprint};
-
-/// The id of a link's draft is this, and then the link's position.
-const LINK_PREFIX: &str = "link-";
+use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
 
 /// Another hospital can cause a draft here, and the hub does not announce it.
 const REFRESH_EVERY: Duration = Duration::from_secs(10);
-
-pub fn link_draft_id(position: Position) -> String {
-    format!("{LINK_PREFIX}{position}")
-}
-
-fn link_position(id: &str) -> Option<Position> {
-    id.trim_start_matches(LINK_PREFIX).parse().ok()
-}
 
 /// List the drafts that wait for approval here
 #[utoipa::path(

@@ -16,11 +16,10 @@ use tamsin_protocol::overview::PAGE_MAX;
 use tamsin_protocol::{Answer, ErasureOrder, ErasureStatus, Pseudonym, Query};
 use utoipa::IntoParams;
 
-use super::drafts::link_draft_id;
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Who, check_ids, limit_ids};
 use crate::problem::{Refusal, Result};
-use crate::review::Review;
+use crate::review::{Review, link_draft_id};
 use crate::{pools, reference};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);

@@ -19,7 +19,7 @@ use super::erasures::receipt;
 use crate::app::App;
 use crate::extract::{Object, Params, Who, limit_ids};
 use crate::problem::Result;
-use crate::review::Review;
+use crate::review::{Review, link_draft_id};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -73,7 +73,7 @@ pub async fn link(
         .dedup();
     Ok(Json(LinkReply {
         erasures: erasures.iter().map(receipt).collect(),
-        drafts: positions.map(drafts::link_draft_id).collect(),
+        drafts: positions.map(link_draft_id).collect(),
         withdrawn: counted_from_one(linked.withdrawn),
     }))
 }

@@ -7,14 +7,13 @@ use axum::response::{IntoResponse, Response};
 use tamsin_client::shapes::{Erasures, Forecast, PatientIds, PatientPreview, Preview};
 use tamsin_office::{Action, Event};
 
-use super::drafts::link_draft_id;
 use super::erasures::shown;
 use super::records;
 use crate::app::App;
 use crate::extract::{Patients, Who};
 use crate::pools;
 use crate::problem::Result;
-use crate::review::{Names, Review};
+use crate::review::{Names, Review, link_draft_id};
 
 /// See who would be found, without requesting anything
 ///

@@ -213,8 +213,11 @@ async fn an_export_accounts_for_exactly_the_requests_of_its_period() -> Result<(
     );
     let lines = fs::read_to_string(file)?;
     assert_eq!(lines.lines().count(), 1 + 12_002);
-    assert!(lines.lines().any(
-        |line| line.starts_with(&blocked.to_string()) && line.ends_with(",,false,site-3,,,,,,")
-    ));
+    assert!(
+        lines
+            .lines()
+            .any(|line| line.starts_with(&blocked.to_string())
+                && line.ends_with(",,false,site-3,,,,,,,"))
+    );
     Ok(())
 }
