@@ -40,6 +40,11 @@ pub trait Learner: Send + Sync {
         None
     }
 
+    /// Whether a run has long been waiting for a place on that cluster, because others are using it.
+    fn is_crowded_out(&self) -> bool {
+        false
+    }
+
     /// Present if this learner can take a stay back out of a checkpoint.
     fn reversible(&self) -> Option<&dyn Reversible> {
         None

@@ -97,6 +97,10 @@ impl Learner for Blended {
         self.members.cluster_capacity()
     }
 
+    fn is_crowded_out(&self) -> bool {
+        self.members.is_crowded_out()
+    }
+
     fn reversible(&self) -> Option<&dyn Reversible> {
         self.members.reversible()
     }

@@ -1,18 +1,12 @@
 //! Which jobs to hand out, and how the lineages share the threads.
 
-use std::time::Duration;
-
-use super::Scheduler;
+use super::{Scheduler, cluster};
 use crate::Timestamp;
 use crate::erasure::purge::PurgeOutcome;
 use crate::job::StagedJob;
-use crate::resources::Resources;
 use crate::train::lineage::{Lineage, TaskOutcome};
 use crate::train::lineages::Lineages;
 use crate::train::trainer::Urgency;
-
-/// Nothing tells the scheduler that a cluster has grown, so it looks this often while one trains.
-const CLUSTER_GLANCE: Duration = Duration::from_secs(1);
 
 /// Training or disk work, for whoever runs the scheduler to carry out.
 pub type Job = StagedJob<Finished>;
@@ -35,17 +29,12 @@ impl Scheduler {
         }
         for urgency in [Urgency::Subtraction, Urgency::Erasure, Urgency::Load] {
             while let Some(job) = self.next_training(lineages, urgency, now) {
-                self.next
-                    .jobs
-                    .push(job.map(|outcome| Finished(Box::new(Outcome::Trained(outcome)))));
+                self.next.jobs.push(trained(job));
             }
         }
-    }
-
-    /// When to look again whether a cluster has room for more jobs.
-    pub(super) fn cluster_alarm(lineages: &Lineages, now: Timestamp) -> Option<Timestamp> {
-        let uses_cluster = |it: &Lineage| it.jobs() > 0 && it.cluster_capacity().is_some();
-        (lineages.active.iter().any(uses_cluster)).then_some(now + CLUSTER_GLANCE)
+        let has_disk_room = self.has_disk_room(lineages);
+        let jobs = cluster::share_the_rest(lineages, has_disk_room, now);
+        self.next.jobs.extend(jobs.into_iter().map(trained));
     }
 
     /// Asks each lineage in turn, beginning after the one that had the last job.
@@ -69,34 +58,40 @@ impl Scheduler {
     }
 
     /// Lineages share the threads, but none waits for another's slice, which may never end: an
-    /// erasure may use them all, and each lineage may use one. One that trains on a cluster has
-    /// that instead.
+    /// erasure may use them all, and each lineage may use one. Those that train on a [`cluster`]
+    /// share that instead.
     fn has_room(&self, lineages: &Lineages, lineage: &Lineage, urgency: Urgency) -> bool {
-        let Resources {
-            threads,
-            checkpoint_store,
-            ..
-        } = &*self.resources;
-        let (jobs, cluster) = (lineages.jobs(), lineage.cluster_capacity());
-        // Training waits for old files to be deleted, rather than let the folder grow past 1.2
-        // times what the lineages need.
+        let threads = self.resources.threads;
+        match urgency {
+            // Brief, so they do not wait for other shards' jobs to end.
+            Urgency::Subtraction => lineage.jobs() < 2 * threads,
+            _ if !self.has_disk_room(lineages) => false,
+            _ if lineage.cluster_capacity().is_some() => {
+                lineage.id == lineages.leading().id && cluster::leader_has_room(lineages, urgency)
+            }
+            Urgency::Erasure => lineage.jobs() < threads,
+            // Its work is brief, and predictions depend on it.
+            Urgency::Load if lineages.base().is_some_and(|base| base.id == lineage.id) => {
+                lineage.jobs() < threads
+            }
+            Urgency::Load => lineages.jobs() < threads || lineage.jobs() == 0,
+        }
+    }
+
+    /// Training waits for old files to be deleted, rather than let the folder grow past 1.2 times
+    /// what the lineages need.
+    fn has_disk_room(&self, lineages: &Lineages) -> bool {
+        let checkpoint_store = &self.resources.checkpoint_store;
         let capacity: u64 = lineages
             .active
             .iter()
             .map(|lineage| lineage.trainer.capacity())
             .sum();
-        let crowded = 5 * (checkpoint_store.usage().0 + jobs as u64 + 1) > 6 * capacity;
-        match urgency {
-            // Brief, so they do not wait for other shards' jobs to end.
-            Urgency::Subtraction => lineage.jobs() < 2 * threads,
-            _ if crowded && (self.purger.is_deleting() || checkpoint_store.has_trash()) => false,
-            _ if cluster.is_some() => Some(lineage.jobs()) < cluster,
-            Urgency::Erasure => lineage.jobs() < *threads,
-            // Its work is brief, and predictions depend on it.
-            Urgency::Load if lineages.base().is_some_and(|base| base.id == lineage.id) => {
-                lineage.jobs() < *threads
-            }
-            Urgency::Load => jobs < *threads || lineage.jobs() == 0,
-        }
+        let crowded = 5 * (checkpoint_store.usage().0 + lineages.jobs() as u64 + 1) > 6 * capacity;
+        !(crowded && (self.purger.is_deleting() || checkpoint_store.has_trash()))
     }
+}
+
+fn trained(job: StagedJob<TaskOutcome>) -> Job {
+    job.map(|outcome| Finished(Box::new(Outcome::Trained(outcome))))
 }

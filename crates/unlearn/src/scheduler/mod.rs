@@ -6,6 +6,7 @@
 //! before it is given another job. It never waits for a sync or for a learner's training.
 
 pub(crate) mod batch;
+mod cluster;
 pub(crate) mod jobs;
 mod pacing;
 
@@ -195,7 +196,7 @@ impl Scheduler {
             .chain(self.purger.alarms());
         self.next.alarm = alarms
             .chain(contribution_due)
-            .chain(Self::cluster_alarm(&lineages, now))
+            .chain(cluster::alarm(&lineages, now))
             .filter(|&alarm| alarm > now)
             .min();
         self.lineages = Some(lineages);

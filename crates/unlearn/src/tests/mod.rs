@@ -7,6 +7,7 @@
 mod base;
 mod changeover;
 mod churn;
+mod cluster;
 mod damage;
 mod exactness;
 mod faults;

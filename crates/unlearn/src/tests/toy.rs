@@ -94,6 +94,9 @@ pub struct Toy {
     pub endless: AtomicBool,
     /// How many such slices are under way.
     pub endless_slices: AtomicUsize,
+    /// If not zero, it trains on a cluster with room for this many runs.
+    pub cluster_capacity: AtomicUsize,
+    pub crowded_out: AtomicBool,
     /// How many stays its runs have read.
     pub stays_read: AtomicUsize,
     /// Every checkpoint, if `keeps_made`.
@@ -211,6 +214,14 @@ impl Learner for Toy {
             earlier: Vec::new(),
             newest: Vec::new(),
         })
+    }
+
+    fn cluster_capacity(&self) -> Option<usize> {
+        Some(self.cluster_capacity.load(Ordering::SeqCst)).filter(|&capacity| capacity > 0)
+    }
+
+    fn is_crowded_out(&self) -> bool {
+        self.crowded_out.load(Ordering::SeqCst)
     }
 
     fn reversible(&self) -> Option<&dyn Reversible> {

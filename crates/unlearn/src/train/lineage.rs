@@ -235,6 +235,12 @@ impl Lineage {
         self.plan.learner.cluster_capacity()
     }
 
+    /// Stops all but `kept` of its jobs. A shard whose job is stopped loses that slice alone.
+    pub fn give_way(&self, kept: usize) {
+        let wanted = self.running.values().filter(|stop| stop.check().is_ok());
+        wanted.skip(kept).for_each(Stop::request);
+    }
+
     /// Has the learner give up whatever it is training. The aggregate goes too, since it may keep
     /// the checkpoints of erasures that wait only for the next contribution.
     pub fn stop(&mut self) {

@@ -30,6 +30,9 @@ use crate::link::{Audience, Link, Process};
 /// for a site that has no more use for it, whatever has become of that site.
 pub const LINGER: Duration = Duration::from_secs(15);
 
+/// By this time a worker that Ray had room for has started, and any idle one in its way has ended.
+const CROWDING: Duration = LINGER.saturating_add(Duration::from_secs(5));
+
 /// The placer reports every second, unless the head has stopped answering it.
 const HEAD_SILENCE: Duration = Duration::from_secs(15);
 
@@ -70,7 +73,8 @@ type Answer = (Option<String>, Result<Entrance, String>);
 #[derive(Default)]
 struct State {
     nodes: Nodes,
-    awaited: HashMap<u64, Sender<Answer>>,
+    /// The placements that Ray has yet to answer, and when each was asked for.
+    awaited: HashMap<u64, (Sender<Answer>, Instant)>,
     placements: u64,
     /// How many workers have been reached and are still held.
     workers: usize,
@@ -127,6 +131,13 @@ impl Cluster {
         self.state().nodes.capacity(Instant::now())
     }
 
+    /// Whether a worker waits for a place that others are using.
+    pub fn is_crowded(&self) -> bool {
+        let state = self.state();
+        let mut asked_at = state.awaited.values().map(|(_, asked_at)| asked_at);
+        asked_at.any(|asked_at| asked_at.elapsed() > CROWDING)
+    }
+
     /// Asks for a place for one worker.
     pub fn place(self: &Arc<Self>) -> Result<Placement, Error> {
         let (sender, answer) = mpsc::channel();
@@ -137,7 +148,7 @@ impl Cluster {
         let avoid = state.nodes.avoided(Instant::now())?;
         state.placements += 1;
         let id = state.placements;
-        state.awaited.insert(id, sender);
+        state.awaited.insert(id, (sender, Instant::now()));
         drop(state);
         self.order(&Order::Place { id, avoid });
         Ok(Placement {
@@ -177,7 +188,7 @@ fn listen(news: UnixStream, state: &Mutex<State>) -> io::Result<String> {
                 lock(state).nodes.update(room);
             }
             News::Placed { id, node, outcome } => {
-                if let Some(awaited) = lock(state).awaited.remove(&id) {
+                if let Some((awaited, _)) = lock(state).awaited.remove(&id) {
                     _ = awaited.send((node, outcome));
                 }
             }

@@ -1,0 +1,96 @@
+//! One budget for all the lineages that train on the site's cluster.
+//!
+//! Two learners' workers may differ in size, so a job counts as a share of the cluster: one part in
+//! its own learner's capacity. The leading lineage takes its share first, and never waits for
+//! another's slice. Its erasures may take the whole cluster, and its loads half while another
+//! lineage has work there. The others get what is left, and their jobs beyond that are stopped.
+
+use std::time::Duration;
+
+use crate::Timestamp;
+use crate::job::StagedJob;
+use crate::train::lineage::{Lineage, TaskOutcome};
+use crate::train::lineages::Lineages;
+use crate::train::trainer::Urgency;
+
+/// Nothing tells the scheduler that a cluster has grown or is crowded, so it looks this often while
+/// one trains.
+const GLANCE: Duration = Duration::from_secs(1);
+
+/// When to look at the cluster again.
+pub(super) fn alarm(lineages: &Lineages, now: Timestamp) -> Option<Timestamp> {
+    let uses_cluster =
+        |lineage: &Lineage| lineage.jobs() > 0 && lineage.cluster_capacity().is_some();
+    let is_in_use = lineages.active.iter().any(uses_cluster);
+    is_in_use.then_some(now + GLANCE)
+}
+
+/// Whether the leading lineage may begin another job on the cluster.
+pub(super) fn leader_has_room(lineages: &Lineages, urgency: Urgency) -> bool {
+    let leader = lineages.leading();
+    let capacity = leader.cluster_capacity().unwrap_or(0);
+    let has_work =
+        |other: &Lineage| other.cluster_capacity().is_some() && !other.trainer.is_current();
+    if urgency == Urgency::Load && lineages.active[1..].iter().any(has_work) {
+        leader.jobs() < capacity.div_ceil(2)
+    } else {
+        leader.jobs() < capacity
+    }
+}
+
+/// Fits the other lineages into what the leading one has left, by stopping jobs or, if `may_begin`,
+/// by beginning some.
+pub(super) fn share_the_rest(
+    lineages: &mut Lineages,
+    may_begin: bool,
+    now: Timestamp,
+) -> Vec<StagedJob<TaskOutcome>> {
+    let leader = lineages.leading();
+    let mut free = match leader.cluster_capacity() {
+        // The shares add up, and yet its worker has no place: small workers are spread over the
+        // nodes where a large one would fit, or an audit is using the cluster too.
+        Some(_) if leader.jobs() > 0 && leader.plan.learner.is_crowded_out() => Share::NONE,
+        Some(capacity) => Share::WHOLE.without(leader.jobs(), capacity),
+        None => Share::WHOLE,
+    };
+    let mut jobs = Vec::new();
+    for lineage in &mut lineages.active[1..] {
+        let Some(capacity) = lineage.cluster_capacity() else {
+            continue;
+        };
+        let allowed = free.jobs(capacity);
+        lineage.give_way(allowed);
+        while may_begin
+            && lineage.jobs() < allowed
+            && let Some(job) = lineage.next_job(Urgency::Load, now)
+        {
+            jobs.push(job);
+        }
+        free = free.without(lineage.jobs(), capacity);
+    }
+    jobs
+}
+
+/// A fraction of the cluster.
+#[derive(Clone, Copy)]
+struct Share {
+    parts: usize,
+    of: usize,
+}
+
+impl Share {
+    const NONE: Self = Self { parts: 0, of: 1 };
+    const WHOLE: Self = Self { parts: 1, of: 1 };
+
+    /// How many jobs fit in it, of a kind of which the whole cluster holds `capacity`.
+    fn jobs(self, capacity: usize) -> usize {
+        self.parts * capacity / self.of
+    }
+
+    fn without(self, jobs: usize, capacity: usize) -> Self {
+        Self {
+            parts: (self.parts * capacity).saturating_sub(jobs * self.of),
+            of: self.of * capacity,
+        }
+    }
+}
