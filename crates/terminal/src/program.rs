@@ -59,15 +59,26 @@ fn start_logging(format: LogFormat) {
 }
 
 /// A dump would put records and keys in a file that no erasure knows of.
+///
+/// A process that is not dumpable leaves none, but `exec` undoes that for the programs that it
+/// starts. They inherit the other two settings: a limit of exactly one byte, which alone of all
+/// limits also stops a dump that is piped to a collector, and a filter that leaves all memory out
+/// of any dump that is made nonetheless.
 fn forbid_core_dumps() {
     use rustix::process::{Resource, Rlimit, setrlimit};
-    _ = setrlimit(
-        Resource::Core,
-        Rlimit {
-            current: Some(0),
-            maximum: Some(0),
-        },
-    );
+    let one_byte = Rlimit {
+        current: Some(1),
+        maximum: Some(1),
+    };
+    // This fails if the operator's limit is zero.
+    _ = setrlimit(Resource::Core, one_byte);
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+        // The filter comes first, since only root can write it afterwards.
+        _ = std::fs::write("/proc/self/coredump_filter", "0");
+        _ = set_dumpable_behavior(DumpableBehavior::NotDumpable);
+    }
 }
 
 /// A node that has broken one of its own rules stops; restarting is always safe. This is a hook,
