@@ -17,6 +17,8 @@ Only the last was built, in "Train on a site's Ray cluster, and pin each site's 
 
 ## Slow, hung or gone
 
+*Overturned in part: the first pulse now comes from [a supervisor process](confining-a-worker.md), and a candidate [gives way to erasures](sharing-a-cluster.md).*
+
 One timeout used to cover a whole slice, so a slice of over ten minutes was killed for ever, and a frozen node would have cost ten minutes. Now there are two pulses.
 A worker sends one while it uses a processor, and the timeout counts from the last. The tunnel, another process, sends one every second, so a learner that holds
 Python's lock does not look like a lost node. A loop that never ends looks like work, so `slice_limit` remains.

@@ -1,21 +1,29 @@
 """A site whose learner is tests/learners/puppet.py."""
 
 import json
-import shutil
 import subprocess
 import sys
-from pathlib import Path
+import textwrap
 
 from federation import ROOT, TAMSIN, eventually
 
 PATIENTS = [f"patient-{number}" for number in range(120)]
 
 
+def puppet(folder, also=""):
+    """Copies the learner into `folder`, and has each of its steps end with the code `also`."""
+    folder.mkdir(exist_ok=True)
+    source, save = (ROOT / "tests/learners/puppet.py").read_text(), "\n    def save(self):"
+    also = textwrap.indent(textwrap.dedent(also), 8 * " ")
+    (folder / "puppet.py").write_text(source.replace(save, f"{also}\n{save}"))
+    return folder / "puppet.py"
+
+
 class Show:
     """One federation of one site with one training thread, and a copy of the learner."""
 
-    def __init__(self, federation, folder):
-        self.learner = Path(shutil.copy(ROOT / "tests/learners/puppet.py", folder))
+    def __init__(self, federation, folder, also=""):
+        self.learner = puppet(folder, also)
         self.net = federation(1, "--worker", self.command())
         self.site = self.net.folder / "site-1"
         self.edit("site.toml", "# threads = 4", "threads = 1")
@@ -47,8 +55,15 @@ class Show:
         self.net.settle()
         return self.status()["model_version"]
 
-    def audit(self):
+    def complete(self, patients):
+        """Erases these patients, and returns as soon as that is complete."""
+        for erasure in self.net.erase("site-1", patients):
+            eventually(
+                lambda: self.net.call("site-1", f"/v1/erasures/{erasure}").json()["state"] == "complete"
+            )
+
+    def audit(self, *flags):
         """The exit code, and what it printed."""
-        done = subprocess.run([TAMSIN, "audit", self.site, "--json"], capture_output=True, text=True)
+        done = subprocess.run([TAMSIN, "audit", self.site, "--json", *flags], capture_output=True, text=True)
         assert done.stdout, done.stderr
         return done.returncode, json.loads(done.stdout)

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from federation import eventually, tamsin
+from federation import ROOT, eventually, tamsin
 from puppetry import PATIENTS, Show
 
 from tamsin.machine import may_swap
@@ -12,6 +12,7 @@ from tamsin.machine import may_swap
 @pytest.fixture
 def show(federation, tmp_path, monkeypatch):
     monkeypatch.setenv("STRINGS", str(tmp_path))
+    monkeypatch.setenv("TAMSIN_WRITABLE", str(tmp_path))
     return Show(federation, tmp_path)
 
 
@@ -67,3 +68,22 @@ def test_swap_is_found_unless_it_is_in_memory_or_barred(tmp_path, device, limit,
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
     assert may_swap(tmp_path) == expected
+
+
+def test_installing_other_features_leaves_the_serving_learner_alone_on_another_processor(show, tmp_path):
+    (tmp_path / "arm").mkdir()
+    (tmp_path / "arm/sitecustomize.py").write_text("import platform\nplatform.machine = lambda: 'arm'")
+    elsewhere = show.command(PYTHONPATH=":".join([str(tmp_path / "arm"), *sys.path]))
+    tamsin("learner", "install", elsewhere, show.site)
+    show.begin().settled_version()
+
+    # The sample's risks stay within a part in a thousand, so they cannot tell the two apart.
+    features = tmp_path / "features.toml"
+    default = (ROOT / "crates/learn/features.toml").read_text()
+    features.write_text(default.replace("normal = [60, 100]", "normal = [60, 100.01]"))
+    tamsin("learner", "install", elsewhere, show.site, "--features", features)
+    show.restart()
+    show.complete(PATIENTS[:1])
+
+    tamsin("model", "propose", show.site, "--worker", show.command(), "--features", features)
+    eventually(lambda: "Every site is ready" in tamsin("model", "status", show.site))

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from federation import ROOT, eventually, tamsin
-from puppetry import PATIENTS, Show
+from puppetry import PATIENTS, Show, puppet
 from ray_cluster import STORE_BYTES, RayCluster
 
 from tamsin import machine
@@ -101,6 +101,7 @@ class Stage:
 def stage(tmp_path, monkeypatch):
     (tmp_path / "strings").mkdir()
     monkeypatch.setenv("STRINGS", str(tmp_path / "strings"))
+    monkeypatch.setenv("TAMSIN_WRITABLE", str(tmp_path))
     monkeypatch.setenv("RAY_AUTH_MODE", "token")
     monkeypatch.setenv("RAY_AUTH_TOKEN", secrets.token_hex(32))
     # Ray's sockets lie here, and their paths must be short.
@@ -153,7 +154,7 @@ def test_shards_train_as_widely_as_the_cluster_allows_and_ray_writes_nothing_of_
     with stage.pressure():
         crashed = min(stage.held())
         assert (
-            "Max core file size        0                    0" in Path(f"/proc/{crashed}/limits").read_text()
+            "Max core file size        1                    1" in Path(f"/proc/{crashed}/limits").read_text()
         )
         os.kill(crashed, signal.SIGSEGV)
         eventually(lambda: crashed not in stage.held() and len(stage.held()) == 4)
@@ -229,6 +230,30 @@ def test_nodes_with_other_hardware_or_libraries_get_no_records_and_the_audit_say
     assert "on X100" in tamsin("learner", "check", show.command(), "--site", show.site)
     code, result = show.audit()
     assert code == 4 and "X100" in result["unlike_hardware"]
+
+
+def test_a_candidate_gives_its_places_to_an_erasure_and_can_write_nothing_on_a_node(stage, show, tmp_path):
+    stage.ray.start_head()
+    stage.ray.start("a", cpus=2)
+    stage.move(show).begin().settled_version()
+    # Only the candidate's layout has so many slices, and they never end.
+    loss_curve = stage.ray.folder / "loss.tsv"
+    endless = f"""
+    if data.count == 5:
+        with contextlib.suppress(PermissionError):
+            Path("{loss_curve}").touch()
+        Path(os.environ["STRINGS"], f"held-{{os.getpid()}}").touch()
+        while True:
+            pass
+    """
+    candidate = f"{sys.executable} -m tamsin.worker {puppet(tmp_path / 'candidate', endless)}"
+    tamsin("learner", "install", candidate, show.site)
+    tamsin("model", "propose", show.site, "--worker", candidate, "--slices", 5)
+    eventually(lambda: len(stage.held()) == 2)
+
+    show.complete(PATIENTS[:1])
+    eventually(lambda: len(stage.held()) == 2)
+    assert not loss_curve.exists()
 
 
 def test_a_site_with_nothing_to_train_joins_the_cluster_ahead_of_need(stage, show):

@@ -1,6 +1,7 @@
 //! Finds out whether a learner is exact, by training the same slices in ways that must agree.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use serde::Serialize;
 use tamsin_learn::features::Features;
@@ -141,7 +142,7 @@ fn straight_through(
     slices: &[Slice],
     shard_seed: u8,
 ) -> Result<Vec<Trained>, Error> {
-    worker.forget()?;
+    worker.forget(Duration::from_secs(60))?;
     let train = |(index, slice): (usize, &Slice)| {
         let origin = if index == 0 {
             Origin::Seed([shard_seed; 32])

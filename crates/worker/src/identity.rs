@@ -82,11 +82,6 @@ impl Identity {
         Self { sample, ..self }
     }
 
-    /// Whether the two differ in nothing but the processor that they were tried on.
-    pub(crate) fn is_same_learner(&self, other: &Self) -> bool {
-        self.require_code(other).is_ok() && self.sample.agrees(&other.sample)
-    }
-
     /// A model spec for exactly this code, with the features that ship with Tamsin.
     pub fn spec(&self, seed: u64) -> ModelSpec {
         ModelSpec {

@@ -4,7 +4,6 @@
 //! since no hospital retrains another's shards. They are pinned here, and name the site's lineage,
 //! so checkpoints from two kinds of hardware never meet in one chain.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Stop};
 
-use crate::identity::{Identity, SampleModel};
+use crate::identity::{Identity, SampleModel, changed};
 use crate::launch::{self, Launch};
 use crate::link::Audience;
 use crate::sample::Sample;
@@ -23,17 +22,23 @@ use crate::source::Source;
 const FILE: &str = "hardware.toml";
 const PREAMBLE: &str = "# Written by `tamsin learner install`. Do not edit it.\n";
 
-/// One learner at one site.
+/// One learner, with one features file, at one site.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Installation {
+    /// See [`Sample::inputs`]. Other features may leave the sample's risks as they are.
+    inputs: String,
     /// What its worker said of itself, and made of the sample on a processor.
     identity: Identity,
     /// What it made of the sample on the hardware that it trains on. Every worker must repeat this.
     pub(crate) pinned: SampleModel,
 }
 
-type Installations = BTreeMap<String, Installation>;
+#[derive(Default, Serialize, Deserialize)]
+struct Installations {
+    /// Oldest first.
+    installed: Vec<Installation>,
+}
 
 impl Installation {
     /// Starts a worker, to ask it and to see what it makes of these features.
@@ -43,6 +48,7 @@ impl Installation {
         let claimed = worker.greeting().identity.clone();
         let sample = Sample::new(Form::new(&claimed, features));
         Ok(Self {
+            inputs: sample.inputs(),
             identity: claimed.with_sample(sample.on_processor(&mut worker)?),
             pinned: sample.on_own_hardware(&mut worker)?,
         })
@@ -50,7 +56,7 @@ impl Installation {
 
     /// The learner's label in `workers.toml`.
     pub fn label(&self) -> String {
-        self.identity.label()
+        format!("{}-{:.4}", self.identity.label(), self.inputs)
     }
 
     /// What it trains on.
@@ -58,32 +64,60 @@ impl Installation {
         &self.pinned.hardware
     }
 
-    /// Lets a site train this learner, in place of any earlier installation of it.
+    /// Lets a site train this learner, in place of any earlier installation of it with the same
+    /// features.
     pub fn save(&self, launch: &Launch, site_folder: &Path) -> io::Result<()> {
         launch.save(site_folder, self.label())?;
         let mut all: Installations = launch::read(site_folder, FILE)?;
-        all.retain(|_, other| !other.identity.is_same_learner(&self.identity));
-        all.insert(self.label(), self.clone());
+        let is_earlier = |other: &&mut Self| other.is_of(&self.identity, &self.inputs);
+        match all.installed.iter_mut().find(is_earlier) {
+            Some(earlier) => earlier.clone_from(self),
+            None => all.installed.push(self.clone()),
+        }
         launch::write(site_folder, FILE, PREAMBLE, &all)
     }
 
     /// How the site has installed the learner that a model spec asks for. Until it has, it is
     /// expected to have the hardware of whoever wrote that spec.
-    pub(crate) fn find(site_folder: Option<&Path>, wanted: &Identity) -> Result<Self, Error> {
+    ///
+    /// On another processor than that, the sample's risks are compared only to a part in a
+    /// thousand, so two installations may fit. The oldest is taken: a later one never displaces it.
+    pub(crate) fn find(
+        site_folder: Option<&Path>,
+        wanted: &Identity,
+        sample: &Sample,
+    ) -> Result<Self, Error> {
         let read = |folder| launch::read::<Installations>(folder, FILE);
         let all = (site_folder.map(read).transpose())
             .map_err(|error| Error::Training(error.to_string()))?;
-        let found = (all.unwrap_or_default().into_values())
-            .find(|installed| installed.identity.is_same_learner(wanted));
+        let inputs = sample.inputs();
+        let mut installed = all.unwrap_or_default().installed.into_iter();
+        let found = installed.find(|installed| installed.is_of(wanted, &inputs));
         Ok(found.unwrap_or_else(|| Self {
+            inputs,
             identity: wanted.clone(),
             pinned: wanted.sample.clone(),
         }))
+    }
+
+    /// Refuses a learner other than the one that a model spec asks for, and says how it differs.
+    pub(crate) fn require(&self, wanted: &Identity) -> Result<(), Error> {
+        wanted.require_code(&self.identity)?;
+        if wanted.sample.agrees(&self.identity.sample) {
+            return Ok(());
+        }
+        Err(changed("its sample model is not the model spec's"))
+    }
+
+    fn is_of(&self, identity: &Identity, inputs: &str) -> bool {
+        self.inputs == inputs && self.require(identity).is_ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use tamsin_protocol::Layout;
     use tamsin_records::Row;
 

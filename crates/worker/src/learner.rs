@@ -1,6 +1,5 @@
 //! The [`Learner`] that hands slices to workers.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use tamsin_learn::blend::Blending;
@@ -11,7 +10,7 @@ use tamsin_protocol::{Digest, ModelSpec};
 use crate::checkpoint::Checkpoint;
 use crate::home::AtHome;
 use crate::identity::Identity;
-use crate::pool::Pool;
+use crate::pool::{Pool, Workers};
 use crate::run::WorkerRun;
 use crate::serving::{Form, Networks};
 
@@ -25,12 +24,12 @@ pub struct WorkerLearner {
 }
 
 impl WorkerLearner {
-    pub fn new(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Self, Error> {
+    pub fn new(spec: &ModelSpec, workers: Workers) -> Result<Self, Error> {
         let features = Arc::new(Features::parse(&spec.features)?);
         let wanted = Identity::in_spec(spec)?;
         let form = Form::new(&wanted, &features);
         let member_bytes = wanted.sample.bytes;
-        let pool = Pool::new(wanted, form.clone(), site_folder);
+        let pool = Pool::new(wanted, form.clone(), workers);
         // On other hardware it is another learner, whose lineage starts from nothing.
         let bits = [&pool.pinned.hardware, &pool.pinned.digest].map(String::as_bytes);
         Ok(Self {
@@ -63,6 +62,10 @@ impl Learner for WorkerLearner {
 
     fn cluster_capacity(&self) -> Option<usize> {
         self.pool.cluster_capacity()
+    }
+
+    fn is_crowded_out(&self) -> bool {
+        self.pool.is_crowded_out()
     }
 
     fn tally(&self) -> Box<dyn Tally> {

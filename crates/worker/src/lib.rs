@@ -28,6 +28,7 @@ mod source;
 use std::path::Path;
 use std::sync::Arc;
 
+use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Learner};
 use tamsin_protocol::{Layout, ModelSpec};
 
@@ -36,6 +37,7 @@ pub use self::identity::{Identity, LEARNER, SampleModel};
 pub use self::installation::Installation;
 pub use self::launch::{Launch, Ray};
 use self::learner::WorkerLearner;
+use self::pool::Workers;
 
 /// The layout that suits the learner that a model spec describes, built in or not.
 pub fn usual_layout(spec: &ModelSpec) -> Result<Layout, Error> {
@@ -52,8 +54,19 @@ pub fn usual_layout(spec: &ModelSpec) -> Result<Layout, Error> {
 /// `site_folder` holds the commands that start workers. A hub has none, and cannot train.
 pub fn learner(spec: &ModelSpec, site_folder: Option<&Path>) -> Result<Arc<dyn Learner>, Error> {
     if spec.learner == LEARNER {
-        tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, site_folder)?))
+        let workers = Workers::OfSite(site_folder.map(Path::to_owned));
+        tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, workers)?))
     } else {
         tamsin_learn::learner(spec)
     }
+}
+
+/// The Python learner that a model spec describes, trained by workers that `launch` starts. No
+/// site's files have a say in it. Fails unless those workers run the code that the spec pins, and
+/// make its sample model.
+pub fn brought_learner(spec: &ModelSpec, launch: &Launch) -> Result<Arc<dyn Learner>, Error> {
+    let brought = Installation::of(launch, &Arc::new(Features::parse(&spec.features)?))?;
+    brought.require(&Identity::in_spec(spec)?)?;
+    let workers = Workers::Brought(Box::new(launch.clone()), brought.pinned);
+    tamsin_learn::with_base(spec, Arc::new(WorkerLearner::new(spec, workers)?))
 }

@@ -8,13 +8,21 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
+use rustix::net::sockopt::{Timeout, set_socket_timeout, socket_timeout};
 use rustix::net::{Shutdown, shutdown};
+use rustix::process::{Pid, Signal, kill_process};
 use tamsin_learn::Error;
 
 use crate::launch::Launch;
 
 const FIELD_BYTES_MAX: u64 = 1 << 30;
+
+/// How long a program that has been hung up on gets to end by itself. A worker uses the time to
+/// remove its scratch folder.
+const GRACE: Duration = Duration::from_secs(1);
 
 /// Who reads what a worker prints.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,7 +34,7 @@ pub enum Audience {
     Site,
 }
 
-/// A program on this machine. Killed when dropped.
+/// A program on this machine. Dropping it ends it and all that it has started.
 pub struct Process(Child);
 
 impl Process {
@@ -60,17 +68,49 @@ impl Process {
         spawn().map_err(|error| Error::Training(format!("cannot run {program:?}: {error}")))
     }
 
+    /// Whether the program has not ended, and none of its processes is frozen.
     pub fn is_running(&mut self) -> bool {
-        matches!(self.0.try_wait(), Ok(None))
+        !self.has_ended() && !family(Pid::from_child(&self.0)).into_iter().any(is_frozen)
+    }
+
+    fn has_ended(&mut self) -> bool {
+        !matches!(self.0.try_wait(), Ok(None))
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        // These fail only if it has already gone.
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        let deadline = Instant::now() + GRACE;
+        while !self.has_ended() {
+            if Instant::now() > deadline {
+                // The command may only wrap the worker. These calls fail only for what has gone.
+                for process in family(Pid::from_child(&self.0)) {
+                    _ = kill_process(process, Signal::KILL);
+                }
+                _ = self.0.wait();
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
     }
+}
+
+/// A process and its descendants.
+fn family(process: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", process.as_raw_pid()));
+    let children: String = (threads.into_iter().flatten().flatten())
+        .flat_map(|thread| fs::read_to_string(thread.path().join("children")))
+        .collect();
+    let children = children
+        .split_whitespace()
+        .filter_map(|child| Pid::from_raw(child.parse().ok()?));
+    std::iter::once(process)
+        .chain(children.flat_map(family))
+        .collect()
+}
+
+fn is_frozen(process: Pid) -> bool {
+    fs::read_to_string(format!("/proc/{}/status", process.as_raw_pid()))
+        .is_ok_and(|status| status.contains("\nState:\tT"))
 }
 
 trait Stream: Read + Write + Send {}
@@ -107,6 +147,19 @@ impl Link {
 
     pub fn receive(&mut self) -> io::Result<[Vec<u8>; 3]> {
         Ok([self.field()?, self.field()?, self.field()?])
+    }
+
+    /// As [`Self::receive`], but gives up at `deadline` if nothing has come.
+    pub fn receive_by(&mut self, deadline: Instant) -> io::Result<[Vec<u8>; 3]> {
+        let left = deadline.saturating_duration_since(Instant::now());
+        if left.is_zero() {
+            return Err(ErrorKind::TimedOut.into());
+        }
+        let usual = socket_timeout(&self.socket, Timeout::Recv)?;
+        set_socket_timeout(&self.socket, Timeout::Recv, Some(left))?;
+        let message = self.receive();
+        set_socket_timeout(&self.socket, Timeout::Recv, usual)?;
+        message
     }
 
     fn field(&mut self) -> io::Result<Vec<u8>> {

@@ -1,6 +1,6 @@
 //! The workers of one learner at one site.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,14 @@ use crate::source::Source;
 /// The scheduler asks for the capacity at every step, and the site's files are read less often.
 const REREADING: Duration = Duration::from_secs(1);
 
+/// Whose word it is how a learner's workers start, and what they must make of the sample.
+pub enum Workers {
+    /// That of the files in a site's folder. A hub has none, and cannot train.
+    OfSite(Option<PathBuf>),
+    /// An auditor's.
+    Brought(Box<Launch>, SampleModel),
+}
+
 /// Starts workers, checks that they run the pinned code on the pinned hardware, and keeps them
 /// between runs, since starting PyTorch takes seconds.
 pub struct Pool {
@@ -26,7 +34,7 @@ pub struct Pool {
     /// As it was when the pool was made, since it names the lineage.
     pub pinned: SampleModel,
     sample: Sample,
-    site_folder: Option<PathBuf>,
+    workers: Workers,
     /// No more than there have been runs under way at once.
     idle: Mutex<Vec<Worker>>,
     cluster: Mutex<Option<Arc<Cluster>>>,
@@ -37,13 +45,18 @@ pub struct Pool {
 impl Pool {
     /// It is made even if the site's files cannot be read, since purges and the base need a learner
     /// but no worker. Each attempt to start one then says what is wrong.
-    pub fn new(wanted: Identity, form: Form, site_folder: Option<&Path>) -> Self {
-        let installed = Installation::find(site_folder, &wanted);
+    pub fn new(wanted: Identity, form: Form, workers: Workers) -> Self {
+        let sample = Sample::new(form);
+        let pinned = match &workers {
+            Workers::OfSite(folder) => Installation::find(folder.as_deref(), &wanted, &sample)
+                .map_or_else(|_| wanted.sample.clone(), |installed| installed.pinned),
+            Workers::Brought(_, pinned) => pinned.clone(),
+        };
         Self {
-            pinned: installed.map_or_else(|_| wanted.sample.clone(), |it| it.pinned),
+            pinned,
             wanted,
-            sample: Sample::new(form),
-            site_folder: site_folder.map(Path::to_owned),
+            sample,
+            workers,
             idle: Mutex::default(),
             cluster: Mutex::default(),
             has_cluster: Mutex::default(),
@@ -55,9 +68,15 @@ impl Pool {
         // Workers from before the site moved to a cluster, or off one, are let go.
         let has_cluster = self.cluster_capacity().is_some();
         let freed = || {
-            std::iter::from_fn(|| lock(&self.idle).pop())
-                .filter(|worker| worker.is_on_ray() == has_cluster)
-                .find_map(|mut worker| worker.is_there().then_some(worker))
+            let mut idle = lock(&self.idle);
+            let is_useless =
+                |worker: &mut Worker| worker.is_on_ray() != has_cluster || !worker.is_there();
+            let useless: Vec<Worker> = idle.extract_if(.., is_useless).collect();
+            let worker = idle.pop();
+            // Ending a worker takes time, so it is done without the lock.
+            drop(idle);
+            drop(useless);
+            worker
         };
         if let Some(worker) = freed() {
             return Ok(worker);
@@ -70,9 +89,10 @@ impl Pool {
         self.source()?.obtain(stop, admit, freed)
     }
 
-    /// Keeps a worker that is waiting for its next request.
-    pub fn give_back(&self, mut worker: Worker) {
-        if worker.is_there() && worker.forget().is_ok() {
+    /// Keeps a worker that says within `patience` that it has dropped its slices, and ends any
+    /// other.
+    pub fn give_back(&self, mut worker: Worker, patience: Duration) {
+        if worker.is_there() && worker.forget(patience).is_ok() {
             lock(&self.idle).push(worker);
         }
     }
@@ -101,6 +121,12 @@ impl Pool {
         has_cluster.then_some(capacity.unwrap_or(0).max(1))
     }
 
+    /// See [`Learner::is_crowded_out`](tamsin_learn::Learner::is_crowded_out).
+    pub fn is_crowded_out(&self) -> bool {
+        let cluster = lock(&self.cluster);
+        cluster.as_ref().is_some_and(|cluster| cluster.is_crowded())
+    }
+
     fn source(&self) -> Result<Source, Error> {
         let launch = self.launch()?;
         let mut cluster = lock(&self.cluster);
@@ -110,7 +136,11 @@ impl Pool {
     }
 
     fn launch(&self) -> Result<Launch, Error> {
-        let installed = Installation::find(self.site_folder.as_deref(), &self.wanted)?;
+        let folder = match &self.workers {
+            Workers::OfSite(folder) => folder,
+            Workers::Brought(launch, _) => return Ok(Launch::clone(launch)),
+        };
+        let installed = Installation::find(folder.as_deref(), &self.wanted, &self.sample)?;
         if installed.pinned != self.pinned {
             return Err(Error::UnlikeHardware(format!(
                 "the learner has been installed for {} since this site took it up; restart the \
@@ -119,7 +149,10 @@ impl Pool {
             )));
         }
         let find = |folder: &PathBuf| Launch::find(folder, &installed.label());
-        let launch = (self.site_folder.as_ref().map(find).transpose())
+        let launch = folder
+            .as_ref()
+            .map(find)
+            .transpose()
             .map_err(|error| Error::Training(error.to_string()))?;
         launch.flatten().ok_or_else(|| {
             Error::Training(format!(

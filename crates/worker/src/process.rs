@@ -7,7 +7,7 @@
 //! | `read` | a slice, as an Arrow stream | keeps it after those that it has, and does not reply |
 //! | `train` | | takes a step for the last slice that it has, drawing on them all |
 //! | `sample` | a slice | trains on that alone, and keeps what it had |
-//! | `forget` | | drops its slices, and does not reply |
+//! | `forget` | | drops its slices, and says so |
 //!
 //! So a run sends each slice once. A reply has the new state, and an ONNX model as its payload. The
 //! worker exits when its input ends, even in the middle of a slice.
@@ -28,7 +28,7 @@ use crate::launch::Launch;
 use crate::link::{Audience, Link, Process};
 use crate::slice::Slice;
 
-const PROTOCOL: u32 = 3;
+const PROTOCOL: u32 = 4;
 
 /// Where training takes up.
 #[derive(Clone, Copy)]
@@ -63,7 +63,7 @@ pub struct Greeting {
 #[derive(Deserialize)]
 #[serde(tag = "pulse", rename_all = "snake_case")]
 enum Pulse {
-    /// From the worker, which has used a processor since its last.
+    /// From the worker's supervisor: the learner's processes have used a processor since its last.
     Working,
     /// From the tunnel to a Ray node.
     Alive,
@@ -114,6 +114,7 @@ pub enum Keeper {
 
 /// Ends when dropped.
 pub struct Worker {
+    /// Dropped before the keeper, so that the worker has been hung up on when that waits for it.
     link: Link,
     keeper: Keeper,
     greeting: Option<Greeting>,
@@ -174,9 +175,19 @@ impl Worker {
         self.ask(Request::Sample, step, &slice.arrow)
     }
 
-    /// Has it drop every slice, so that an idle worker holds nothing of any patient.
-    pub fn forget(&mut self) -> Result<(), Error> {
-        self.send(&Request::Forget, &[], &[], "forgetting")
+    /// Has the worker drop every slice, and fails unless it says within `patience` that it has. A
+    /// frozen worker would otherwise keep them, with the request unread.
+    pub fn forget(&mut self, patience: Duration) -> Result<(), Error> {
+        self.send(&Request::Forget, &[], &[], "forgetting")?;
+        let deadline = Instant::now() + patience;
+        loop {
+            let [header, ..] = self.link.receive_by(deadline).map_err(|error| {
+                Error::Training(format!("the worker did not forget its slices: {error}"))
+            })?;
+            if serde_json::from_slice::<Pulse>(&header).is_err() {
+                return Ok(());
+            }
+        }
     }
 
     fn ask(
@@ -203,7 +214,7 @@ impl Worker {
         let (Reply { failure }, trained) = self.receive("training")?;
         failure.map_or(Ok(trained), |failure| {
             Err(Error::Training(format!(
-                "the learner raised {failure:.200}"
+                "the learner raised {failure:.500}"
             )))
         })
     }

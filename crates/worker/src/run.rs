@@ -1,6 +1,7 @@
 //! A pass over one shard, which keeps one worker to itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tamsin_learn::{Error, Run, Seed, Stop};
 use tamsin_records::Row;
@@ -13,6 +14,11 @@ use crate::slice::Slice;
 
 /// How many workers on a cluster may fail at one step before the run does.
 const ATTEMPTS: u32 = 3;
+
+/// How long a worker gets to drop its slices after a run's last step, before it is ended.
+const FORGETTING: Duration = Duration::from_secs(5);
+/// The same for a run that is given up between two steps. The scheduler's own thread waits then.
+const HASTY_FORGETTING: Duration = Duration::from_millis(200);
 
 pub struct WorkerRun {
     pool: Arc<Pool>,
@@ -71,6 +77,12 @@ impl WorkerRun {
         }
     }
 
+    fn release_if_done(&mut self) {
+        if let Some(worker) = self.worker.take_if(|_| self.slices_read == self.slices) {
+            self.pool.give_back(worker, FORGETTING);
+        }
+    }
+
     fn step(&mut self, worker: &mut Worker, step: Step) -> Result<Trained, Error> {
         for slice in &self.read[self.sent..] {
             worker.read(slice)?;
@@ -97,6 +109,7 @@ impl Run for WorkerRun {
     fn train(&mut self, checkpoint: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {
         let before = Checkpoint::decode(&checkpoint)?;
         if self.newest_rows == 0 {
+            self.release_if_done();
             return Ok(checkpoint);
         }
         let step = Step {
@@ -107,6 +120,7 @@ impl Run for WorkerRun {
             on_processor: false,
         };
         let Trained { state, onnx } = self.persist(step, stop)?;
+        self.release_if_done();
         let after = Checkpoint {
             rows: before.rows + self.newest_rows,
             state: &state,
@@ -119,7 +133,7 @@ impl Run for WorkerRun {
 impl Drop for WorkerRun {
     fn drop(&mut self) {
         if let Some(worker) = self.worker.take() {
-            self.pool.give_back(worker);
+            self.pool.give_back(worker, HASTY_FORGETTING);
         }
     }
 }

@@ -9,6 +9,7 @@ use tamsin_learn::Error;
 use tamsin_protocol::Digest;
 use tamsin_records::Row;
 
+use crate::directions;
 use crate::identity::SampleModel;
 use crate::process::{Origin, Step, Trained, Worker};
 use crate::serving::Form;
@@ -31,6 +32,17 @@ impl Sample {
             .collect();
         let slice = Slice::new(&form.features, &stays);
         Self { form, stays, slice }
+    }
+
+    /// A digest of what a learner is given of it, which tells two features files apart.
+    pub fn inputs(&self) -> String {
+        let features = &self.form.features;
+        let values = self.stays.iter().flat_map(|stay| features.all(stay));
+        let values: Vec<u8> = values.flat_map(f32::to_le_bytes).collect();
+        let names = Vec::from_iter(features.names()).join("\n");
+        let directions = Vec::from_iter(features.directions().map(directions::code)).join("\n");
+        let fields = [names.as_bytes(), directions.as_bytes(), &values];
+        Digest::of("tamsin sample inputs 1", &fields).to_string()
     }
 
     /// Has a new learner train on it, as it would on a real slice.

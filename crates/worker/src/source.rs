@@ -100,3 +100,38 @@ impl Source {
         Worker::new(link, keeper, &self.launch, self.audience)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_frozen_worker_behind_a_wrapper_is_not_taken_to_have_forgotten_and_is_ended() {
+        let folder = tempfile::tempdir().unwrap();
+        let script = "sh -c 'echo $$ > pid; kill -STOP $$'; true";
+        let command = ["sh", "-c", script].map(String::from);
+        let launch = Launch::new(command.into(), folder.path().into());
+        let source = Source::new(&launch, Audience::Site, None).unwrap();
+        let mut worker = source.spawn().unwrap();
+        let until = |is_so: &mut dyn FnMut() -> bool| {
+            let deadline = std::time::Instant::now() + Duration::from_secs(60);
+            while !is_so() {
+                assert!(std::time::Instant::now() < deadline);
+                std::thread::yield_now();
+            }
+        };
+        until(&mut || !worker.is_there());
+        assert!(worker.forget(Duration::from_millis(10)).is_err());
+
+        let pid = fs::read_to_string(folder.path().join("pid")).unwrap();
+        let has_memory = || {
+            fs::read_to_string(format!("/proc/{}/status", pid.trim()))
+                .is_ok_and(|status| status.contains("VmRSS"))
+        };
+        assert!(has_memory());
+        drop(worker);
+        until(&mut || !has_memory());
+    }
+}

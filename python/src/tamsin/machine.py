@@ -1,6 +1,8 @@
 """What a worker needs to know of its machine, and to ask of it."""
 
+import contextlib
 import ctypes
+import os
 import platform
 import resource
 from pathlib import Path
@@ -20,12 +22,29 @@ def processor() -> str:
     return " ".join(filter(None, [platform.machine(), maker, widest]))
 
 
+def call(function: str, *arguments: int | bytes) -> int:
+    """Calls a function of the C library that reports a failure as -1."""
+    words = [ctypes.c_long(argument) if isinstance(argument, int) else argument for argument in arguments]
+    result: int = getattr(ctypes.CDLL(None, use_errno=True), function)(*words)
+    if result == -1:
+        raise OSError(ctypes.get_errno(), f"{function} failed: {os.strerror(ctypes.get_errno())}")
+    return result
+
+
+def prctl(option: int, value: int) -> None:
+    call("prctl", option, value, 0, 0, 0)
+
+
 def keep_memory_private() -> None:
-    """Has this process leave no core dump, and keeps other processes of its user from reading its memory."""
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    # The limit alone is ignored where dumps are piped to a collector.
-    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_DUMPABLE, 0, 0, 0, 0) != 0:
-        raise OSError(ctypes.get_errno(), "cannot turn core dumps off")
+    """Has no core dump hold the memory of this process or of any that it starts, and keeps other processes
+    of its user from reading it. crates/terminal/src/program.rs does the same, and says why it takes three steps.
+    """
+    size = 0 if resource.getrlimit(resource.RLIMIT_CORE)[1] == 0 else 1
+    resource.setrlimit(resource.RLIMIT_CORE, (size, size))
+    # A kernel that was built without core dumps has no such file.
+    with contextlib.suppress(OSError):
+        Path("/proc/self/coredump_filter").write_text("0")
+    prctl(_PR_SET_DUMPABLE, 0)
 
 
 def may_swap(root: Path = Path("/")) -> bool:

@@ -79,15 +79,18 @@ class Tunnel:
     async def run(self, listener: socket.socket, context: ssl.SSLContext) -> None:
         # Standard input ends when Ray takes the place back, or itself dies.
         asyncio.get_running_loop().add_reader(sys.stdin, self.ended.set)
+        # The worker ends itself when its input does. It has a process group of its own, so that it lives to
+        # remove its scratch folder even if Ray kills this one.
         self.worker = await asyncio.create_subprocess_exec(
-            *self.orders["command"], stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE
+            *self.orders["command"],
+            stdin=asyncio.subprocess.PIPE,
+            stdout=asyncio.subprocess.PIPE,
+            process_group=0,
         )
         await asyncio.start_server(self.serve, sock=listener, ssl=context, limit=CHUNK_BYTES)
         watching = asyncio.create_task(self.watch())
         await self.ended.wait()
         watching.cancel()
-        with contextlib.suppress(ProcessLookupError):
-            self.worker.kill()
         os._exit(0)
 
     async def watch(self) -> None:

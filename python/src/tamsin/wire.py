@@ -1,15 +1,14 @@
 """The messages between a site and a worker. They are described in crates/worker/src/process.rs."""
 
+import contextlib
+import fcntl
 import json
+import os
 import struct
-import threading
-import time
+from collections.abc import Iterator
 from typing import Any, BinaryIO
 
 LENGTH = struct.Struct("<Q")
-PULSE_SECONDS = 0.5
-# Libraries' own threads use a little of a processor even while the learner waits for ever.
-WORKING_SECONDS = 0.005
 
 
 def encode(header: dict[str, Any], state: bytes = b"", payload: bytes = b"") -> bytes:
@@ -31,32 +30,37 @@ def receive(stream: BinaryIO) -> tuple[dict[str, Any], bytes, bytes] | None:
 
 
 class Replies:
-    """Sends replies, and pulses while one is owed and being worked on, so that slow is not taken for hung."""
+    """The output that a trainer and its supervisor share. Pulses pass only while a reply is owed."""
 
     def __init__(self, stream: BinaryIO) -> None:
         self.stream = stream
-        self.lock = threading.Lock()
+        # Both processes have this file. Its size says whether a reply is owed, and its lock who may write.
+        self.owed = os.memfd_create("owed")
         self.owe()
-        threading.Thread(target=self._pulse, daemon=True).start()
 
     def owe(self) -> None:
-        with self.lock:
-            self.is_owed = True
+        with self._turn():
+            os.ftruncate(self.owed, 1)
             self._write(WORKING)
 
     def send(self, header: dict[str, Any], state: bytes = b"", payload: bytes = b"") -> None:
-        with self.lock:
-            self.is_owed = False
+        with self._turn():
+            os.ftruncate(self.owed, 0)
             self._write(encode(header, state, payload))
 
-    def _pulse(self) -> None:
-        used = 0.0
-        while True:
-            time.sleep(PULSE_SECONDS)
-            before, used = used, time.process_time() - time.thread_time()
-            with self.lock:
-                if self.is_owed and used - before > WORKING_SECONDS:
-                    self._write(WORKING)
+    def pulse(self) -> None:
+        """Never waits for the trainer, which may have been frozen in the middle of a reply."""
+        with contextlib.suppress(BlockingIOError), self._turn(fcntl.LOCK_NB):
+            if os.fstat(self.owed).st_size:
+                self._write(WORKING)
+
+    @contextlib.contextmanager
+    def _turn(self, flags: int = 0) -> Iterator[None]:
+        fcntl.lockf(self.owed, fcntl.LOCK_EX | flags)
+        try:
+            yield
+        finally:
+            fcntl.lockf(self.owed, fcntl.LOCK_UN)
 
     def _write(self, message: bytes) -> None:
         self.stream.write(message)

@@ -1,7 +1,7 @@
 """Trains slices for a site: `python -m tamsin.worker my_learner.py`.
 
 With `--place`, which only a site adds, it has workers placed on a Ray cluster instead.
-Everything comes in on standard input and goes out on standard output, and nothing is written to a disk.
+Everything comes in on standard input and goes out on standard output, and nothing can be written to a disk.
 The protocol is described in crates/worker/src/process.rs.
 """
 
@@ -17,12 +17,14 @@ from pathlib import Path
 from typing import Any
 
 from tamsin import machine
+from tamsin.confinement import Scratch, confine
 from tamsin.fingerprint import fingerprint
 from tamsin.learner import Learner
 from tamsin.shard import Shard
+from tamsin.supervisor import fork_trainer
 from tamsin.wire import Replies, receive
 
-PROTOCOL = 3
+PROTOCOL = 4
 
 # Numerical libraries choose their order of summation by thread count and processor unless told otherwise.
 REPRODUCIBLE = {
@@ -43,16 +45,18 @@ def main() -> None:
     os.dup2(2, 1)
     os.environ.update(REPRODUCIBLE)
     sys.dont_write_bytecode = True
-    threading.Thread(target=exit_on_hangup, daemon=True).start()
 
     file = Path(sys.argv[1]).resolve()
     if sys.argv[2:]:
         from tamsin.placer import place_workers
 
+        threading.Thread(target=exit_on_hangup, daemon=True).start()
         return place_workers(file, load(file), output)
 
     machine.keep_memory_private()
-    replies = Replies(output)
+    replies, scratch = Replies(output), Scratch()
+    fork_trainer(replies, scratch)
+    confine(scratch)
     identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
     kind = load(file)
     identity |= {"shared": kind.shared, "monotone": kind.monotone}
@@ -62,11 +66,11 @@ def main() -> None:
     trainer = Trainer(kind, "cuda" if gpu else "cpu")
     replies.send({"protocol": PROTOCOL, "identity": identity, "hardware": hardware, "processor": processor})
     while answer(trainer, file, replies):
-        pass
+        scratch.empty()
 
 
 def exit_on_hangup() -> None:
-    """Ends the worker, even in the middle of a slice, once the site has died or no longer wants that slice."""
+    """Ends the placer, even while it waits for Ray, once the site has died or no longer wants it."""
     watcher = select.poll()
     watcher.register(sys.stdin, select.POLLHUP)
     watcher.poll()
@@ -83,6 +87,7 @@ def answer(trainer: "Trainer", file: Path, replies: Replies) -> bool:
             trainer.shard.append(arrow)
         case "forget":
             trainer.shard = Shard(trainer.kind.monotone)
+            replies.send({})
         case _:
             replies.owe()
             try:
@@ -149,7 +154,12 @@ def describe(error: Exception, file: Path, *, in_full: bool) -> str:
         traceback.print_exception(error)
     frames = traceback.extract_tb(error.__traceback__)
     place = ([frame for frame in frames if Path(frame.filename).is_relative_to(file.parent)] or frames)[-1]
-    return f"{type(error).__name__} at {Path(place.filename).name}:{place.lineno}"
+    kind_and_place = f"{type(error).__name__} at {Path(place.filename).name}:{place.lineno}"
+    if not in_full:
+        return kind_and_place
+    if isinstance(error, PermissionError):
+        return f"{kind_and_place}: a worker can write only in its temporary folder, and was refused {error}"
+    return f"{kind_and_place}: {error}"
 
 
 if __name__ == "__main__":

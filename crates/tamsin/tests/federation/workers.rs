@@ -31,7 +31,7 @@ impl Flaky {
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
         let (root, folder) = (root.display(), self.0.path().display());
         format!(
-            "env 'FAULT={folder}/fault' 'PYTHONPATH={root}/python/src' \
+            "env 'FAULT={folder}/fault' 'TAMSIN_WRITABLE={folder}' 'PYTHONPATH={root}/python/src' \
              '{root}/target/venv/bin/python' -m tamsin.worker '{folder}/flaky.py'"
         )
     }

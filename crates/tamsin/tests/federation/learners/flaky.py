@@ -10,6 +10,12 @@ from onnx import TensorProto, helper, numpy_helper
 import tamsin
 
 
+def is_a_sites_worker():
+    """This process's parent is its supervisor, whose parent started the worker."""
+    starter = Path(f"/proc/{os.getppid()}/stat").read_text().rpartition(")")[2].split()[1]
+    return b"\0run\0" in Path(f"/proc/{starter}/cmdline").read_bytes()
+
+
 class Flaky(tamsin.Learner):
     shared = True
 
@@ -32,7 +38,7 @@ class Flaky(tamsin.Learner):
             case "crash":
                 os._exit(1)
             # Not when the command line tries the learner out.
-            case "hang" if b"\0run\0" in Path(f"/proc/{os.getppid()}/cmdline").read_bytes():
+            case "hang" if is_a_sites_worker():
                 fault.with_suffix(".hanging").touch()
                 time.sleep(3600)
             case "stall":
