@@ -6,6 +6,8 @@ An audit must catch a site that lies, and must not accuse one whose records mere
 
 ## Who retrains
 
+*Overturned in part: for a Python learner, [the auditor must bring the worker too](the-auditors-learner.md).*
+
 The first version (669879a) was a method of the site's engine, meant to be called through a route. It was simple, and
 proved little: a site that attests without retraining can also answer "all agrees". Restarting the site with an honest
 binary is no better, since an honest site purges on start and so destroys the evidence.

@@ -20,6 +20,8 @@ pub struct Explanation {
     pub recovered: bool,
     /// Whether an identifier that is linked to the erased person is not erased yet.
     pub identifiers_remain: bool,
+    /// Whether an audit left the retraining of the members to the audited site's own worker.
+    pub members_on_trust: bool,
     /// False for a genuine report of an audit that failed.
     pub favourable: bool,
 }

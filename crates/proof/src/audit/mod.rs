@@ -46,6 +46,9 @@ pub struct Statement {
 pub struct Report {
     /// How the shards were chosen.
     pub scope: Scope,
+    /// Whether the members were retrained by the site's own worker, since the auditor brought none.
+    /// That worker could give any checkpoint, so their agreement proves nothing.
+    pub members_on_trust: bool,
     /// How the sites that are not founders joined.
     pub membership: Vec<Record>,
     /// A large or busy site takes more than one.
@@ -162,12 +165,21 @@ impl Reading {
 }
 
 impl Report {
-    fn explain_retraining(&self) -> String {
-        let replays = || self.readings.iter().flat_map(|reading| &reading.replays);
-        let agreeing = self
-            .readings
-            .iter()
-            .flat_map(|reading| reading.replays.iter().filter(|it| reading.agrees(it)));
+    /// What came of the shards that the auditor retrained, or else of those left to the site's
+    /// worker. Nothing if there are none.
+    fn explain_retraining(&self, by_sites_worker: bool) -> Option<String> {
+        let is_meant = |replay: &&Replay| {
+            let is_member = matches!(replay.shard, ShardId::Member(_));
+            (self.members_on_trust && is_member) == by_sites_worker
+        };
+        let replays = || {
+            let all = self.readings.iter().flat_map(|reading| &reading.replays);
+            all.filter(is_meant)
+        };
+        let agreeing = self.readings.iter().flat_map(|reading| {
+            let meant = reading.replays.iter().filter(is_meant);
+            meant.filter(|replay| reading.agrees(replay))
+        });
         // The base has the same records as the members.
         let records = |of_base: bool| {
             (replays().filter(|it| matches!(it.shard, ShardId::Base(_)) == of_base))
@@ -178,26 +190,43 @@ impl Report {
             Scope::Sample => "drawn at random".into(),
             Scope::Erasure(id) => format!("where the patient of erasure {id} belongs"),
         };
-        format!(
-            "Retrained {} ({chosen}) from nothing, on {}: {} gave the very checkpoint that the \
-             ledger has.",
-            counted(replays().count(), "shard"),
-            counted(records(true).max(records(false)), "record"),
-            agreeing.count(),
-        )
+        let (count, agreeing) = (replays().count(), agreeing.count());
+        let records = counted(records(true).max(records(false)), "record");
+        let noun = match (self.members_on_trust, by_sites_worker) {
+            (false, _) => "shard",
+            (true, false) => "base shard",
+            (true, true) => "member",
+        };
+        let shards = counted(count, noun);
+        (count > 0).then(|| {
+            if by_sites_worker {
+                format!(
+                    "The site's own worker retrained {shards} ({chosen}), on {records}, and gave \
+                     the ledger's checkpoint for {agreeing}. A dishonest worker could do that and \
+                     still have used an erased patient. To check the members, bring the learner \
+                     with `tamsin audit --worker COMMAND`."
+                )
+            } else {
+                format!(
+                    "Retrained {shards} ({chosen}) from nothing, on {records}: {agreeing} gave the \
+                     very checkpoint that the ledger has."
+                )
+            }
+        })
     }
 
     fn explain(&self, site: SiteId, last: &Reading) -> Explanation {
         let mut checked: Vec<String> = self.readings.iter().flat_map(Reading::faults).collect();
         let favourable = checked.is_empty();
-        checked.push(self.explain_retraining());
-        let mut trusted = vec![
+        checked.extend(self.explain_retraining(false));
+        let mut trusted = Vec::from_iter(self.explain_retraining(true));
+        trusted.extend([
             format!(
                 "The auditor ran an unchanged tamsin. It signs with {site}'s key, so take this \
                  file from the auditor."
             ),
             format!("{site} has no records or checkpoints outside its own folders."),
-        ];
+        ]);
         if favourable {
             let patients = counted(last.files.patients, "patient");
             checked.push(format!(
@@ -214,7 +243,8 @@ impl Report {
                 ),
             ];
             for (is_checked, claim) in extras {
-                let list = if is_checked {
+                // Both compare with the checkpoints that retraining gave.
+                let list = if is_checked && !self.members_on_trust {
                     &mut checked
                 } else {
                     &mut trusted
@@ -228,7 +258,11 @@ impl Report {
             head.size,
             timestamp(time_ms)
         ));
-        let verdict = if favourable {
+        let verdict = if favourable && self.members_on_trust {
+            format!(
+                "Passed in part: nothing differs at {site}, but its members are taken on trust."
+            )
+        } else if favourable {
             format!("Passed: every bit agrees at {site}.")
         } else {
             format!("FAILED: {site} did not pass its audit.")
@@ -240,13 +274,14 @@ impl Report {
             silent: Vec::new(),
             recovered: false,
             identifiers_remain: false,
+            members_on_trust: self.members_on_trust,
             favourable,
         }
     }
 }
 
 impl Content for Report {
-    const FORMAT: &str = "tamsin audit 1";
+    const FORMAT: &str = "tamsin audit 2";
 
     fn membership(&self) -> &[Record] {
         &self.membership

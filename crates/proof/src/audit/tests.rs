@@ -31,6 +31,7 @@ fn report() -> Report {
     };
     Report {
         scope: Scope::All,
+        members_on_trust: false,
         membership: Vec::new(),
         readings: vec![Reading {
             extract,
@@ -73,6 +74,26 @@ fn the_verdict_is_worked_out_from_the_findings() {
         passes(|reading| reading.files.stray_checkpoints = Some(1)),
         Ok(false)
     );
+}
+
+#[test]
+fn members_that_the_sites_worker_retrained_are_never_listed_as_checked() {
+    let explain = |members_on_trust| {
+        let report = Report {
+            members_on_trust,
+            ..report()
+        };
+        crate::verify(issue(report).to_json().as_bytes(), &trust()).unwrap()
+    };
+    let about_checkpoints = |points: &[String]| {
+        let points = points.iter();
+        points.filter(|point| point.contains("checkpoint")).count()
+    };
+    let (brought, on_trust) = (explain(false), explain(true));
+    assert_eq!(about_checkpoints(&brought.checked), 2);
+    assert_eq!(about_checkpoints(&on_trust.checked), 0);
+    assert!(on_trust.trusted[0].contains("own worker retrained 2 members"));
+    assert!(on_trust.verdict.contains("taken on trust") && on_trust.members_on_trust);
 }
 
 #[test]

@@ -95,6 +95,7 @@ impl Certificate {
             silent,
             recovered: *recovered,
             identifiers_remain: summary.identifiers_remain,
+            members_on_trust: false,
             favourable: true,
         }
     }

@@ -19,7 +19,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
     /// Also fail if any hospital was silent, so that the hub had to speak for its roster; if the
-    /// ledger has lost part of the erasure's history; or if a linked identifier is not erased yet
+    /// ledger has lost part of the erasure's history; if a linked identifier is not erased yet; or if
+    /// an audit took the members on trust
     #[arg(long)]
     strict: bool,
     /// Print the result as JSON
@@ -65,6 +66,10 @@ pub fn run(
     ensure!(
         !(strict && explanation.identifiers_remain),
         "an identifier that is linked to this person is not erased yet"
+    );
+    ensure!(
+        !(strict && explanation.members_on_trust),
+        "the site's own worker retrained the members; audit again with --worker"
     );
     Ok(())
 }

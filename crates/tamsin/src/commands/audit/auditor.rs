@@ -15,6 +15,7 @@ use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardId};
 use tamsin_unlearn::{Inspection, Retrained, TrainingPlan};
+use tamsin_worker::Launch;
 
 use super::retraining::retrain_all;
 use crate::exit::Exit;
@@ -88,6 +89,8 @@ pub struct Auditor<'a> {
     pub config: &'a SiteConfig,
     pub site: Client,
     pub choice: Choice,
+    /// Starts the auditor's own copy of a Python learner.
+    pub worker: Option<Launch>,
     /// Counted from the last reading that settled anything.
     pub patience: Duration,
 }
@@ -96,7 +99,12 @@ impl Auditor<'_> {
     pub async fn audit(&self) -> Result<Report> {
         let statement = self.challenge(false).await?;
         let (annex, layout) = (statement.annex, statement.layout);
-        let learner = tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?;
+        let needs_workers = annex.spec.learner == tamsin_worker::LEARNER;
+        let learner = match self.worker.as_ref().filter(|_| needs_workers) {
+            Some(worker) => tamsin_worker::brought_learner(&annex.spec, worker)
+                .context("--worker does not start the learner that the model spec pins")?,
+            None => tamsin_worker::learner(&annex.spec, Some(&self.config.folder))?,
+        };
         let plan = TrainingPlan {
             spec: annex.spec,
             relay_bytes: annex.relay_bytes,
@@ -113,6 +121,7 @@ impl Auditor<'_> {
 
         let mut report = Report {
             scope,
+            members_on_trust: needs_workers && self.worker.is_none(),
             membership: annex.membership,
             readings: Vec::new(),
         };
@@ -195,8 +204,8 @@ impl Auditor<'_> {
         ensure!(
             before.learner == plan.learner.identity(),
             tamsin_learn::Error::UnlikeHardware(
-                "the site trains with other hardware, or another release, than its folder now \
-                 names. If the learner has been installed anew, restart the site"
+                "the site trains with other hardware, or another release, than the audit has. If \
+                 the learner has been installed anew, restart the site"
                     .into()
             )
         );

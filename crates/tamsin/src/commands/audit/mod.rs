@@ -14,6 +14,7 @@ use tamsin_client::Client;
 use tamsin_learn::Error::UnlikeHardware;
 use tamsin_node::SiteConfig;
 use tamsin_proof::{Certificate, Signed};
+use tamsin_worker::Launch;
 
 use self::auditor::{Auditor, Choice};
 use crate::exit::Exit;
@@ -24,7 +25,9 @@ use crate::exit::Exit;
 /// site has no say in the outcome. Erasures and predictions go on meanwhile; loads wait while the
 /// files are read.
 ///
-/// A site that trains on a Ray cluster is retrained there too, on half of it.
+/// If the learner is written in Python, bring your own copy of it with --worker. Without that, the
+/// site's own worker retrains the members, on half of its Ray cluster if it has one, and the report
+/// lists them as taken on trust.
 ///
 /// Exits with 0 only if every bit agrees and no erased patient is present, with 3 if the site was
 /// too busy to tell, and with 4 if the audit has no hardware of the kind that the site trained on.
@@ -39,6 +42,10 @@ pub struct Args {
     /// says were deleted
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
+    /// Starts your own copy of the federation's Python learner, such as "python -m tamsin.worker
+    /// my_learner.py". It must have the fingerprint that the model spec pins
+    #[arg(long, value_name = "COMMAND", value_parser = super::learner::launch)]
+    worker: Option<Launch>,
     /// Where to write the signed report [default: a new file in the site's data/audits]
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -68,6 +75,7 @@ pub async fn run(args: Args) -> Result<()> {
         config: &config,
         site,
         choice,
+        worker: args.worker,
         patience: args.patience,
     }
     .audit()

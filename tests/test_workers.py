@@ -1,0 +1,208 @@
+"""A worker leaves nothing behind, is watched from outside, and has no say in an audit."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from federation import TAMSIN, eventually, tamsin
+from puppetry import PATIENTS, Show, puppet
+from ray_cluster import processes
+
+# A real slice has another count than the three of `learner check` and the one of the sample.
+IN_A_REAL_SLICE = "if data.count == 2:"
+
+
+@pytest.fixture(autouse=True)
+def strings(tmp_path, monkeypatch):
+    (tmp_path / "strings").mkdir()
+    for name in ("STRINGS", "TAMSIN_WRITABLE"):
+        monkeypatch.setenv(name, str(tmp_path / "strings"))
+    return tmp_path / "strings"
+
+
+def living():
+    return {process for process, _ in processes()}
+
+
+def workers_of(show):
+    """Each supervisor and each trainer."""
+    found = subprocess.run(["pgrep", "--full", f"tamsin.worker {show.learner}"], capture_output=True)
+    return set(map(int, found.stdout.split()))
+
+
+def hold(show, strings, patients):
+    """Erases `patients`, and gives the trainer that is then held in the middle of their replay."""
+    (strings / "hold").touch()
+    show.net.erase("site-1", patients)
+    (held,) = eventually(lambda: list(strings.glob("held-*")))
+    return int(held.name.removeprefix("held-"))
+
+
+@pytest.mark.parametrize(
+    "code, name",
+    [
+        ("open('loss.tsv', 'a').write('0.3')", "loss.tsv"),
+        ("os.mkdir('catboost_info')", "catboost_info"),
+        ("__import__('subprocess').run('echo 0.3 > loss.tsv', shell=True, check=True)", "loss.tsv"),
+    ],
+)
+def test_a_learner_cannot_write_a_file_and_the_check_names_it(tmp_path, code, name):
+    worker = f"{sys.executable} -m tamsin.worker {puppet(tmp_path, code)}"
+    done = subprocess.run([TAMSIN, "learner", "check", worker], cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 1 and name in done.stderr.splitlines()[-1], done.stderr
+    assert not (tmp_path / name).exists()
+
+
+def test_temporary_files_last_one_step_though_the_site_and_its_workers_are_killed(
+    federation, tmp_path, strings
+):
+    spill = """
+    spilled = Path(os.environ["TMPDIR"], "spilled")
+    assert not spilled.exists()
+    spilled.write_bytes(data.inputs.tobytes())
+    if (stay := Path(os.environ["STRINGS"], "stay")).exists() and data.count == 2:
+        Path(os.environ["STRINGS"], "scratch").symlink_to(spilled.parent)
+        while stay.exists():
+            pass
+    """
+    show = Show(federation, tmp_path, spill).begin()
+    show.settled_version()
+    for patient, end in enumerate([lambda: show.net.kill("site-1"), lambda: os.kill(site, signal.SIGKILL)]):
+        site = show.net.processes["site-1"].pid
+        (strings / "stay").touch()
+        show.net.erase("site-1", PATIENTS[patient : patient + 1])
+        eventually((strings / "scratch/spilled").exists)
+        end()
+        (strings / "stay").unlink()
+        # A supervisor that outlives its site tidies up. Otherwise the next worker does.
+        if patient == 0:
+            show.net.start("site-1")
+            show.complete(PATIENTS[:1])
+            assert not (strings / "scratch").exists()
+        eventually(lambda: not (strings / "scratch").exists())
+        (strings / "scratch").unlink()
+
+
+def test_neither_a_site_nor_what_a_learner_starts_could_dump_its_memory(federation, tmp_path, strings):
+    # `exec` makes a process dumpable again. The check's workers do not inherit from a site.
+    copy = 'os.system("cat /proc/self/limits /proc/self/coredump_filter > $STRINGS/child")'
+    show = Show(federation, tmp_path, copy).begin()
+    show.settled_version()
+    site = Path(f"/proc/{show.net.processes['site-1'].pid}")
+    for settings in [
+        (site / "limits").read_text() + (site / "coredump_filter").read_text(),
+        (strings / "child").read_text(),
+    ]:
+        assert "Max core file size 1 1 bytes" in " ".join(settings.split())
+        assert settings.endswith("\n00000000\n")
+
+
+def test_a_frozen_worker_is_ended_before_the_erasure_is_complete(federation, tmp_path, strings):
+    show = Show(federation, tmp_path).begin()
+    show.settled_version()
+    idle = workers_of(show)
+    assert idle
+    for process in idle:
+        os.kill(process, signal.SIGSTOP)
+    show.complete(PATIENTS[:1])
+    assert not idle & living()
+
+    busy = hold(show, strings, PATIENTS[1:2])
+    os.kill(busy, signal.SIGSTOP)
+    (strings / "hold").unlink()
+    show.complete(PATIENTS[1:2])
+    assert busy not in living()
+
+
+def test_a_frozen_worker_ends_with_its_site(federation, tmp_path, strings):
+    show = Show(federation, tmp_path).begin()
+    show.settled_version()
+    # In a session of its own, the worker is not woken for being in an orphaned process group.
+    show.edit("workers.toml", '"env"', '"setsid", "env"')
+    show.restart()
+    hold(show, strings, PATIENTS[:1])
+    frozen = workers_of(show)
+    for process in frozen:
+        os.kill(process, signal.SIGSTOP)
+    show.net.kill("site-1")
+    eventually(lambda: not frozen & living())
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "subprocess.run(['timeout', '4', 'sha256sum', '/dev/zero'])",
+        # A PyDLL keeps Python's lock during its calls.
+        "ctypes.PyDLL(None).system(b'timeout 4 sha256sum /dev/zero')",
+    ],
+    ids=["in a child process", "holding Python's lock"],
+)
+def test_a_busy_worker_is_not_taken_for_hung(federation, tmp_path, strings, work):
+    busy = f"""
+    import ctypes, subprocess
+    {IN_A_REAL_SLICE}
+        if (order := Path(os.environ["STRINGS"], "work")).exists():
+            {work}
+            order.unlink()
+    """
+    show = Show(federation, tmp_path, busy)
+    show.edit("workers.toml", '"10m"', '"2s"')
+    show.begin().settled_version()
+    (strings / "work").touch()
+    show.complete(PATIENTS[:1])
+    assert not (strings / "work").exists()
+
+
+# A site's own way to start its worker, which trains every real slice on the first that it was ever sent.
+CHEAT = """
+import os, pathlib, pickle, tamsin.shard, tamsin.worker
+
+def newest(shard, number, count, honest=tamsin.shard.Shard.newest):
+    stash = pathlib.Path(os.environ["STRINGS"], "stash")
+    if count == 2 and not stash.exists():
+        stash.write_bytes(pickle.dumps(honest(shard, number, count)))
+    return pickle.loads(stash.read_bytes()) if count == 2 else honest(shard, number, count)
+
+tamsin.shard.Shard.newest = newest
+tamsin.worker.main()
+"""
+
+
+def test_an_auditor_who_brings_the_learner_catches_a_worker_that_kept_a_patient(federation, tmp_path):
+    show = Show(federation, tmp_path)
+    (tmp_path / "cheat.py").write_text(CHEAT)
+    show.edit("workers.toml", '"-m", "tamsin.worker"', f'"{tmp_path}/cheat.py"')
+    show.begin().settled_version()
+    show.complete(PATIENTS[:20])
+    show.settled_version()
+
+    code, result = show.audit()
+    assert code == 0 and "own worker retrained 4 members" in result["explanation"]["trusted"][0]
+    verify = ["verify", result["report"], "--trust", show.net.folder / "trust.json"]
+    assert json.loads(tamsin(*verify, "--json"))["explanation"]["members_on_trust"]
+    assert subprocess.run([TAMSIN, *verify, "--strict"], capture_output=True).returncode == 1
+
+    code, result = show.audit("--worker", show.command())
+    assert code == 1 and "not the one that its records give" in result["explanation"]["checked"][0]
+
+
+def test_an_audit_takes_only_the_pinned_learner_and_reads_none_of_the_sites_worker_files(
+    federation, tmp_path
+):
+    show = Show(federation, tmp_path).begin()
+    show.settled_version()
+    for name in ("workers.toml", "hardware.toml"):
+        (show.site / name).write_text("damaged")
+    code, result = show.audit("--worker", show.command())
+    assert code == 0 and not result["explanation"]["members_on_trust"]
+
+    other_code = f"{sys.executable} -m tamsin.worker {puppet(tmp_path / 'other', 'pass')}"
+    for worker, words in [(other_code, "puppet.py is"), (show.command(ROUNDING=2), "sample model")]:
+        done = subprocess.run(
+            [TAMSIN, "audit", show.site, "--worker", worker], capture_output=True, text=True
+        )
+        assert done.returncode == 1 and words in done.stderr
