@@ -1,5 +1,8 @@
 # Links in the ledger
 
+**Overturned in part** by [Whom does an erasure erase?](whom-an-erasure-erases.md). A link no longer opens a request by itself, a draft is of
+one link and not of one identifier, and positions have replaced revisions.
+
 **The problem.** A patient was `100234` at one hospital and `B-77120` at another. Erasing the first left the records of the second,
 under a valid certificate. Something has to know that they are one person, and it has to know while the second hospital is offline.
 None of the options below was timed against another: they were chosen by what they get wrong.

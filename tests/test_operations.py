@@ -8,7 +8,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from federation import ROOT, eventually
+from federation import ROOT, eventually, tamsin
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 from standardwebhooks import Webhook
 
@@ -54,12 +54,16 @@ def metrics(net, node):
     return {sample.name: sample.value for family in families for sample in family.samples}
 
 
-def test_webhooks_outlast_a_receiver_that_is_down_and_a_crash(federation, receiver):
-    net = federation(2, "--lease", "1s")
+def subscribe(net, receiver):
     (net.folder / "site-1/webhook.secret").write_text(receiver.secret)
     with open(net.folder / "site-1/site.toml", "a") as settings:
         url = f"http://127.0.0.1:{receiver.server_port}/"
         settings.write(f'[webhook]\nurl = "{url}"\nsecret = "webhook.secret"\nat_risk_after = "1s"\n')
+
+
+def test_webhooks_outlast_a_receiver_that_is_down_and_a_crash(federation, receiver):
+    net = federation(2, "--lease", "1s")
+    subscribe(net, receiver)
     net.start().load("site-2", ["blocked"])
     completed = lambda: [erasure["id"] for erasure in receiver.told("erasure.complete")]
 
@@ -85,6 +89,20 @@ def test_webhooks_outlast_a_receiver_that_is_down_and_a_crash(federation, receiv
     net.start("site-2")
     eventually(lambda: completed()[-1:] == blocked)
     assert len(receiver.told("erasure.at_risk")) == 1
+
+
+def test_a_draft_that_another_hospital_causes_is_announced(federation, receiver):
+    net = federation(2)
+    subscribe(net, receiver)
+    (erased,) = net.start().erase("site-1", ["gone"])
+    feed = tamsin("token", "create", net.folder / "site-2", "feed", "--role", "load").strip()
+    links = {"links": [["gone", "site-2|late"]]}
+    sent = net.persist("site-2", "/v1/links", headers={"Authorization": f"Bearer {feed}"}, json=links)
+
+    (notice,) = eventually(lambda: [each for each in receiver.notices if each["type"] == "draft.waiting"])
+    (draft,) = notice["drafts"]
+    assert ([draft["id"]], draft["linked_to"]) == (sent["drafts"], erased)
+    assert (draft["linked_at_site"], draft["linked"][0]["system"]) == ("site-2", "site-2")
 
 
 def test_metrics_feed_every_alert_and_follow_a_failure(federation):

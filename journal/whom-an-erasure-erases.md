@@ -1,0 +1,71 @@
+# Whom does an erasure erase?
+
+**The problem.** Readers from outside reproduced nine ways, at 03f0422, to erase a stranger, to get round the second approver, or to read
+`complete` for a person who was still held. In one, a draft that said "1 patient" erased 63. The simulator and the chaos runs were green.
+
+The nine had one cause. Authority, limits and the audit trail attached to the id that was typed, and the hub worked out later whom that id
+stood for. Links could change in between. Each link also stored a verdict, *active* or *late*, that was true only of the history in which
+it was written, and a recovery carried those verdicts into another history.
+
+The options below were judged by what they get wrong. None was timed against another.
+
+## What binds an approval to its identifiers?
+
+| option | verdict |
+|---|---|
+| The hub refuses a request whose person has changed since the review | A feed that keeps linking could keep a lawful request out for ever. |
+| Lock a person's links between the review and the request | A lock needs a holder, a timeout and a recovery, and a late link must still go somewhere. |
+| Every request is first resolved by the site, and names all its identifiers | The simplest rule, but it adds a ledger write to every erasure, and a link that a recovery brings back could never be followed. |
+| **A request may carry its reviewed identifiers. The hub follows no link beyond them, and any link that is left over is a draft** | Chosen. |
+
+The last needs no new kind of waiting, because a draft was already "a link with one erased end". We only dropped the condition that the link be
+late. A request that nobody reviewed, at a site with no limit, still takes one write. An *approval* is stricter: the site compares a fingerprint
+first, and shows the new list if it differs, since there an officer is at hand to look again.
+
+## What does a draft stand for?
+
+A draft was an identifier, and stood for all the late links to it. Cancelling one hospital's wrong link therefore withdrew another's right one.
+Now a draft is the links of one list, named by their position. Approving sends the link as a condition of the erasure, and cancelling
+sends it as a condition of the withdrawal. The hub takes calls in order, so the second finds its condition false.
+
+A link used to erase by itself if its sender had the right. That was a second way into an erasure, which no limit or trail saw beforehand. Now the
+hub only links. The site then approves the draft in the sender's name, by the same path as any approval. A crash between the two leaves a draft.
+
+## Who is the author?
+
+The audit trail learnt a late link's author from the hub's reply, so a caller who hung up had no name, and could approve her own link. The link now
+has a keyed hash of its author's name in the ledger, written with it. No lost reply or lost trail can make an author unknown.
+
+Our first sketch compared the approver only with the author of the draft. But an approver could hang strangers on somebody else's draft, and then
+approve the new list, which she alone had chosen. So the author of any link that adds to a draft counts as an author.
+
+## How is the order kept through a lost ledger?
+
+| a position is | what goes wrong |
+|---|---|
+| the log index | A recovery writes links and requests again, in the order in which sites return. |
+| the epoch and the original log index | A ledger that is rolled back unnoticed uses the same indexes again in the same epoch. A link made an hour after a request can have the lower one. |
+| the hub's clock | A clock that is set back puts a late link before its erasure, with no fault at all. |
+| **the epoch and a hybrid logical clock; a link precedes a request only if both say so** | Chosen. It is exact within one history. Between two, a disagreement makes a draft. |
+
+One case rests on the clocks alone: two histories of one epoch, which only a rollback that no site has noticed yet can make.
+
+A link also keeps one bit of its own history: whether an end was erased when it was made. Our first sketch dropped that bit, since the positions imply it.
+They do so only if the earlier request comes back too, and the site that holds the link's other end has no copy of that request.
+
+Two copies of a link are now ranked, where the later revision used to win. A withdrawal or a restoration beats any plain link, and the *first* plain link
+beats a repeat. That one ranking keeps a withdrawn link withdrawn, and gives a repeated link its old place back.
+
+## What does `complete` say of the person?
+
+`state` only moves forward, so a link that arrives later cannot reopen it. Instead the status names the drafts and the later erasures that
+are left, and the hub signs the same in each certificate. No ledger entry can prove that there is no draft, so that part is the hub's word.
+
+A late link's request said `not_found` for a person who had been held, because its list of identifiers left out those that were complete already.
+We deleted that filter, and the certificate now proves the whole person.
+
+## What it costs
+
+A request is 6 to 12 bytes longer in the ledger, so a site's daily quota holds about 1.6 million where it held 1.7. A hub keeps 16 more bytes for each
+erasure, and about as many for each link. These are sizes of the types, not measurements. At a site with a limit, a request takes one more ledger write, and gets 503 while no hub
+answers, where a long list used to become a draft at once.
