@@ -62,7 +62,7 @@ def test_the_client(federation):
     with pytest.raises(tamsin.TamsinError):
         tamsin.verify(certificate.replace(erasure.id.encode(), b"0" * 32), trust, program=TAMSIN)
 
-    assert site.link([["x", "y"], ["y", "z"], ["x", "z"]]) == tamsin.Linked(erasures=[], drafts=[])
+    assert site.link([["x", "y"], ["y", "z"], ["x", "z"]]) == tamsin.Linked([], [], [])
     assert site.withdraw_links([["v", "w"], ["x", "z"]]) == [1]
     [opened] = site.link([["a", "x"]]).erasures
     assert site.wait([opened])[0].state == "complete"
