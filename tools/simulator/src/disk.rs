@@ -38,8 +38,6 @@ pub(crate) struct Disk {
     pub layout: Option<Layout>,
     /// When room is made on it again, provided that the site owes no purge by then.
     pub full_until: Option<Millis>,
-    /// Whether a fault may have torn or damaged a checkpoint's file.
-    pub has_suffered: bool,
     /// Whether a bit has flipped, so that records which seem to be held may be lost.
     pub has_rotted: bool,
     /// The oracle's knowledge of whom each checkpoint saw, which all copies of the disk share.

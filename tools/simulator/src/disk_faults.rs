@@ -21,10 +21,7 @@ impl World<'_> {
         self.sites[site]
             .iter_mut()
             .for_each(|process| process.engine.run_jobs_unheard(disk));
-        (disk.files, disk.has_suffered) = (
-            Files(disk.files.0.after_power_loss(self.env.dice.bits())),
-            true,
-        );
+        disk.files = Files(disk.files.0.after_power_loss(self.env.dice.bits()));
         disk.scan();
     }
 
@@ -35,7 +32,6 @@ impl World<'_> {
         disk.files
             .0
             .fail_after(dice.within(0..=CALLS_A_STAGE), dice.within(1..=3));
-        disk.has_suffered = true;
     }
 
     /// Either little room is left, or none and another program takes whatever is freed.
@@ -46,7 +42,7 @@ impl World<'_> {
         } else {
             disk.files.0.crowd();
         }
-        (disk.full_until, disk.has_suffered) = (Some(until), true);
+        disk.full_until = Some(until);
     }
 
     /// A bit flips in a file of records or in a checkpoint. The scrub comes by before `until`.
@@ -67,7 +63,7 @@ impl World<'_> {
                 .into_iter()
                 .for_each(|byte| *byte ^= 1 << (place % 8));
         });
-        (disk.has_suffered, disk.has_rotted) = (true, true);
+        disk.has_rotted = true;
         disk.scan();
         self.release_lost_records(site);
         if let Some((process, running)) = self

@@ -14,8 +14,6 @@ use crate::{Patients, Violation};
 pub(crate) struct Inspector {
     settings: Settings,
     pub made: Made,
-    /// The checkpoints that this run has made.
-    own: BTreeSet<Digest>,
     contribution: Option<Arc<Contribution>>,
     /// Whether that has been set against training from nothing.
     is_audited: bool,
@@ -28,11 +26,10 @@ pub(crate) struct Inspector {
 
 impl Inspector {
     pub fn new(settings: Settings) -> Self {
-        let (made, own, contribution, is_audited, due, pending, purged) = Default::default();
+        let (made, contribution, is_audited, due, pending, purged) = Default::default();
         Self {
             settings,
             made,
-            own,
             contribution,
             is_audited,
             due,
@@ -46,7 +43,6 @@ impl Inspector {
         for state in self.take_made() {
             let digest = self.settings.checkpoint_digest(&state);
             disk.saw.borrow_mut().insert(digest, seen_in(&state));
-            self.own.insert(digest);
         }
     }
 
@@ -65,8 +61,6 @@ impl Inspector {
         }
         let mut had = Inspection::checkpoints_on(&*disk.files.0.after_kill(), &self.settings)
             .unwrap_or_default();
-        // An earlier run's file whose label is damaged tells nobody whom it saw.
-        had.retain(|digest| !disk.has_suffered || self.own.contains(digest));
         had.extend(
             self.contribution
                 .iter()

@@ -1,12 +1,15 @@
 //! The name and the bytes of a checkpoint's file.
 //!
-//! A file ends with its checkpoint's [`Label`], so a later process knows whom it saw even if it has
-//! no use for it:
+//! A file has its checkpoint's [`Label`] at both ends, so a later process knows whom it saw even if
+//! it has no use for the file, and even if one end is damaged:
 //!
 //! ```text
-//! the learner's state | label | check 32 | the label's length 4
+//! length 4 | check 32 | label | the learner's state | check 32 | label | length 4
 //! ```
+//!
+//! Each length is that of the check and the label beside it.
 
+use std::ops::Range;
 use std::path::Path;
 
 use tamsin_protocol::Digest;
@@ -14,49 +17,66 @@ use tamsin_store::{Disk, Error, Secret, salvage};
 
 use super::label::Label;
 
-const FORMAT: &str = "v2";
-/// What follows the label in a file.
-const FOOTER_BYTES: usize = size_of::<Digest>() + size_of::<u32>();
+const FORMAT: &str = "v3";
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 pub(super) fn encode(secret: &Secret, state: &[u8], label: &Label) -> Vec<u8> {
     let label = postcard::to_stdvec(label).expect("a label is plain data");
-    let (check, length) = (secret.hash("label", &[&label]), label.len() as u32);
-    [state, &label, &check.0, &length.to_le_bytes()].concat()
+    let checked = [&secret.hash("label", &[&label]).0[..], &label].concat();
+    let length = (checked.len() as u32).to_le_bytes();
+    [&length[..], &checked, state, &checked, &length].concat()
 }
 
-/// `None` if the file is torn or damaged.
+/// `None` if both ends of the file are torn or damaged.
 pub(super) fn read_label(
     disk: &dyn Disk,
     secret: &Secret,
     path: &Path,
-    length: u64,
+    file_bytes: u64,
 ) -> Result<Option<Label>, Error> {
-    let last = |bytes: usize| match length.checked_sub(bytes as u64) {
-        Some(start) => salvage::read(disk, path, start..length),
-        None => Ok(None),
-    };
-    let Some(bytes) = last(FOOTER_BYTES)?.as_deref().and_then(trailer_bytes) else {
-        return Ok(None);
-    };
-    let Some(trailer) = last(bytes)? else {
-        return Ok(None);
-    };
-    let (label, footer) = trailer.split_at(bytes - FOOTER_BYTES);
-    let is_intact = footer.starts_with(&secret.hash("label", &[label]).0);
-    Ok(is_intact
-        .then(|| postcard::from_bytes(label).ok())
-        .flatten())
+    for is_from_end in [false, true] {
+        let read = |Range { start, end }: Range<u64>| {
+            if end > file_bytes {
+                Ok(None)
+            } else if is_from_end {
+                salvage::read(disk, path, file_bytes - end..file_bytes - start)
+            } else {
+                salvage::read(disk, path, start..end)
+            }
+        };
+        let start = LENGTH_BYTES as u64;
+        let Some(length) = read(0..start)?.and_then(|bytes| bytes.try_into().ok()) else {
+            continue;
+        };
+        let checked = read(start..start + u64::from(u32::from_le_bytes(length)))?;
+        if let Some(label) = checked.and_then(|checked| decode_label(secret, &checked)) {
+            return Ok(Some(label));
+        }
+    }
+    Ok(None)
 }
 
-/// The learner's state in a checkpoint's file.
+fn decode_label(secret: &Secret, checked: &[u8]) -> Option<Label> {
+    let (check, label) = checked.split_first_chunk()?;
+    if *check != secret.hash("label", &[label]).0 {
+        return None;
+    }
+    postcard::from_bytes(label).ok()
+}
+
+/// The learner's state in a checkpoint's file, or the whole file if it is too torn to tell.
 pub(crate) fn state_in(file: &[u8]) -> &[u8] {
-    let length = trailer_bytes(file).and_then(|trailer| file.len().checked_sub(trailer));
-    &file[..length.unwrap_or(file.len())]
-}
-
-/// How much of a file with this end is label and footer.
-fn trailer_bytes(end: &[u8]) -> Option<usize> {
-    Some(u32::from_le_bytes(*end.last_chunk()?) as usize + FOOTER_BYTES)
+    let lengths = [file.first_chunk(), file.last_chunk()].into_iter();
+    let cuts = lengths.flatten().filter_map(|length| {
+        let length = u32::from_le_bytes(*length) as usize;
+        let inner = file.get(LENGTH_BYTES..file.len() - LENGTH_BYTES)?;
+        let (first, rest) = inner.split_at_checked(length)?;
+        let (state, last) = rest.split_at_checked(rest.len().checked_sub(length)?)?;
+        Some((length > 0 && first == last, state))
+    });
+    // If the two lengths differ, the right one cuts off two equal labels.
+    cuts.max_by_key(|(are_equal, _)| *are_equal)
+        .map_or(file, |(_, state)| state)
 }
 
 /// The checkpoint's name and digest, and the file's serial number.

@@ -48,9 +48,9 @@ impl FileHandle {
     /// The learner's state, if it can be read and still has this digest.
     pub fn read_state(&self, digest: Digest) -> Option<Vec<u8>> {
         let evacuated = self.evacuated.lock();
-        let mut state = evacuated.clone().or_else(|| self.read_file())?;
+        let bytes = evacuated.clone().or_else(|| self.read_file())?;
         drop(evacuated);
-        state.truncate(file::state_in(&state).len());
+        let state = file::state_in(&bytes).to_vec();
         (digest_of(&self.checkpoint_store.secret, &state) == digest).then_some(state)
     }
 
@@ -160,6 +160,12 @@ impl CheckpointStore {
                 length_bytes,
             )?
             .map(Arc::new);
+            // Without a label the file is as good as lost, and may have seen anyone. It goes before
+            // any erasure can arrive, so that an erasure finds no file that it could not name. If
+            // the deletion fails, the file is trash, which every purge waits for.
+            if label.is_none() && checkpoint_store.disk.remove(&path).is_ok() {
+                continue;
+            }
             let stored = checkpoint_store.handle(path, length_bytes, label.clone());
             let mut inventory = checkpoint_store.inventory.lock();
             inventory.admit(&stored.file);
@@ -168,8 +174,7 @@ impl CheckpointStore {
             let after = parsed.map_or(0, |(.., serial)| serial.saturating_add(1));
             inventory.next_serial = inventory.next_serial.max(after);
             drop(inventory);
-            // A file that is torn or of another format is as good as lost, and may have seen
-            // anyone.
+            // A file with a name of another format is of no use.
             let Some(((name, digest, _), label)) = parsed.zip(label) else {
                 continue;
             };

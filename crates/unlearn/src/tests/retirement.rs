@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use proptest::prelude::*;
 use tamsin_learn::blend;
+use tamsin_protocol::Digest;
 
 use super::rig::Setup;
 use super::stepped::Stepped;
@@ -189,4 +190,47 @@ fn a_shard_that_was_partly_retrained_since_the_patient_came_retires_only_that_pa
             .all(|head| before.iter().all(|entry| entry.digest != head.checkpoint))
     );
     assert_eq!(retired[0].slices, 2);
+}
+
+/// A site that holds four people starts again, after `damage` to each of its checkpoints' files.
+/// Also returns one of the people, and the checkpoint that the site had contributed.
+fn restarted_after(setup: &Setup, damage: impl Fn(&mut Vec<u8>)) -> (Stepped, Person, Digest) {
+    let people = Vec::from_iter((0..4).map(|slice| setup.people_in(0, slice)[0]));
+    let mut site = Stepped::holding(setup, people.clone());
+    let head = site.scheduler.chain(0).last().unwrap().digest;
+    for path in site.disk.paths("/data/checkpoints") {
+        site.disk.tamper(&path, &damage);
+    }
+    site.restart(None);
+    (site, people[0], head)
+}
+
+#[test]
+fn a_checkpoint_whose_label_was_damaged_before_a_restart_is_named() {
+    for setup in [Setup::replayed(1, 4), Setup::subtracted(1, 4)] {
+        // In the length, the check and the label, at either end of the file.
+        for offset in [0_isize, 10, 50, -1, -10, -50] {
+            let (mut site, person, head) = restarted_after(&setup, |bytes| {
+                let at = offset.rem_euclid(bytes.len() as isize) as usize;
+                bytes[at] ^= 1;
+            });
+            site.erase([person]);
+            site.audit();
+            let retirements = site.purges[&person].retirements.iter();
+            let mut retired = retirements.flat_map(|retirement| &retirement.retired);
+            assert!(retired.any(|old| old.checkpoint == head), "byte {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_that_has_lost_both_labels_is_gone_before_an_erasure_can_arrive() {
+    let (mut site, person, _) = restarted_after(&Setup::replayed(1, 4), |bytes| {
+        let last = bytes.len() - 1;
+        bytes[10] ^= 1;
+        bytes[last - 10] ^= 1;
+    });
+    assert!(site.disk.paths("/data/checkpoints").is_empty());
+    site.erase([person]);
+    site.audit();
 }
