@@ -76,7 +76,7 @@ Of seeds 5,000,000 to 5,049,999, two failed. After the fix below, the same sweep
 the same members, so the old version served for good. Real signatures differ with the spec, and would have hidden this; the simulator's are all zeros.
 The hub now compares the spec too, and a script in `relay.rs` fails without that.
 
-**5013356, which still fails: "did not retire a checkpoint that saw".** A site restarted with a checkpoint whose label was damaged, so it could not know whom that had seen.
+**5013356: "did not retire a checkpoint that saw".** *[Since fixed](a-label-at-both-ends.md), and the guarantee has no such exception now.* A site restarted with a checkpoint whose label was damaged, so it could not know whom that had seen.
 It trained the same bytes again in memory and moved on. Then a patient in them was erased. The file was deleted, but the certificate does not name it. The oracle means to
 excuse an earlier run's damaged file, but it tells files apart by digest, and took this one for the new run's own. So the system broke the guarantee as it was
 written, which now states this exception. The damaged label is inferred, not seen in the trace. We have not changed the oracle. A better one would excuse only files whose
