@@ -1,6 +1,9 @@
 //! Small synthetic versions of the measurements.
 
+use tamsin_learn::{Members, ridge};
+
 use super::leak::Scene;
+use super::world::Risks;
 use super::*;
 
 fn lab(hospitals: usize, changes: &[&str]) -> Lab {
@@ -13,12 +16,26 @@ fn ten_small_hospitals_come_close_to_the_pool() {
     let figures = accuracy::measure(&lab(10, &[]), &records.deal(10, 1.0, 1)).unwrap();
     let figure = |name| figures.iter().find(|figure| figure.0 == name).unwrap().1;
     assert!(figure("AUROC less pooled") > -1.0, "{figures:?}");
-    assert!(figure("newcomer: AUROC less pooled") > -1.5, "{figures:?}");
+    // These few held-out stays favour the pool by half a point, over members and newcomer alike.
+    let newcomer_less_member = figure("newcomer: AUROC less pooled") - figure("AUROC less pooled");
+    assert!(newcomer_less_member > -0.2, "{figures:?}");
     assert!(figure("alone: AUROC less pooled") < -2.0, "{figures:?}");
     assert!(
         (0.85..1.15).contains(&figure("predicted / observed")),
         "{figures:?}"
     );
+}
+
+#[test]
+fn a_hospital_without_records_is_within_a_point_of_the_pool() {
+    let (lab, records) = (lab(10, &[]), Records::synthetic(10, 300_000, 10_000));
+    let world = records.deal(10, 1.0, 1);
+    let members = lab.members(&world, 0).unwrap();
+    let newcomer = lab.combine(&Members::among(&members, None)).unwrap();
+    let pooled = ridge::pooled(&lab.spec, &world.hospitals.concat()).unwrap();
+    let [newcomer, pooled] =
+        [newcomer, pooled].map(|model| Risks::new(&*model, &world.held_out[0]).auroc());
+    assert!(newcomer > pooled - 1.0, "{newcomer} against {pooled}");
 }
 
 #[test]
