@@ -1,5 +1,7 @@
 # Who a FHIR Patient is, and what a person's certificate holds
 
+*The choice of key below is overturned in part: [a `Patient.id` is never a shared id by default](whole-stays-from-fhir.md#whose-number-is-a-patientid).*
+
 After a FHIR import, erasing by the patient's `identifier` removed nothing, since records were kept under `Patient.id` alone.
 
 ## Which id keys the records

@@ -59,7 +59,7 @@ def as_json(resource):
     return json.loads(resource.model_dump_json())
 
 
-def view(net, observations):
+def view(net, observations, spoil=lambda prefetch: None):
     """Calls the service as an EHR would, filling in the prefetch that discovery asks for."""
     (service,) = net.call("site-1", "/cds-services").json()["services"]
     bundle = Bundle(type="searchset", entry=[{"resource": each} for each in observations] or None)
@@ -67,6 +67,7 @@ def view(net, observations):
     prefetch = {
         key: as_json(answers[query.split("/")[0].split("?")[0]]) for key, query in service["prefetch"].items()
     }
+    spoil(prefetch)
     context = {"userId": "Practitioner/1", "patientId": "p1", "encounterId": "e1"}
     call = {
         "hook": service["hook"],
@@ -94,7 +95,7 @@ def loading(net, chart):
         (export / f"{name}.ndjson").write_text("".join(each.model_dump_json() + "\n" for each in resources))
     labels = net.folder / "labels.csv"
     labels.write_text("patient_id,encounter_id,sepsis_onset\np1,e1,2026-03-01T15:30:00Z\n")
-    return ["load", net.folder / "site-1", export, "--fhir-labels", labels, "--json"]
+    return ["load", net.folder / "site-1", export, "--fhir-labels", labels, "--fhir-id-system=shared", "--json"]
 
 
 @pytest.fixture
@@ -127,9 +128,49 @@ def test_a_refusal_is_a_card_that_says_why(net):
     assert "no lease" in refusal(view(net, CHART))
 
 
-def test_an_unknown_unit_is_refused_until_the_hospital_adds_it(net):
+def test_a_doubtful_risk_is_a_card_that_says_why(net):
+    def prediction(card):
+        return card["extension"]["tamsin.prediction"]
+
+    def warned(card):
+        assert card["indicator"] == "warning" and "doubtful" in card["summary"]
+        assert all(warning["detail"] in card["detail"] for warning in prediction(card)["warnings"])
+        return [(warning["code"], warning.get("column")) for warning in prediction(card)["warnings"]]
+
+    def garble(prefetch):
+        *_, glucose, broken = [entry["resource"] for entry in prefetch["observations"]["entry"]]
+        glucose["valueQuantity"]["value"] = "high"
+        del broken["code"]
+
+    clean = view(net, CHART)
+    assert clean["indicator"] == "info" and "warnings" not in prediction(clean)
+    bad = [
+        measured(["8478-0"], -5, "mm[Hg]"),
+        {"code": loinc("9279-1"), "valueString": "laboured"},
+        {"code": loinc("6690-2"), "dataAbsentReason": {"text": "clotted"}},
+        measured(["2345-7"], 100, "mg/dL"),
+        measured(["2524-7"], 2, "mmol/L"),
+    ]
+    card = view(net, [*CHART, *(observation("09:00", fields) for fields in bad)], garble)
+    assert prediction(card)["risk"] == prediction(clean)["risk"]
+    unreadable = [("unreadable_value", column) for column in (None, "Glucose", "Resp")]
+    assert warned(card) == [("impossible_value", "MAP"), *unreadable]
+
+    for part, change, code in [
+        ("patient", {"birthDate": "2026-02-01"}, "outside_population"),
+        ("encounter", {"period": {"start": "2026-02-27T08:00:00Z"}}, "missing_history"),
+        ("encounter", {"period": {}}, "missing_history"),
+        ("observations", {"link": [{"relation": "next", "url": "https://ehr.example/2"}]}, "missing_history"),
+    ]:
+        assert warned(view(net, CHART, lambda prefetch: prefetch[part].update(change))) == [(code, None)]
+
+
+def test_an_unknown_unit_is_left_out_until_the_hospital_adds_it(net):
     chart = [*CHART[1:], observation("09:40", measured(["8867-4"], 2, "Hz"))]
-    assert 'HR came in the unit "Hz"' in refusal(view(net, chart))
+    assert 'HR came in the unit "Hz"' in refusal(view(net, chart[-1:]))
+    card = view(net, chart)
+    assert 'HR came in the unit "Hz"' in card["detail"]
+    assert card["summary"].startswith(view(net, CHART[1:])["summary"])
 
     mapping = (ROOT / "crates/fhir/fhir.toml").read_text().replace('"{beats}/min" = 1', "Hz = 64")
     (net.folder / "site-1/fhir.toml").write_text(mapping)

@@ -55,6 +55,11 @@ def test_the_client(federation):
         site.predict(frame[["hour", "HR"]][:3].to_dict("records")).risk == site.predict_frame(frame).risks[2]
     )
 
+    doubtful = site.predict([{"hour": 1, "HR": math.inf, "Resp": 20}])
+    assert [(warning.code, warning.column) for warning in doubtful.warnings] == [("unreadable_value", "HR")]
+    [warning] = site.predict_frame(frame.replace({"HR": {130.0: -5.0}})).warnings
+    assert (warning.code, warning.rows) == ("impossible_value", [3, 6])
+
     [erasure] = site.erase(["a"])
     assert erasure.state == "complete" and site.load(frame).suppressed == 3
     certificate, trust = site.certificate(erasure.id), net.folder / "trust.json"

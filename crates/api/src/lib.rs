@@ -25,6 +25,7 @@ mod schemas;
 mod server;
 mod sign_in;
 mod spreadsheet;
+mod warnings;
 mod webhook;
 
 use std::sync::Arc;

@@ -17,7 +17,8 @@ impl PartialSchema for Question {
         let number = |kind: SchemaType| ObjectBuilder::new().schema_type(kind);
         let mut hour = ObjectBuilder::new()
             .description(Some(
-                "One hour. A measurement that is absent or null is missing. It may also have the \
+                "One hour. A measurement that is absent or null is missing, and one that is not a \
+                 possible number is left out with a warning. An hour may also have the \
                  federation's further columns, which GET /v1/columns lists.",
             ))
             .property(
@@ -31,7 +32,7 @@ impl PartialSchema for Question {
         for name in MEASUREMENTS {
             hour = hour.property(
                 name,
-                number([Type::Number, Type::Null].into_iter().collect()),
+                number(SchemaType::AnyValue).description(Some("A number, or null.")),
             );
         }
         for name in ["patient_id", "encounter_id", "SepsisLabel"] {

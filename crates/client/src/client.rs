@@ -172,6 +172,21 @@ impl Client {
         self.load(Format::Csv, self.columns.to_csv(stays)).await
     }
 
+    /// Has each of these stays take the place of the stored one. Unless `replace`, the site refuses
+    /// a stay that lacks a stored value and does not withdraw it.
+    pub async fn load_whole_stays(
+        &self,
+        stays: &[Stay],
+        replace: bool,
+    ) -> Result<StaysReply, Error> {
+        let (path, body) = (
+            format!("/v1/stays?replace={replace}"),
+            self.columns.to_csv(stays),
+        );
+        self.post_bytes(&path, Format::Csv.media_type(), body.into())
+            .await
+    }
+
     /// The risk at the last of `hours`.
     pub async fn predict(&self, hours: &[Row]) -> Result<Prediction, Error> {
         self.predict_json(self.columns.to_question(hours).into())

@@ -1,6 +1,6 @@
 //! A FHIR bulk export (NDJSON) and a file of labels, as stays to load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use jiff::Timestamp;
 use serde::Deserialize;
-use tamsin_records::{PatientId, Stay};
+use tamsin_records::{PatientId, Row, Stay};
 
-use crate::chart::{Chart, label};
+use crate::chart::{Chart, Readings, label};
+use crate::error::ChartError;
 use crate::identity::{Doubts, Identity, Located, identities};
 use crate::mapping::Mapping;
-use crate::resources::{Patient, Resource};
+use crate::resources::{Observation, Patient, Resource};
 
 /// Why an export cannot be loaded. The text names a file and a line, never a patient or a value.
 #[derive(Debug, thiserror::Error)]
@@ -35,8 +36,12 @@ pub enum ExportError {
 
 /// What an export held.
 pub struct Export {
-    /// One for each labelled encounter with a usable observation.
+    /// One for each labelled encounter. A value that was taken back is [`Row::WITHDRAWN`], and an
+    /// encounter without observations has one empty row, so that a site can check every stay
+    /// against what it holds.
     pub stays: Vec<Stay>,
+    /// For each stay, its line in the file of labels.
+    pub label_lines: Vec<usize>,
     /// Observations left out because the labels do not list their encounter.
     pub unlabelled_observations: u64,
     /// How many values were left out under each code, because the mapping lacks it or they are not
@@ -62,10 +67,22 @@ struct LabelledStay {
     patient: PatientId,
     onset: Option<Timestamp>,
     admitted: Option<Timestamp>,
-    chart: Chart,
 }
 
-/// Reads `files` of Patients, Encounters and Observations, in any order.
+/// One version of an Observation. A series of exports may have several.
+struct Version {
+    /// Of two versions, the one with the higher rank counts, or else the one that was read later.
+    /// The rank is when the server last changed it, and then whether it is withdrawn.
+    rank: (Option<Timestamp>, bool),
+    /// `None` if its encounter has no label.
+    label_line: Option<usize>,
+    readings: Readings,
+    path: Arc<Path>,
+    line: usize,
+}
+
+/// Reads `files` of Patients, Encounters and Observations. They may be those of a full export and
+/// then of its increments, oldest first: only a resource's newest version counts.
 ///
 /// `labels` is a CSV file of `patient_id,encounter_id,sepsis_onset`, the last a time or empty. Only
 /// the encounters in it are read: one that nobody has labelled is not thereby free of sepsis.
@@ -78,8 +95,8 @@ pub fn read_export(
         mapping,
         labelled: read_labels(labels)?,
         patients: BTreeMap::new(),
-        unlabelled: 0,
-        skipped: BTreeMap::new(),
+        versions: Vec::new(),
+        newest: HashMap::new(),
     };
     for path in files {
         let shared: Arc<Path> = path.as_path().into();
@@ -93,14 +110,34 @@ pub fn read_export(
         }
     }
 
-    let (mut stays, nobody) = (Vec::new(), Patient::default());
+    let (mut unlabelled_observations, mut skipped_codes) = (0, BTreeMap::new());
+    let mut charts = HashMap::<usize, Chart>::new();
+    for mut version in reader.versions {
+        let Some(label_line) = version.label_line else {
+            unlabelled_observations += 1;
+            continue;
+        };
+        // A result that is not a quantity is valid FHIR, and is reported among the skipped codes.
+        let is_fatal = |error: &&ChartError| !matches!(error, ChartError::NotQuantity(_));
+        if let Some(error) = version.readings.errors.iter().find(is_fatal) {
+            return Err(bad_line(&version.path, version.line, error.to_string()));
+        }
+        for code in version.readings.skipped.drain(..) {
+            *skipped_codes.entry(code).or_default() += 1;
+        }
+        charts
+            .entry(label_line)
+            .or_default()
+            .extend(version.readings);
+    }
+
+    let (mut stays, mut label_lines, nobody) = (Vec::new(), Vec::new(), Patient::default());
     for (encounter, stay) in reader.labelled {
         let LabelledStay {
             label_line,
             patient,
             onset,
             admitted,
-            chart,
         } = stay;
         // Counting from the first observation instead would shift every hour when an earlier one
         // turned up.
@@ -113,21 +150,25 @@ pub fn read_export(
         })?;
         let person = reader.patients.get(patient.expose());
         let person = person.map_or(&nobody, |located| &located.patient);
+        let chart = charts.remove(&label_line).unwrap_or_default();
         let mut rows = chart.into_rows(Some(admitted), person);
-        label(&mut rows, admitted, onset);
-        if !rows.is_empty() {
-            stays.push(Stay {
-                patient,
-                encounter,
-                rows,
-            });
+        if rows.is_empty() {
+            rows.push(Row::empty(1));
         }
+        label(&mut rows, admitted, onset);
+        stays.push(Stay {
+            patient,
+            encounter,
+            rows,
+        });
+        label_lines.push(label_line);
     }
     let (identities, doubts) = identities(&reader.patients);
     Ok(Export {
         stays,
-        unlabelled_observations: reader.unlabelled,
-        skipped_codes: reader.skipped,
+        label_lines,
+        unlabelled_observations,
+        skipped_codes,
         identities,
         doubts,
     })
@@ -137,8 +178,9 @@ struct Reader<'a> {
     mapping: &'a Mapping,
     labelled: BTreeMap<String, LabelledStay>,
     patients: BTreeMap<String, Located>,
-    unlabelled: u64,
-    skipped: BTreeMap<String, u64>,
+    versions: Vec<Version>,
+    /// For each Observation's id, an index into `versions`.
+    newest: HashMap<String, usize>,
 }
 
 impl Reader<'_> {
@@ -164,22 +206,39 @@ impl Reader<'_> {
                     stay.admitted = encounter.start();
                 }
             }
-            Resource::Observation(observation) => {
-                let mapping = self.mapping;
-                match self.stay_of(observation.encounter(), observation.patient())? {
-                    Some(stay) => {
-                        for code in stay
-                            .chart
-                            .add(mapping, &observation)
-                            .map_err(|error| error.to_string())?
-                        {
-                            *self.skipped.entry(code).or_default() += 1;
-                        }
-                    }
-                    None => self.unlabelled += 1,
-                }
-            }
+            Resource::Observation(observation) => self.observe(*observation, path, line)?,
             Resource::Bundle(_) | Resource::OperationOutcome | Resource::Other => {}
+        }
+        Ok(())
+    }
+
+    /// Keeps a version of an Observation, and withdraws whichever version is now out of date.
+    fn observe(
+        &mut self,
+        observation: Observation,
+        path: &Arc<Path>,
+        line: usize,
+    ) -> Result<(), String> {
+        let stay = self.stay_of(observation.encounter(), observation.patient())?;
+        let label_line = stay.map(|stay| stay.label_line);
+        let readings = label_line.map(|_| Readings::of(self.mapping, &observation));
+        let mut added = self.versions.len();
+        self.versions.push(Version {
+            rank: (observation.updated(), observation.is_withdrawn()),
+            label_line,
+            readings: readings.unwrap_or_default(),
+            path: Arc::clone(path),
+            line,
+        });
+        let Some(id) = observation.id else {
+            return Ok(());
+        };
+        let newest = self.newest.entry(id).or_insert(added);
+        if *newest != added {
+            if self.versions[added].rank >= self.versions[*newest].rank {
+                std::mem::swap(newest, &mut added);
+            }
+            self.versions[added].readings.withdraw();
         }
         Ok(())
     }
@@ -222,7 +281,6 @@ fn read_labels(path: &Path) -> Result<BTreeMap<String, LabelledStay>, ExportErro
             patient,
             onset,
             admitted: None,
-            chart: Chart::default(),
         };
         if labelled.insert(label.encounter_id, stay).is_some() {
             return Err(bad("this encounter is labelled twice"));

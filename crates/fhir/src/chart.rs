@@ -17,6 +17,61 @@ struct Reading {
     value: f32,
 }
 
+/// What the model could use of one observation.
+#[derive(Default)]
+pub(crate) struct Readings {
+    usable: Vec<Reading>,
+    /// Why each value that the model needs cannot be read.
+    pub errors: Vec<ChartError>,
+    /// The codes of the values that are not in the mapping, or are not quantities.
+    pub skipped: Vec<String>,
+}
+
+impl Readings {
+    pub fn of(mapping: &Mapping, observation: &Observation) -> Self {
+        let mut readings = Self::default();
+        for given in observation.values() {
+            let Some(rule) = mapping.rule(observation, given.code) else {
+                readings.skipped.push(given.code.name());
+                continue;
+            };
+            let value = if observation.is_withdrawn() {
+                Ok(Row::WITHDRAWN)
+            } else {
+                rule.convert(given.quantity)
+            };
+            match (value, observation.time()) {
+                (Ok(value), Some(time)) => readings.usable.push(Reading {
+                    time,
+                    column: rule
+                        .column
+                        .index()
+                        .expect("a mapping names only measurements"),
+                    value,
+                }),
+                (Ok(_), None) => readings.errors.push(ChartError::Untimed(rule.column)),
+                (Err(error @ ChartError::NotQuantity(_)), _) => {
+                    readings.skipped.push(given.code.name());
+                    readings.errors.extend((!given.is_absent).then_some(error));
+                }
+                (Err(error), _) => readings.errors.push(error),
+            }
+        }
+        if observation.is_withdrawn() {
+            readings.withdraw();
+        }
+        readings
+    }
+
+    /// Keeps only which measurements it had, and when.
+    pub fn withdraw(&mut self) {
+        for reading in &mut self.usable {
+            reading.value = Row::WITHDRAWN;
+        }
+        (self.errors, self.skipped) = Default::default();
+    }
+}
+
 /// The usable readings of one stay, gathered in any order.
 #[derive(Default)]
 pub struct Chart {
@@ -24,32 +79,20 @@ pub struct Chart {
 }
 
 impl Chart {
-    /// Takes what the model uses of an observation, and returns the codes of the rest.
-    pub fn add(
-        &mut self,
-        mapping: &Mapping,
-        observation: &Observation,
-    ) -> Result<Vec<String>, ChartError> {
-        let mut skipped = Vec::new();
+    /// Takes what a prediction can use of an observation, and returns why each of the model's other
+    /// measurements in it was left out.
+    pub fn add(&mut self, mapping: &Mapping, observation: &Observation) -> Vec<ChartError> {
         if observation.is_withdrawn() {
-            return Ok(skipped);
+            return Vec::new();
         }
-        for (code, quantity) in observation.quantities() {
-            match quantity.map_or(Ok(None), |quantity| {
-                mapping.convert(observation, code, quantity)
-            })? {
-                Some((column, value)) => {
-                    let time = observation.time().ok_or(ChartError::Untimed(column))?;
-                    self.readings.push(Reading {
-                        time,
-                        column: column.index().expect("a mapping names only measurements"),
-                        value,
-                    });
-                }
-                None => skipped.push(code.name()),
-            }
-        }
-        Ok(skipped)
+        let readings = Readings::of(mapping, observation);
+        self.readings.extend(readings.usable);
+        readings.errors
+    }
+
+    /// Takes readings for a load, which keeps those that are withdrawn too.
+    pub(crate) fn extend(&mut self, readings: Readings) {
+        self.readings.extend(readings.usable);
     }
 
     /// The time of the newest reading.
@@ -57,7 +100,8 @@ impl Chart {
         self.readings.iter().map(|reading| reading.time).max()
     }
 
-    /// A row for each hour that has a reading, with the hour's last value of each measurement.
+    /// A row for each hour that has a reading, with the hour's last value of each measurement. That
+    /// is [`Row::WITHDRAWN`] only if all of the hour's values of it are.
     ///
     /// Hour 1 begins at `admitted`, or else at the first reading; anything before it is dropped.
     pub fn into_rows(mut self, admitted: Option<Timestamp>, patient: &Patient) -> Vec<Row> {
@@ -68,7 +112,6 @@ impl Chart {
         let Some(admitted) = admitted.or(self.readings.first().map(|first| first.time)) else {
             return Vec::new();
         };
-        let values = demographics(patient, admitted);
         let mut rows: Vec<Row> = Vec::new();
         for reading in self
             .readings
@@ -76,13 +119,24 @@ impl Chart {
             .filter(|reading| reading.time >= admitted)
         {
             let hour = hour_of(reading.time, admitted) as u32;
-            let mut row = rows.pop_if(|row| row.hour == hour).unwrap_or(Row {
-                hour,
-                values,
-                label: None,
-            });
-            row.values[reading.column] = reading.value;
+            let mut row = rows
+                .pop_if(|row| row.hour == hour)
+                .unwrap_or(Row::empty(hour));
+            let cell = &mut row.values[reading.column];
+            if reading.value != Row::WITHDRAWN || cell.is_nan() {
+                *cell = reading.value;
+            }
             rows.push(row);
+        }
+        let demographics = demographics(patient, admitted);
+        for row in &mut rows {
+            // Age and sex alone make no record, so they go with the hour's last reading.
+            let is_withdrawn = !row.has_values();
+            for (cell, known) in row.values.iter_mut().zip(demographics) {
+                if !cell.is_finite() && !known.is_nan() {
+                    *cell = if is_withdrawn { Row::WITHDRAWN } else { known };
+                }
+            }
         }
         rows
     }

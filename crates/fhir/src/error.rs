@@ -19,9 +19,30 @@ pub enum ChartError {
     /// The observation cannot be placed in an hour.
     #[error("an observation of {0} has no effective time of day with a time zone")]
     Untimed(Column),
+    /// The result is text or a code, or is lacking for no stated reason.
+    #[error("a result of {0} is not a quantity")]
+    NotQuantity(Column),
+    /// The quantity's value is of another type than FHIR allows.
+    #[error("a value of {0} is not a number")]
+    NotNumber(Column),
+    /// The resource's fields are not those of FHIR.
+    #[error("a resource is not well-formed FHIR")]
+    Malformed,
 }
 
 impl ChartError {
+    /// Which measurement it is about, if that could be read.
+    pub fn column(&self) -> Option<Column> {
+        match self {
+            Self::Unit { column, .. }
+            | Self::TooLarge(column)
+            | Self::Untimed(column)
+            | Self::NotQuantity(column)
+            | Self::NotNumber(column) => Some(*column),
+            Self::Malformed => None,
+        }
+    }
+
     /// A unit is free text that ends up on screens, so only what a UCUM code can hold is kept of
     /// it.
     pub(crate) fn unit(column: Column, unit: &str) -> Self {

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tamsin_records::{Column, Columns, MEASUREMENTS};
 
 use crate::error::ChartError;
-use crate::resources::{Concept, LOINC, Observation, Quantity};
+use crate::resources::{Concept, LOINC, Lenient, Observation, Quantity};
 
 /// The mapping's name in a site's folder.
 const MAPPING_FILE: &str = "fhir.toml";
@@ -66,8 +66,9 @@ enum Conversion {
     Affine { add: f64, times: f64 },
 }
 
-struct Rule {
-    column: Column,
+/// How the values under some codes become one column.
+pub(crate) struct Rule {
+    pub column: Column,
     category: Option<String>,
     units: HashMap<String, Conversion>,
 }
@@ -143,13 +144,8 @@ impl Mapping {
         Ok(mapping)
     }
 
-    /// The column and the value in the model's unit; `None` if the model has no use for this code.
-    pub(crate) fn convert(
-        &self,
-        observation: &Observation,
-        code: &Concept,
-        quantity: &Quantity,
-    ) -> Result<Option<(Column, f32)>, ChartError> {
+    /// `None` if the model has no use for this code.
+    pub(crate) fn rule(&self, observation: &Observation, code: &Concept) -> Option<&Rule> {
         let listed = code
             .codes_in(LOINC)
             .filter_map(|code| self.rules_of_code.get(code))
@@ -160,19 +156,27 @@ impl Mapping {
                 .is_none_or(|name| observation.has_category(name))
         };
         let first = listed.filter(|&&rule| applies(&self.rules[rule])).min();
-        let (Some(&rule), Some(value)) = (first, quantity.value) else {
-            return Ok(None);
+        first.map(|&rule| &self.rules[rule])
+    }
+}
+
+impl Rule {
+    /// The value in the model's unit.
+    pub(crate) fn convert(&self, quantity: Option<&Quantity>) -> Result<f32, ChartError> {
+        let given = quantity.and_then(|quantity| Some((quantity.value.as_ref()?, quantity.unit())));
+        let (value, unit) = given.ok_or(ChartError::NotQuantity(self.column))?;
+        let Lenient::Read(value) = value else {
+            return Err(ChartError::NotNumber(self.column));
         };
-        let Rule { column, units, .. } = &self.rules[rule];
-        let converted = match units.get(quantity.unit()) {
+        let converted = match self.units.get(unit) {
             Some(Conversion::Factor(times)) => value * times,
             Some(Conversion::Affine { add, times }) => (value + add) * times,
-            None => return Err(ChartError::unit(*column, quantity.unit())),
+            None => return Err(ChartError::unit(self.column, unit)),
         } as f32;
         if converted.is_finite() {
-            Ok(Some((*column, converted)))
+            Ok(converted)
         } else {
-            Err(ChartError::TooLarge(*column))
+            Err(ChartError::TooLarge(self.column))
         }
     }
 }

@@ -3,6 +3,9 @@
 use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::error::ChartError;
 
 pub(crate) const LOINC: &str = "http://loinc.org";
 const UCUM: &str = "http://unitsofmeasure.org";
@@ -28,21 +31,46 @@ pub enum Resource {
 }
 
 /// A FHIR Bundle.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Bundle {
     #[serde(default)]
     entry: Vec<Entry>,
+    #[serde(default)]
+    link: Vec<BundleLink>,
 }
 
 #[derive(Deserialize)]
 struct Entry {
-    resource: Option<Resource>,
+    resource: Option<Lenient<Resource>>,
+}
+
+#[derive(Deserialize)]
+struct BundleLink {
+    relation: Option<String>,
+}
+
+/// Lets one malformed part be left out without losing all that surrounds it.
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Lenient<T> {
+    Read(T),
+    Malformed(IgnoredAny),
 }
 
 impl Bundle {
+    /// Whether the search found more than this bundle has.
+    pub fn has_next_page(&self) -> bool {
+        let is_next = |link: &BundleLink| link.relation.as_deref() == Some("next");
+        self.link.iter().any(is_next)
+    }
+
     /// Its resources.
-    pub fn into_resources(self) -> impl Iterator<Item = Resource> {
-        self.entry.into_iter().filter_map(|entry| entry.resource)
+    pub fn into_resources(self) -> impl Iterator<Item = Result<Resource, ChartError>> {
+        let resources = self.entry.into_iter().filter_map(|entry| entry.resource);
+        resources.map(|resource| match resource {
+            Lenient::Read(resource) => Ok(resource),
+            Lenient::Malformed(_) => Err(ChartError::Malformed),
+        })
     }
 }
 
@@ -133,6 +161,8 @@ impl Encounter {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Observation {
+    pub(crate) id: Option<String>,
+    meta: Option<Meta>,
     status: Option<String>,
     #[serde(default)]
     category: Vec<Concept>,
@@ -145,8 +175,23 @@ pub struct Observation {
     effective_instant: Option<String>,
     effective_period: Option<Period>,
     value_quantity: Option<Quantity>,
+    data_absent_reason: Option<IgnoredAny>,
     #[serde(default)]
     component: Vec<Component>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Meta {
+    last_updated: Option<String>,
+}
+
+/// The value of an observation, or of one of its components.
+pub(crate) struct Value<'a> {
+    pub code: &'a Concept,
+    pub quantity: Option<&'a Quantity>,
+    /// The source itself says that there is no result.
+    pub is_absent: bool,
 }
 
 impl Observation {
@@ -158,6 +203,11 @@ impl Observation {
     /// The id of the encounter that it belongs to, if it says.
     pub fn encounter(&self) -> Option<&str> {
         self.encounter.id_of("Encounter")
+    }
+
+    /// When the server last changed it, if it says.
+    pub(crate) fn updated(&self) -> Option<Timestamp> {
+        self.meta.as_ref()?.last_updated.as_ref()?.parse().ok()
     }
 
     pub(crate) fn is_withdrawn(&self) -> bool {
@@ -187,18 +237,22 @@ impl Observation {
             .ok()
     }
 
-    /// Its own value and its components', as blood pressure has them. None where that is not a
-    /// quantity.
-    pub(crate) fn quantities(&self) -> impl Iterator<Item = (&Concept, Option<&Quantity>)> {
-        let components = self
-            .component
-            .iter()
-            .map(|component| (&component.code, &component.value_quantity));
+    /// Its own value and its components', as blood pressure has them.
+    pub(crate) fn values(&self) -> impl Iterator<Item = Value<'_>> {
+        let is_absent =
+            self.data_absent_reason.is_some() || self.status.as_deref() == Some("registered");
+        let components = self.component.iter().map(move |component| Value {
+            code: &component.code,
+            quantity: component.value_quantity.as_ref(),
+            is_absent: is_absent || component.data_absent_reason.is_some(),
+        });
         let is_panel = self.value_quantity.is_none() && !self.component.is_empty();
-        let own = (!is_panel).then_some((&self.code, &self.value_quantity));
-        own.into_iter()
-            .chain(components)
-            .map(|(code, quantity)| (code, quantity.as_ref()))
+        let own = Value {
+            code: &self.code,
+            quantity: self.value_quantity.as_ref(),
+            is_absent,
+        };
+        (!is_panel).then_some(own).into_iter().chain(components)
     }
 }
 
@@ -207,6 +261,7 @@ impl Observation {
 struct Component {
     code: Concept,
     value_quantity: Option<Quantity>,
+    data_absent_reason: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -291,7 +346,7 @@ struct Coding {
 pub(crate) struct Quantity {
     /// With a `comparator`, as in "<0.01", this is the assay's limit, which is the best value that
     /// there is.
-    pub(crate) value: Option<f64>,
+    pub(crate) value: Option<Lenient<f64>>,
     unit: Option<String>,
     system: Option<String>,
     code: Option<String>,

@@ -52,7 +52,8 @@ fn read(mapping: &Mapping, labels: &str, observations: &[Value]) -> Result<Vec<S
     let shorten = |error: String| error.replace(&format!("{}/", dir.path().display()), "");
     let export = read_export(&[export], &labels_file, mapping)
         .map_err(|error| shorten(error.to_string()))?;
-    let rows = export.stays.iter().flat_map(|stay| &stay.rows).map(|row| {
+    let rows = export.stays.iter().flat_map(|stay| &stay.rows);
+    let rows = rows.filter(|row| row.has_values()).map(|row| {
         let known = MEASUREMENTS
             .iter()
             .zip(row.values)
@@ -159,6 +160,30 @@ fn what_is_withdrawn_unmapped_or_unlabelled_is_left_out() {
 }
 
 #[test]
+fn only_the_newest_version_of_an_observation_counts() {
+    let version = |clock, value, unit, day: u32| {
+        let pulse = with(
+            observation(clock, &["8867-4"], value, unit),
+            "id",
+            json!("o1"),
+        );
+        with(
+            pulse,
+            "meta",
+            json!({"lastUpdated": format!("2026-03-0{day}T00:00:00Z")}),
+        )
+    };
+    let mut versions = [
+        version("08:50", 3.0, "Hz", 2),
+        version("08:40", 181.0, "/min", 3),
+        version("08:10", 118.0, "/min", 4),
+    ];
+    check(HEALTHY, &versions, Ok(&["1: HR=118"]));
+    versions.reverse();
+    check(HEALTHY, &versions, Ok(&["1: HR=118"]));
+}
+
+#[test]
 fn the_label_turns_six_hours_before_onset() {
     let pulses =
         ["09:59", "10:00", "18:00"].map(|clock| observation(clock, &["8867-4"], 80.0, "/min"));
@@ -187,6 +212,14 @@ fn nothing_is_guessed() {
     refused(
         with(pulse.clone(), "effectiveDateTime", json!("2026-03-01")),
         "an observation of HR has no effective time of day with a time zone",
+    );
+    refused(
+        with(
+            pulse.clone(),
+            "valueQuantity",
+            json!({"value": "80", "unit": "/min"}),
+        ),
+        "a value of HR is not a number",
     );
     refused(
         with(pulse, "subject", json!({"reference": "Patient/p2"})),

@@ -43,10 +43,13 @@ impl Batch {
         counts
     }
 
-    /// The request's first row of the stay at this index, counted from 1.
-    pub fn first_row_of(&self, stay: usize) -> Option<u64> {
-        let is_its = |place: &Place| place.stay as usize == stay;
-        Some(self.places.iter().position(is_its)? as u64 + 1)
+    /// Each stay's first row in the request, counted from 1.
+    pub fn first_rows(&self) -> Vec<u64> {
+        let mut rows = vec![0; self.stays.len()];
+        for (index, place) in self.places.iter().enumerate().rev() {
+            rows[place.stay as usize] = index as u64 + 1;
+        }
+        rows
     }
 
     /// Joins the stays that differ only in how their patient's id is spelt, given who each stay's

@@ -12,7 +12,8 @@ pub(crate) type Name = arrayvec::ArrayString<NAME_BYTES_MAX>;
 pub enum Labels {
     /// For training.
     Required,
-    /// For prediction.
+    /// For prediction. A measurement that cannot be read then becomes [`Row::UNREADABLE`], and
+    /// does not refuse the request.
     Optional,
 }
 
@@ -103,19 +104,31 @@ impl Column {
         }
     }
 
-    /// Checks a number in this column and puts it in `row`. NaN stands for an empty cell.
+    /// Checks a cell of this column and puts it in `row`. NaN stands for an empty cell, and `None`
+    /// for one that is not a number.
     #[inline]
-    pub(crate) fn store(self, number: f64, labels: Labels, row: &mut Row) -> Result<(), Fault> {
+    pub(crate) fn store(
+        self,
+        cell: Option<f64>,
+        labels: Labels,
+        row: &mut Row,
+    ) -> Result<(), Fault> {
+        let number = cell.ok_or(Fault::NotNumber);
+        if let Some(index) = self.index() {
+            row.values[index] = match number.and_then(narrow) {
+                Err(_) if labels == Labels::Optional => Row::UNREADABLE,
+                value => value?,
+            };
+            return Ok(());
+        }
+        let number = number?;
         match self {
-            Self::Measurement(index) | Self::Further(index, _) => {
-                row.values[index] = narrow(number)?
-            }
             Self::Hour if f64::from(number as u32) == number => row.hour = number as u32,
             Self::Hour => return Err(Fault::NotHour),
             Self::Label if number == 0.0 || number == 1.0 => row.label = Some(number == 1.0),
             Self::Label if number.is_nan() && labels == Labels::Optional => row.label = None,
             Self::Label => return Err(Fault::NotLabel),
-            Self::Patient | Self::Encounter => return Err(Fault::NotText),
+            _ => return Err(Fault::NotText),
         }
         Ok(())
     }

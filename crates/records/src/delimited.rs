@@ -5,10 +5,12 @@ use std::io::{self, Read, Write};
 use csv::{ByteRecord, ReaderBuilder};
 
 use crate::header::{KEY, resolve};
-use crate::{Column, Columns, Error, Fault, Record, Row, Schema, Stay};
+use crate::{Column, Columns, Error, Record, Row, Schema, Stay};
 
 /// PhysioNet's files hold one stay each, and do not name it.
 const PSV_ENCOUNTER: &str = "1";
+/// How [`Row::WITHDRAWN`] is written.
+const WITHDRAWN: &[u8] = b"withdrawn";
 
 pub(crate) fn scan_csv<E: From<Error>>(
     input: impl Read,
@@ -79,8 +81,13 @@ fn scan<E: From<Error>>(
             match column {
                 Column::Patient => column.id(cell).map(|id| patient = id),
                 Column::Encounter => column.id(cell).map(|id| encounter = id),
-                _ => parse_number(cell)
-                    .and_then(|value| column.store(value, schema.labels, &mut row)),
+                Column::Measurement(index) | Column::Further(index, _)
+                    if schema.withdrawals && cell == WITHDRAWN =>
+                {
+                    row.values[index] = Row::WITHDRAWN;
+                    Ok(())
+                }
+                _ => column.store(parse_number(cell), schema.labels, &mut row),
             }
             .map_err(|fault| fault.at(number, column))?;
         }
@@ -94,18 +101,21 @@ fn scan<E: From<Error>>(
 }
 
 #[inline]
-fn parse_number(cell: &[u8]) -> Result<f64, Fault> {
+fn parse_number(cell: &[u8]) -> Option<f64> {
     match cell.trim_ascii() {
-        [] => Ok(f64::NAN),
-        digits => str::from_utf8(digits)
-            .ok()
-            .and_then(|text| text.parse().ok())
-            .ok_or(Fault::NotNumber),
+        [] => Some(f64::NAN),
+        digits => str::from_utf8(digits).ok()?.parse().ok(),
     }
 }
 
 /// Appends the shortest text that we read back as `value`.
 pub(crate) fn write_number(text: &mut Vec<u8>, value: f32) {
+    if value == Row::WITHDRAWN {
+        return text.extend(WITHDRAWN);
+    } else if value == Row::UNREADABLE {
+        // The quotes make it a cell of CSV and a string of JSON alike.
+        return text.extend(b"\"unreadable\"");
+    }
     let mut buffer = zmij::Buffer::new();
     let digits = buffer.format_finite(value);
     text.extend_from_slice(digits.strip_suffix(".0").unwrap_or(digits).as_bytes());

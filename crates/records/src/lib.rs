@@ -2,7 +2,7 @@
 //!
 //! [`parse`] reads a request's body into a [`Batch`] of stays, [`parse_question`] reads the body of
 //! one prediction, and [`scan`] streams a file of any size. All three apply the same rules, and no
-//! [`Error`] quotes an id or a value.
+//! [`Error`] quotes an id or a value. What was read for a prediction goes through [`screen`] next.
 
 mod batch;
 mod column;
@@ -14,6 +14,7 @@ mod parquet;
 mod question;
 mod record;
 mod schema;
+mod screening;
 
 use bytes::Bytes;
 
@@ -26,6 +27,7 @@ pub use self::parquet::{ParquetWriter, panic_is_contained, rehearse_parquet};
 pub use self::question::{Question, parse_question, to_question};
 pub use self::record::{MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay};
 pub use self::schema::{Columns, DeclarationError, FURTHER_MAX, Schema};
+pub use self::screening::{Doubt, Doubts, screen};
 
 /// A format that a site accepts over HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

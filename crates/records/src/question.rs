@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::fmt;
 
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 
 use crate::delimited::write_number;
 use crate::{Column, Columns, Error, Fault, Labels, MEASUREMENT_COUNT, Row};
@@ -194,11 +195,13 @@ impl<'de> Visitor<'de> for Hour<'_> {
                 return Err(refuse(Fault::Repeated, column));
             }
             seen |= bit;
-            let value: Option<f64> = map
-                .next_value()
-                .map_err(|_| refuse(Fault::NotNumber, column))?;
+            // As raw text, because serde would give up the whole body at a value such as 1e999.
+            let cell = match map.next_value::<&RawValue>()?.get() {
+                "null" => Some(f64::NAN),
+                text => text.parse().ok(),
+            };
             column
-                .store(value.unwrap_or(f64::NAN), Labels::Optional, &mut row)
+                .store(cell, Labels::Optional, &mut row)
                 .map_err(|f| refuse(f, column))?;
         }
         if seen & HOUR_BIT == 0 {

@@ -20,13 +20,26 @@ pub const MEASUREMENTS: [&str; 39] = [
 pub struct Row {
     /// Hours since admission.
     pub hour: u32,
-    /// Finite, or [`f32::NAN`] where nothing was measured.
+    /// Finite, or [`f32::NAN`] where nothing was measured. On its way to a model or a store, a row
+    /// may also have [`Row::UNREADABLE`] or [`Row::WITHDRAWN`].
     pub values: [f32; MEASUREMENT_COUNT],
     /// Whether sepsis has begun or begins within six hours. Every stored row has one.
     pub label: Option<bool>,
 }
 
 impl Row {
+    /// Stands for a cell of a prediction that is not a finite number, until
+    /// [`screen`](crate::screen) leaves it out.
+    pub const UNREADABLE: f32 = f32::INFINITY;
+
+    /// Stands for a value that its source has taken back, in a load of whole stays.
+    pub const WITHDRAWN: f32 = f32::NEG_INFINITY;
+
+    /// Whether it has any value that could be stored.
+    pub fn has_values(&self) -> bool {
+        self.values.iter().any(|value| value.is_finite())
+    }
+
     /// An hour in which nothing was measured.
     pub const fn empty(hour: u32) -> Self {
         Self {

@@ -91,7 +91,11 @@ impl Columns {
     /// The schema of a table with these columns.
     pub fn schema(&self, labels: Labels) -> Schema {
         let columns = self.clone();
-        Schema { columns, labels }
+        Schema {
+            columns,
+            labels,
+            withdrawals: false,
+        }
     }
 
     /// A row's value for each of [`Self::measurements`].
@@ -115,6 +119,8 @@ pub struct Schema {
     pub columns: Columns,
     /// Whether it must have labels.
     pub labels: Labels,
+    /// Whether a measurement in CSV may be the word `withdrawn`.
+    pub withdrawals: bool,
 }
 
 impl From<Labels> for Schema {

@@ -135,12 +135,8 @@ fn a_physionet_folder_names_patients_by_file() {
 fn a_bad_question_is_named_and_never_quoted() {
     for (body, message) in [
         (
-            r#"{"hours":[{"hour":1},{"hour":2,"HR":"secret"}]}"#,
-            "row 2, column HR: must be a number",
-        ),
-        (
-            r#"{"hours":[{"hour":1,"HR":1e999}]}"#,
-            "row 1, column HR: must be a number",
+            r#"{"hours":[{"hour":1},{"hour":"secret"}]}"#,
+            "row 2, column hour: must be a number",
         ),
         (
             r#"{"hours":[{"hour":2},{"hour":2}]}"#,

@@ -8,7 +8,7 @@ use tamsin_protocol::Pseudonym;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
 use tamsin_records::{Batch, PatientId, Stay};
-use tamsin_unlearn::{self as unlearn, Engine, Patient, Scrub};
+use tamsin_unlearn::{Engine, LoadMode, Patient, Scrub, StoredLoad};
 use tokio::task::spawn_blocking;
 
 use crate::{Error, Site};
@@ -18,7 +18,7 @@ const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
 const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(2);
 
 /// What became of the rows of a load.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LoadCounts {
     /// New or corrected.
     pub stored: u64,
@@ -26,6 +26,10 @@ pub struct LoadCounts {
     pub unchanged: u64,
     /// Of erased patients.
     pub suppressed: u64,
+    /// Stored values that a load of whole stays took out.
+    pub values_removed: u64,
+    /// The first row, counted from 1, of each stay that [`LoadMode::WholeStays`] refused.
+    pub refused: Vec<u64>,
 }
 
 impl Site {
@@ -35,23 +39,39 @@ impl Site {
         &self,
         batch: Batch,
         pseudonyms: Vec<Pseudonym>,
+        mode: LoadMode,
     ) -> Result<LoadCounts, Error> {
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
-        let mut rows_sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
-        let stays = batch.rows_sent().into_iter().zip(batch.stays);
-        for (pseudonym, (rows, stay)) in pseudonyms.into_iter().zip(stays) {
+        // For each of a patient's stays, its first row in the request and how many records it had.
+        let mut sent: BTreeMap<Pseudonym, Vec<(u64, u64)>> = BTreeMap::new();
+        let rows = batch.first_rows().into_iter().zip(batch.rows_sent());
+        for ((pseudonym, (first_row, rows)), stay) in
+            pseudonyms.into_iter().zip(rows).zip(batch.stays)
+        {
+            let uncounted = stay.rows.len() as u64 - mode.records_in(&stay);
+            sent.entry(pseudonym)
+                .or_default()
+                .push((first_row, rows - uncounted));
             patients.entry(pseudonym).or_default().push(stay);
-            *rows_sent.entry(pseudonym).or_default() += rows;
         }
-        let (stored, kept) = self.store(patients, Engine::load).await?;
-        let held: u64 = kept
+        let loaded = self.store(patients, mode).await?;
+        let refused = loaded
+            .refused
             .iter()
-            .filter_map(|pseudonym| rows_sent.remove(pseudonym))
-            .sum();
+            .map(|(pseudonym, stay)| sent[pseudonym][*stay]);
+        let (mut refused, refused_rows): (Vec<u64>, Vec<u64>) = refused.unzip();
+        refused.sort_unstable();
+        let kept = loaded
+            .holdings
+            .iter()
+            .filter_map(|(pseudonym, _)| sent.remove(pseudonym));
+        let held: u64 = kept.flatten().map(|(_, rows)| rows).sum();
         Ok(LoadCounts {
-            stored,
-            unchanged: held - stored,
-            suppressed: rows_sent.values().sum(),
+            stored: loaded.stored,
+            unchanged: held - loaded.stored - refused_rows.iter().sum::<u64>(),
+            suppressed: sent.values().flatten().map(|(_, rows)| rows).sum(),
+            values_removed: loaded.values_removed,
+            refused,
         })
     }
 
@@ -82,17 +102,21 @@ impl Site {
             .into_iter()
             .map(|pseudonym| (pseudonym, Vec::new()))
             .collect();
-        Ok(self.store(patients, Engine::write_off).await?.1.len())
+        Ok(self
+            .store(patients, LoadMode::WriteOff)
+            .await?
+            .holdings
+            .len())
     }
 
-    /// Enrols, writes and confirms. Returns how many rows were news, and the patients who are not
-    /// erased.
+    /// Enrols, writes and confirms. The result has a holding for each patient who is not erased,
+    /// and counts neither unchanged nor suppressed rows.
     async fn store(
         &self,
         mut patients: BTreeMap<Pseudonym, Vec<Stay>>,
-        write: fn(&Engine, Vec<Patient>) -> Result<unlearn::StoredLoad, unlearn::Error>,
-    ) -> Result<(u64, Vec<Pseudonym>), Error> {
-        let (mut stored, mut kept) = (0, Vec::new());
+        mode: LoadMode,
+    ) -> Result<StoredLoad, Error> {
+        let mut total = StoredLoad::default();
         while !patients.is_empty() {
             let pseudonyms: Vec<Pseudonym> =
                 patients.keys().copied().take(CALL_PATIENTS_MAX).collect();
@@ -124,15 +148,17 @@ impl Site {
             let (engine, entered) = (Arc::clone(&self.engine), self.loads.enter().await);
             let loaded = spawn_blocking(move || {
                 let _entered = entered;
-                write(&engine, enrolled)
+                engine.load_as(mode, enrolled)
             })
             .await
             .map_err(|_| Error::stopping())??;
-            stored += loaded.stored;
-            kept.extend(loaded.holdings.iter().map(|&(pseudonym, _)| pseudonym));
+            total.stored += loaded.stored;
+            total.values_removed += loaded.values_removed;
+            total.refused.extend(loaded.refused);
+            total.holdings.extend(&loaded.holdings);
             self.done(ClientRequest::Confirm(loaded.holdings)).await?;
         }
-        Ok((stored, kept))
+        Ok(total)
     }
 }
 

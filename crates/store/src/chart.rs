@@ -40,6 +40,38 @@ impl Chart {
         changed
     }
 
+    /// How many stored values of a stay `rows` lack, and how many of those they withdraw.
+    pub fn lacking(&self, encounter: u128, rows: &[Row]) -> (u64, u64) {
+        let (mut lacking, mut withdrawn) = (0, 0);
+        for held in self.stays.get(&encounter).into_iter().flatten() {
+            let place = rows.binary_search_by_key(&held.hour, |row| row.hour);
+            let sent = place.map_or(Row::empty(held.hour), |place| rows[place]);
+            for (held, sent) in held.values.into_iter().zip(sent.values) {
+                lacking += u64::from(held.is_finite() && !sent.is_finite());
+                withdrawn += u64::from(held.is_finite() && sent == Row::WITHDRAWN);
+            }
+        }
+        (lacking, withdrawn)
+    }
+
+    /// Makes those of `rows` that have a value the whole of a stay, and says how many were not
+    /// there already.
+    pub fn replace(&mut self, encounter: u128, rows: &[Row]) -> u64 {
+        let rows = Vec::from_iter(rows.iter().filter(|row| row.has_values()).copied());
+        if let Some(stay) = self.stays.get_mut(&encounter) {
+            stay.retain(|held| {
+                rows.binary_search_by_key(&held.hour, |row| row.hour)
+                    .is_ok()
+            });
+        }
+        let changed = self.merge(encounter, &rows);
+        if rows.is_empty() && self.stays.remove(&encounter).is_some() && self.stays.is_empty() {
+            // Only an erasure takes a patient out of the store, so one blank hour remains.
+            self.merge(encounter, &[Row::empty(1)]);
+        }
+        changed
+    }
+
     /// A hash of each row, in order.
     pub fn hashes(&self, secret: &Secret) -> Vec<RowHash> {
         self.stays
@@ -105,7 +137,7 @@ impl Chart {
 fn canonical(row: &Row) -> Row {
     let values = row
         .values
-        .map(|value| if value.is_nan() { f32::NAN } else { value });
+        .map(|value| if value.is_finite() { value } else { f32::NAN });
     Row {
         hour: row.hour,
         values,

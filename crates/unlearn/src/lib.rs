@@ -48,7 +48,7 @@ pub use engine::Engine;
 pub use error::Error;
 pub use forecast::{Forecast, Request, Scenario};
 pub use job::StagedJob;
-pub use load::{Patient, StoredLoad};
+pub use load::{LoadMode, Patient, StoredLoad};
 pub use placement::{Placement, Whereabouts};
 pub use report::Report;
 pub use scheduler::jobs::{Finished, Job};

@@ -54,6 +54,10 @@ pub struct StoredLoad {
     pub unchanged: u64,
     /// Of erased patients.
     pub suppressed: u64,
+    /// Stored values that a load of whole stays took out.
+    pub values_removed: u64,
+    /// The stays that [`LoadMode::WholeStays`] refused, each as an index into its patient's stays.
+    pub refused: Vec<(Pseudonym, usize)>,
     /// What the disk now has of each patient who was not suppressed.
     pub holdings: Vec<(Pseudonym, Holding)>,
 }
@@ -64,16 +68,34 @@ struct Merged {
     before: Before,
     rows_sent: u64,
     rows_changed: u64,
+    values_removed: u64,
+    refused: Vec<(Pseudonym, usize)>,
     needs_writing: bool,
 }
 
-/// What a load does about records that are still missing after it.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Losses {
-    /// They stay missing, and the site goes on saying so.
-    Carry,
-    /// They are given up for good.
+/// What a load does to the records that are held.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LoadMode {
+    /// Each row takes the place of the stored row of its hour, and other hours stay.
+    Rows,
+    /// As [`Self::Rows`], and whatever is then still missing of the patients is given up for good.
     WriteOff,
+    /// Each stay takes the place of the stored stay. One that lacks a stored value, and does not
+    /// withdraw it, may be only a part of the stay, and is refused.
+    WholeStays,
+    /// As [`Self::WholeStays`], but no stay is refused.
+    ReplaceStays,
+}
+
+impl LoadMode {
+    /// How many of a stay's rows count as records.
+    pub fn records_in(self, stay: &Stay) -> u64 {
+        let by_rows = matches!(self, Self::Rows | Self::WriteOff);
+        stay.rows
+            .iter()
+            .filter(|row| by_rows || row.has_values())
+            .count() as u64
+    }
 }
 
 /// Carries out loads, on the threads of their callers.
@@ -97,7 +119,7 @@ impl Loader {
         resources: &Resources,
         scheduler: &mut dyn Intake,
         patients: Vec<Patient>,
-        losses: Losses,
+        mode: LoadMode,
     ) -> Result<StoredLoad, Error> {
         let mut distinct = BTreeMap::<Pseudonym, Patient>::new();
         for patient in patients {
@@ -116,7 +138,7 @@ impl Loader {
                 let _turn = self.turn.lock();
                 let merged = portion
                     .iter()
-                    .map(|patient| self.merge(resources, patient, losses));
+                    .map(|patient| self.merge(resources, patient, mode));
                 let written = merged
                     .collect::<Result<Vec<_>, _>>()
                     .and_then(|merged| write(resources, scheduler, &merged, &mut loaded));
@@ -132,16 +154,30 @@ impl Loader {
         &self,
         resources: &Resources,
         patient: &Patient,
-        losses: Losses,
+        mode: LoadMode,
     ) -> Result<Merged, Error> {
         let Resources { store, secret, .. } = resources;
         let (pseudonym, confirmed) = (patient.pseudonym, patient.confirmed);
         let old = store.read(pseudonym)?;
         let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
         let before = chart.hashes(secret);
-        let merge =
-            |stay: &Stay| chart.merge(secret.encounter(pseudonym, &stay.encounter), &stay.rows);
-        let rows_changed = patient.stays.iter().map(merge).sum();
+        let (mut rows_sent, mut rows_changed, mut values_removed) = (0, 0, 0);
+        let mut refused = Vec::new();
+        for (index, stay) in patient.stays.iter().enumerate() {
+            let encounter = secret.encounter(pseudonym, &stay.encounter);
+            if matches!(mode, LoadMode::Rows | LoadMode::WriteOff) {
+                rows_changed += chart.merge(encounter, &stay.rows);
+            } else {
+                let (lacking, withdrawn) = chart.lacking(encounter, &stay.rows);
+                if lacking > withdrawn && mode == LoadMode::WholeStays {
+                    refused.push((pseudonym, index));
+                    continue;
+                }
+                values_removed += lacking;
+                rows_changed += chart.replace(encounter, &stay.rows);
+            }
+            rows_sent += mode.records_in(stay);
+        }
 
         let frameless = || {
             store
@@ -152,7 +188,7 @@ impl Loader {
                 .map(|&last| (last, Corrections::default()))
         };
         let last = old.as_ref().map(Frame::notes).or_else(frameless);
-        let (after, write_off) = (chart.hashes(secret), losses == Losses::WriteOff);
+        let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         let notes = Load {
             run: self.run,
             confirmed,
@@ -175,8 +211,10 @@ impl Loader {
         Ok(Merged {
             frame,
             before: old.map_or(Before::Nothing, Before::Records),
-            rows_sent: patient.rows() as u64,
+            rows_sent,
             rows_changed,
+            values_removed,
+            refused,
             needs_writing: !is_held && !after.is_empty(),
         })
     }
@@ -214,6 +252,8 @@ fn write(
         frame,
         rows_sent,
         rows_changed,
+        values_removed,
+        refused,
         ..
     } in merged
     {
@@ -221,6 +261,8 @@ fn write(
             loaded.suppressed += rows_sent;
         } else {
             loaded.stored += rows_changed;
+            loaded.values_removed += values_removed;
+            loaded.refused.extend(refused);
             loaded.unchanged += rows_sent - rows_changed;
             loaded
                 .holdings

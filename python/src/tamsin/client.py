@@ -22,6 +22,7 @@ _MAX_IDS = 50_000
 # Well within a site's 64 MiB even if nothing compresses.
 _LOAD_ROWS = 100_000
 _POLL_SECONDS = 0.2
+_INFINITIES = (float("inf"), float("-inf"))
 
 
 class Frame(Protocol):
@@ -56,17 +57,30 @@ class Loaded:
 
 
 @dataclass(frozen=True)
+class RiskWarning:
+    """A reason to doubt a risk. For a frame, `rows` has the first 1,000 of `row_count`, counted from 1."""
+
+    code: str
+    detail: str
+    column: str | None = None
+    rows: list[int] = field(default_factory=list, repr=False)
+    row_count: int | None = None
+
+
+@dataclass(frozen=True)
 class Prediction:
     risk: float
     model_version: str
     shards_serving: int
     shards_total: int
+    warnings: list[RiskWarning] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
 class Predictions:
     risks: list[float] = field(repr=False)
     model_version: str
+    warnings: list[RiskWarning] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -148,16 +162,24 @@ class Client:
 
     def predict(self, hours: Iterable[Mapping[str, float | None]]) -> Prediction:
         """The risk at the last of one stay's hours, such as `[{"hour": 1, "HR": 92.0}]`. NaN is missing."""
-        known = [{name: value for name, value in hour.items() if value == value} for hour in hours]
+        # JSON has no infinity. As text, the site leaves it out and warns of it.
+        known = [
+            {name: "inf" if value in _INFINITIES else value for name, value in hour.items() if value == value}
+            for hour in hours
+        ]
         reply = self._call("POST", "/v1/predict", json={"hours": known}).json()
         return Prediction(
-            reply["risk"], reply["model_version"], reply["shards_serving"], reply["shards_total"]
+            reply["risk"],
+            reply["model_version"],
+            reply["shards_serving"],
+            reply["shards_total"],
+            _warnings(reply),
         )
 
     def predict_frame(self, records: Frame) -> Predictions:
         """A risk for each row, from that stay's rows up to that hour, all by one version."""
         reply = self._send_table("/v1/predict/batch", _table(records))
-        return Predictions(reply["risks"], reply["model_version"])
+        return Predictions(reply["risks"], reply["model_version"], _warnings(reply))
 
     def erase(
         self,
@@ -342,6 +364,13 @@ def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tams
     if done.returncode != 0:
         raise TamsinError(done.stderr.decode().strip())
     return done.stdout.decode()
+
+
+def _warnings(reply: Any) -> list[RiskWarning]:
+    return [
+        RiskWarning(one["code"], one["detail"], one.get("column"), one.get("rows", []), one.get("row_count"))
+        for one in reply.get("warnings", [])
+    ]
 
 
 def _table(records: Frame) -> Any:

@@ -208,6 +208,7 @@ mod tests {
                 shards_serving: 1,
                 shards_total: 1,
                 drivers: None,
+                warnings: Vec::new(),
             };
             Sample {
                 site,

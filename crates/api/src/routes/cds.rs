@@ -1,6 +1,7 @@
 //! A CDS Hooks 2.0 service: an EHR sends the open chart's observations, and shows the card that
 //! comes back.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::marker::PhantomData;
 
@@ -10,15 +11,16 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
-use tamsin_client::shapes::Prediction;
-use tamsin_fhir::{Chart, Mapping, Patient, Resource};
-use tamsin_records::Row;
+use tamsin_client::shapes::{Prediction, Warning};
+use tamsin_fhir::{Bundle, Chart, Mapping, Patient, Resource};
+use tamsin_records::{Doubt, Row};
 use utoipa::ToSchema;
 
 use super::predict::assess;
 use crate::app::App;
 use crate::extract::Object;
 use crate::problem::{Refusal, Result};
+use crate::warnings::warning;
 
 const DRIVERS_SHOWN: usize = 5;
 
@@ -119,7 +121,7 @@ struct Card {
     summary: String,
     /// Markdown.
     detail: String,
-    /// `info` with a risk, `warning` without one.
+    /// `warning` if there is no risk or the risk has warnings, and otherwise `info`.
     indicator: &'static str,
     #[schema(value_type = Object)]
     source: Value,
@@ -153,8 +155,11 @@ pub async fn sepsis_risk(
     );
     let observations = prefetch.observations.take().ok_or(missing)?;
     let outcome = match read_stay(&app.mapping, &context, prefetch, observations) {
-        Ok((rows, as_of)) => match assess(app, rows, true).await {
-            Ok(prediction) => Ok(risk_card(&prediction, &as_of)),
+        Ok(stay) => match assess(app, stay.rows, true).await {
+            Ok(mut prediction) => {
+                prediction.warnings.extend(stay.warnings);
+                Ok(risk_card(&prediction, &stay.as_of))
+            }
             Err(refusal) => Err(refusal.to_string()),
         },
         Err(reason) => Err(reason),
@@ -164,13 +169,22 @@ pub async fn sepsis_risk(
     }))
 }
 
-/// The stay's rows and the time of its newest reading, or why there are none.
+/// What a call says of a stay.
+struct ChartedStay {
+    rows: Vec<Row>,
+    /// The time of its newest reading.
+    as_of: String,
+    /// About what the rows cannot show, because it never reached them.
+    warnings: Vec<Warning>,
+}
+
+/// The stay, or why it has no rows.
 fn read_stay(
     mapping: &Mapping,
     context: &Context,
     prefetch: Prefetch,
     observations: Option<Resource>,
-) -> Result<(Vec<Row>, String), String> {
+) -> Result<ChartedStay, String> {
     const MIXED_UP: &str = "the EHR sent data of another patient";
     let is_other =
         |id: Option<&str>, own: Option<&str>| id.zip(own).is_some_and(|(id, own)| id != own);
@@ -190,36 +204,70 @@ fn read_stay(
         Some(Resource::Encounter(encounter)) => encounter.start(),
         _ => None,
     };
-    let resources = match observations {
-        Some(Resource::Bundle(bundle)) => bundle.into_resources().collect(),
+    let bundle = match observations {
+        Some(Resource::Bundle(bundle)) => bundle,
         Some(_) => return Err("the EHR could not supply the observations".into()),
-        None => Vec::new(),
+        None => Bundle::default(),
     };
 
-    let mut chart = Chart::default();
-    for resource in resources {
-        let Resource::Observation(observation) = resource else {
-            continue;
+    let mut warnings = Vec::new();
+    let mut lacks_history =
+        |detail: &str| warnings.push(warning(Doubt::MissingHistory, detail.into()));
+    if bundle.has_next_page() {
+        lacks_history("The EHR sent only the first page of the observations.");
+    }
+    if admitted.is_none() {
+        lacks_history(
+            "The EHR sent no time of admission, so the stay is taken to begin at its first observation.",
+        );
+    }
+
+    // One error is kept for each measurement, which bounds the card.
+    let (mut chart, mut unreadable) = (Chart::default(), BTreeMap::new());
+    for resource in bundle.into_resources() {
+        let errors = match resource {
+            Ok(Resource::Observation(observation)) => {
+                if is_other(observation.patient(), patient_id) {
+                    return Err(MIXED_UP.into());
+                }
+                if is_other(observation.encounter(), encounter_id) {
+                    continue;
+                }
+                chart.add(mapping, &observation)
+            }
+            Ok(_) => continue,
+            Err(error) => vec![error],
         };
-        if is_other(observation.patient(), patient_id) {
-            return Err(MIXED_UP.into());
-        }
-        if !is_other(observation.encounter(), encounter_id) {
-            chart
-                .add(mapping, &observation)
-                .map_err(|error| error.to_string())?;
+        for error in errors {
+            let column = error.column().map(|column| column.to_string());
+            unreadable.entry(column).or_insert(error);
         }
     }
-    match (chart.latest(), chart.into_rows(admitted, &patient)) {
-        (Some(latest), rows) if !rows.is_empty() => {
-            Ok((rows, latest.strftime("%Y-%m-%d %H:%M UTC").to_string()))
-        }
-        _ => Err("this stay has no vital sign or laboratory result that the model uses".into()),
-    }
+    let (latest, rows) = (chart.latest(), chart.into_rows(admitted, &patient));
+    let Some(latest) = latest.filter(|_| !rows.is_empty()) else {
+        let reason = "this stay has no vital sign or laboratory result that the model can use";
+        let errors = unreadable.values().map(|error| format!("; {error}"));
+        return Err(format!("{reason}{}", String::from_iter(errors)));
+    };
+    warnings.extend(unreadable.into_iter().map(|(column, error)| Warning {
+        code: Doubt::UNREADABLE_CODE.into(),
+        detail: format!("Left out: {error}."),
+        column,
+        ..Warning::default()
+    }));
+    Ok(ChartedStay {
+        rows,
+        as_of: latest.strftime("%Y-%m-%d %H:%M UTC").to_string(),
+        warnings,
+    })
 }
 
 fn risk_card(prediction: &Prediction, as_of: &str) -> Card {
-    let mut detail = format!("From observations up to {as_of}.\n\n");
+    let mut detail = String::new();
+    for warning in &prediction.warnings {
+        _ = writeln!(detail, "**Warning:** {}\n", warning.detail);
+    }
+    _ = writeln!(detail, "From observations up to {as_of}.\n");
     for driver in prediction.drivers.iter().flatten().take(DRIVERS_SHOWN) {
         let verb = if driver.effect > 0.0 {
             "raises"
@@ -238,15 +286,20 @@ fn risk_card(prediction: &Prediction, as_of: &str) -> Card {
         "\nModel version `{}`. Not a validated medical device.",
         prediction.model_version
     );
+    // A high risk alone is no `warning`: where to alert is each hospital's clinical decision, which
+    // it can make on the number in the extension.
+    let (indicator, caveat) = if prediction.warnings.is_empty() {
+        ("info", "")
+    } else {
+        ("warning", " (doubtful: see the warnings)")
+    };
     Card {
         summary: format!(
-            "Sepsis risk {:.1}% within six hours",
+            "Sepsis risk {:.1}% within six hours{caveat}",
             100.0 * prediction.risk
         ),
         detail,
-        // Where to alert is each hospital's clinical decision, which it can make on the number in
-        // the extension.
-        indicator: "info",
+        indicator,
         source: json!({"label": "Tamsin"}),
         extension: Some(json!({"tamsin.prediction": prediction})),
     }

@@ -5,15 +5,15 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use rayon::prelude::*;
 use serde::Deserialize;
-use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction};
-use tamsin_records::{Labels, Row, parse_question};
+use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction, Warning};
+use tamsin_records::{Batch, Labels, Row, parse_question, screen};
 use utoipa::IntoParams;
 
 use crate::app::App;
 use crate::extract::{Params, Upload, table};
-use crate::pools;
 use crate::problem::Result;
 use crate::schemas::{Question, Table};
+use crate::{pools, warnings};
 
 /// A stay of more hours than this takes the model long enough to be moved off the serving threads.
 const LONG_STAY_HOURS: usize = 1000;
@@ -46,13 +46,15 @@ pub async fn predict(
 }
 
 /// `stay` has at least one row.
-pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Prediction> {
+pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Prediction> {
     let long = stay.len() > LONG_STAY_HOURS;
-    let work = move || {
+    let mut work = move || {
+        let doubts = screen(&mut stay);
         app.site
             .predict(|model| (model.risk(&stay), explain.then(|| model.drivers(&stay))))
+            .map(|served| (served, warnings::of_stay(&stay, &doubts, &app.columns)))
     };
-    let served = if long {
+    let (served, warnings) = if long {
         pools::urgent(work).await
     } else {
         work()
@@ -68,12 +70,21 @@ pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Predictio
         shards_serving: served.shards_serving.into(),
         shards_total: served.shards_total.into(),
         drivers: drivers.map(|drivers| drivers.into_iter().map(shown).collect()),
+        warnings,
     })
+}
+
+/// Leaves out of each stay what the model must not see, and says what is doubtful.
+fn screen_table(batch: &mut Batch) -> Vec<Warning> {
+    let stays = batch.stays.iter_mut();
+    let by_stay = Vec::from_iter(stays.map(|stay| screen(&mut stay.rows)));
+    warnings::of_table(&batch.in_row_order(by_stay), &batch.columns)
 }
 
 /// Predict a risk for every row of a table
 ///
-/// Takes records as for loading; the label is optional.
+/// Takes records as for loading; the label is optional. A measurement that is impossible or
+/// unreadable is left out, and named in `warnings`.
 #[utoipa::path(
     post, path = "/v1/predict/batch", tag = "predictions",
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
@@ -87,6 +98,7 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         let systems = app.site.known_systems();
         let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
         batch.unite(patients.collect())?;
+        let warnings = screen_table(&mut batch);
         let served = app.site.predict_batch(|model, must_give_way| {
             batch
                 .stays
@@ -99,6 +111,7 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         Ok(Json(BatchPrediction {
             model_version: served.version,
             risks,
+            warnings,
         })
         .into_response())
     })
@@ -128,6 +141,8 @@ pub async fn try_candidate(
         let _room = room;
         let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
         batch.unite(patients.collect())?;
+        // The candidate is judged on the inputs that it would be served.
+        screen_table(&mut batch);
         let by_stay = batch.stays.iter().map(|stay| model.risks(&stay.rows));
         Result::<_>::Ok(batch.in_row_order(by_stay.collect::<Vec<_>>()))
     });

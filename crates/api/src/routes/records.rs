@@ -2,15 +2,19 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
+use serde::Deserialize;
 use tamsin_client::shapes::{
-    FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, WriteOff, WrittenOff,
+    FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, StaysReply, WriteOff,
+    WrittenOff,
 };
 use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
-use tamsin_records::{Batch, Labels, PatientId};
+use tamsin_records::{Batch, Labels, PatientId, Schema};
+use tamsin_unlearn::LoadMode;
+use utoipa::IntoParams;
 
 use crate::app::App;
-use crate::extract::{Object, Patients, Who, check_ids, table};
+use crate::extract::{Object, Params, Patients, Who, check_ids, table};
 use crate::pools;
 use crate::problem::{Refusal, Result};
 use crate::schemas::Table;
@@ -35,19 +39,66 @@ pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
     responses((status = 200, description = "The records are durable.", body = LoadReply))
 )]
 pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadReply>> {
-    let (mut batch, room) = table(request, app.columns.schema(Labels::Required)).await?;
+    let schema = app.columns.schema(Labels::Required);
+    Ok(Json(
+        store(app, request, schema, LoadMode::Rows).await?.records,
+    ))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StaysOptions {
+    /// Refuse no stay, and remove whatever the site holds of these stays that they lack.
+    #[serde(default)]
+    replace: bool,
+}
+
+/// Load whole stays
+///
+/// Each stay takes the place of the stored one. A measurement in CSV may be the word `withdrawn`,
+/// and a row without any value is not stored. A stay that lacks a stored value, and does not
+/// withdraw it, is left as it was and listed in `refused`. The other stays are loaded.
+#[utoipa::path(
+    post, path = "/v1/stays", tag = "records", params(StaysOptions),
+    request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
+    responses((status = 200, description = "The stays that were not refused are durable.", body = StaysReply))
+)]
+pub async fn load_stays(
+    State(app): State<App>,
+    Params(options): Params<StaysOptions>,
+    request: Request,
+) -> Result<Json<StaysReply>> {
+    let schema = Schema {
+        withdrawals: true,
+        ..app.columns.schema(Labels::Required)
+    };
+    let mode = if options.replace {
+        LoadMode::ReplaceStays
+    } else {
+        LoadMode::WholeStays
+    };
+    store(app, request, schema, mode).await.map(Json)
+}
+
+async fn store(app: App, request: Request, schema: Schema, mode: LoadMode) -> Result<StaysReply> {
+    let (mut batch, room) = table(request, schema).await?;
     let pseudonyms = identify_stays(&app, &batch).await?;
     let pseudonyms = batch.unite(pseudonyms)?;
     // A client that hangs up does not stop the writing, so it must not give back the room either.
-    let writing = tokio::spawn(async move { (app.site.load(batch, pseudonyms).await, room).0 });
+    let writing =
+        tokio::spawn(async move { (app.site.load(batch, pseudonyms, mode).await, room).0 });
     let loaded = writing
         .await
         .expect("loading neither panics nor is cancelled")?;
-    Ok(Json(LoadReply {
-        stored: loaded.stored,
-        unchanged: loaded.unchanged,
-        suppressed: loaded.suppressed,
-    }))
+    Ok(StaysReply {
+        records: LoadReply {
+            stored: loaded.stored,
+            unchanged: loaded.unchanged,
+            suppressed: loaded.suppressed,
+        },
+        values_removed: loaded.values_removed,
+        refused: loaded.refused,
+    })
 }
 
 /// The pseudonym of each stay's patient. A refusal names the row of the table.
@@ -55,7 +106,7 @@ async fn identify_stays(app: &App, batch: &Batch) -> Result<Vec<Pseudonym>> {
     let ids: Vec<_> = (batch.stays.iter().map(|stay| stay.patient.clone())).collect();
     app.site.identify(&ids).await.map_err(|error| match error {
         tamsin_site::Error::Identifier { row: stay, rule } => Refusal::PatientCell {
-            row: batch.first_row_of(stay).expect("every stay has a row"),
+            row: batch.first_rows()[stay],
             rule,
         },
         other => other.into(),

@@ -7,6 +7,7 @@ mod model;
 mod office;
 mod overview;
 mod proposals;
+mod stays;
 mod systems;
 mod timestamp;
 
@@ -23,6 +24,7 @@ pub use self::model::*;
 pub use self::office::*;
 pub use self::overview::*;
 pub use self::proposals::*;
+pub use self::stays::*;
 pub use self::systems::*;
 pub use self::timestamp::Timestamp;
 
@@ -81,6 +83,32 @@ pub struct Prediction {
     /// What moved the risk, largest first. Only with `?explain=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drivers: Option<Vec<Driver>>,
+    /// Why the risk is doubtful. Absent if nothing is known against it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<Warning>,
+}
+
+/// The most rows that one warning lists.
+pub const WARNING_ROWS_MAX: usize = 1000;
+
+/// A reason to doubt a risk. Show it wherever the risk is shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Warning {
+    /// `impossible_value`, `unreadable_value`, `outside_population`, `missing_history` or
+    /// `no_measurements`. More may be added.
+    pub code: String,
+    /// For people. It quotes no id and no value.
+    pub detail: String,
+    /// The measurement that was left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub column: Option<String>,
+    /// In a batch, the first 1,000 rows that it is about, counted from 1. For a value that was left
+    /// out, that is the value's own row.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rows: Vec<u64>,
+    /// In a batch, how many rows it is about in all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub row_count: Option<u64>,
 }
 
 /// A measurement's share in a risk.
@@ -100,6 +128,9 @@ pub struct BatchPrediction {
     pub model_version: Digest,
     /// In row order, each from that stay's rows up to that hour.
     pub risks: Vec<f64>,
+    /// Why some of the risks are doubtful: one warning for each code and column.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<Warning>,
 }
 
 /// The measurements that a federation's records may have besides the standard ones.

@@ -152,9 +152,9 @@ impl Run {
             _ => {
                 for ((cell, row), number) in cells.iter().zip(&mut self.rows).zip(self.first..) {
                     match *cell {
-                        Cell::Null => column.store(f64::NAN, labels, row),
-                        Cell::Number(value) => column.store(value, labels, row),
-                        Cell::Text(_) | Cell::Other => Err(Fault::NotNumber),
+                        Cell::Null => column.store(Some(f64::NAN), labels, row),
+                        Cell::Number(value) => column.store(Some(value), labels, row),
+                        Cell::Text(_) | Cell::Other => column.store(None, labels, row),
                     }
                     .map_err(|fault| fault.at(number, column))?;
                 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use tamsin_client::shapes::Warning;
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Digest;
 use tamsin_records::{Labels, parse_question, read_file};
@@ -18,6 +19,8 @@ const STAYS_A_REQUEST: usize = 500;
 ///
 /// Given JSON for one stay, prints the risk at its last hour. Given records (CSV, Parquet or .psv),
 /// prints a table with a risk for each hour of each stay. A site stores nothing of either.
+/// Warnings follow one stay's risk. For a table they go to standard error, and name its rows as
+/// they were printed.
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
   echo '{"hours": [{"hour": 1, "HR": 118, "Temp": 39.1}]}' | tamsin predict net/site-1 --explain
@@ -67,6 +70,9 @@ pub async fn run(args: Args) -> Result<()> {
     for driver in prediction.drivers.unwrap_or_default() {
         println!("  {:+.2}  {}", driver.effect, driver.measurement);
     }
+    for warning in prediction.warnings {
+        println!("warning  {}", warning.detail);
+    }
     Ok(())
 }
 
@@ -84,6 +90,7 @@ async fn table(site: &Client, file: &Path, json: bool) -> Result<()> {
         .with_context(|| file.display().to_string())?;
     let bar = progress::bar("stays", Some(batch.stays.len() as u64));
     let mut table = csv::Writer::from_writer(io::stdout());
+    let mut rows_printed = 0;
     for stays in batch.stays.chunks(STAYS_A_REQUEST) {
         let answer = retry(PATIENCE, || site.predict_stays(stays)).await?;
         for (record, &risk) in stays
@@ -105,8 +112,27 @@ async fn table(site: &Client, file: &Path, json: bool) -> Result<()> {
                 false => table.serialize(line)?,
             }
         }
+        for warning in &answer.warnings {
+            bar.suspend(|| eprintln!("{}", describe(warning, rows_printed)));
+        }
+        rows_printed += answer.risks.len() as u64;
         bar.inc(stays.len() as u64);
     }
     bar.finish_and_clear();
     Ok(table.flush()?)
+}
+
+/// A warning about a request that came after `rows_before` rows of the printed table.
+fn describe(warning: &Warning, rows_before: u64) -> String {
+    let span = |run: &[u64]| match run {
+        [first, .., last] => format!("{}-{}", rows_before + first, rows_before + last),
+        _ => (rows_before + run[0]).to_string(),
+    };
+    let runs = warning.rows.chunk_by(|a, b| a + 1 == *b);
+    let mut rows = Vec::from_iter(runs.map(span)).join(", ");
+    let listed = warning.rows.len() as u64;
+    if let Some(count) = warning.row_count.filter(|&count| count > listed) {
+        rows += &format!(" and {} more", count - listed);
+    }
+    format!("warning: row {rows}: {}", warning.detail)
 }

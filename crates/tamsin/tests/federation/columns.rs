@@ -108,7 +108,7 @@ async fn a_fhir_mapping_can_fill_a_declared_column() -> Result<()> {
     fs::write(cluster.dir().join("site-1/fhir.toml"), MAPPING)?;
     cluster.kill("site-1");
     cluster.start_all().await?;
-    let line = "load site-1 ../export.ndjson --fhir-labels ../labels.csv";
+    let line = "load site-1 ../export.ndjson --fhir-labels ../labels.csv --fhir-id-system shared";
     tamsin(cluster.dir(), line).succeeds();
 
     let same = "patient_id,encounter_id,hour,GCS,SepsisLabel\np,e,1,7,0\n";

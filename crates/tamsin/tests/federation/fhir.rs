@@ -110,9 +110,11 @@ async fn an_integrator_is_told_what_to_do_about_an_undeclared_system() -> Result
 #[tokio::test]
 async fn a_servers_own_ids_are_not_taken_for_a_strangers_number() -> Result<()> {
     let cluster = hospitals("shared").await?;
-    let swapped = [patient("a", &[("shared", "b")]), patient("b", &[])];
-    import(&cluster, "site-1", &swapped).fails(1, "line 1: this Patient's number is another's");
     for site in ["site-1", "site-2"] {
+        // Whatever the id looks like, and whether or not the Patient has identifiers.
+        for id in ["1", "pat-1"] {
+            import(&cluster, site, &[patient(id, &[])]).fails(1, "--fhir-id-system");
+        }
         let export = [patient("1", &[(NATIONAL, site)])];
         import(&cluster, site, &export).fails(1, "--fhir-id-system");
         let advised = format!("{site} --fhir-id-system https://{site}.example/fhir");
@@ -123,5 +125,18 @@ async fn a_servers_own_ids_are_not_taken_for_a_strangers_number() -> Result<()> 
         let id = format!("https://{}.example/fhir|1", site.name());
         assert_eq!(holds(site, &[&id]).await?, [is_held]);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_for_a_number_of_the_same_hospital() -> Result<()> {
+    let cluster = hospitals("local").await?;
+    let swapped = [patient("a", &[("site-1", "b")]), patient("b", &[])];
+    import(&cluster, "site-1", &swapped).fails(1, "line 1: this Patient's number is another's");
+    let counted = [patient("7", &[])];
+    import(&cluster, "site-1", &counted).fails(1, "all digits");
+    assert_eq!(holds(cluster.site(1), &["7"]).await?, [false]);
+    import(&cluster, "site-1 --fhir-id-system site-1", &counted).succeeds();
+    assert_eq!(holds(cluster.site(1), &["7"]).await?, [true]);
     Ok(())
 }

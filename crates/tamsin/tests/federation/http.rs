@@ -134,7 +134,7 @@ async fn each_route_admits_only_its_roles() {
             "POST /v1/predict/batch",
         ],
     );
-    check("load", &["POST /v1/records"]);
+    check("load", &["POST /v1/records", "POST /v1/stays"]);
     check("load erase", &["POST /v1/links", "POST /v1/links/withdraw"]);
     check(
         "erase",
@@ -205,7 +205,7 @@ async fn every_refusal_is_a_problem_that_quotes_nothing() {
                 site,
                 "/v1/predict",
                 JSON,
-                r#"{"hours": [{"hour": 1, "HR": "4711"}]}"#,
+                r#"{"hours": [{"hour": "4711", "HR": 92}]}"#,
             ),
         ),
         (422, erase(json!({"patient_ids": [4711]}))),

@@ -16,6 +16,7 @@ mod exactness;
 mod examples;
 mod failures;
 mod fhir;
+mod fhir_increments;
 mod history;
 mod http;
 mod hub_disks;
@@ -36,6 +37,7 @@ mod slow_clients;
 mod support;
 mod traces;
 mod up;
+mod warnings;
 mod workers;
 
 /// The binary under test.

@@ -358,7 +358,8 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
             );
             assert_eq!(
                 status(&loader).await != 403,
-                open || path == "/v1/records" || path.starts_with("/v1/links"),
+                open || ["/v1/records", "/v1/stays"].contains(&&*path)
+                    || path.starts_with("/v1/links"),
                 "{path}"
             );
             let governs =

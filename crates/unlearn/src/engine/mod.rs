@@ -13,7 +13,7 @@ use tamsin_store::{Disk, Scrub, SystemDisk};
 
 use self::inbox::Inbox;
 use crate::error::Error;
-use crate::load::{Loader, Losses, Patient, StoredLoad};
+use crate::load::{LoadMode, Loader, Patient, StoredLoad};
 use crate::placement::{Placement, Whereabouts};
 use crate::report::Report;
 use crate::resources::Resources;
@@ -115,8 +115,7 @@ impl Engine {
     /// Stores records, and returns once they are durable. After an error some may be stored;
     /// sending them all again is safe.
     pub fn load(&self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
-        self.loader
-            .load(&self.resources, &mut &*self.inbox, patients, Losses::Carry)
+        self.load_as(LoadMode::Rows, patients)
     }
 
     /// Refuses now if a load of any new records would be refused for lack of room.
@@ -124,15 +123,10 @@ impl Engine {
         Ok(self.resources.store.ensure_room()?)
     }
 
-    /// As [`Self::load`], and whatever is then still missing of these patients is given up for
-    /// good.
-    pub fn write_off(&self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
-        self.loader.load(
-            &self.resources,
-            &mut &*self.inbox,
-            patients,
-            Losses::WriteOff,
-        )
+    /// As [`Self::load`], in any mode.
+    pub fn load_as(&self, mode: LoadMode, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
+        self.loader
+            .load(&self.resources, &mut &*self.inbox, patients, mode)
     }
 
     /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged

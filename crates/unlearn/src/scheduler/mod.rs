@@ -28,7 +28,7 @@ use crate::erasure::pending::PendingErasures;
 use crate::erasure::purge::Purger;
 use crate::erasure::retirement_log::RetirementLog;
 use crate::error::Error;
-use crate::load::{Intake, Loader, Losses, Patient, StoredLoad};
+use crate::load::{Intake, LoadMode, Loader, Patient, StoredLoad};
 use crate::report::Report;
 use crate::resources::Resources;
 use crate::settings::Settings;
@@ -156,7 +156,7 @@ impl Scheduler {
     pub fn load(&mut self, patients: Vec<Patient>) -> Result<StoredLoad, Error> {
         self.loader
             .clone()
-            .load(&self.resources.clone(), self, patients, Losses::Carry)
+            .load(&self.resources.clone(), self, patients, LoadMode::Rows)
     }
 
     /// See [`Engine::scrub`](crate::Engine::scrub).

@@ -5,7 +5,8 @@ use std::fs;
 use bytes::Bytes;
 use tamsin_fhir::{DEFAULT_MAPPING, Mapping};
 use tamsin_records::{
-    Batch, Columns, Format, Labels, Row, parse, parse_question, read_file, to_csv, to_question,
+    Batch, Columns, Format, Labels, Row, parse, parse_question, read_file, screen, to_csv,
+    to_question,
 };
 use tempfile::TempDir;
 
@@ -18,7 +19,7 @@ fn check_rows(rows: &[Row]) {
     assert!(
         rows.iter()
             .flat_map(|row| row.values)
-            .all(|value| !value.is_infinite())
+            .all(|value| value != Row::UNREADABLE)
     );
 }
 
@@ -27,6 +28,12 @@ fn check_batch(batch: Batch) {
     for stay in &batch.stays {
         check_rows(&stay.rows);
         assert!(stay.rows.iter().all(|row| row.label.is_some()));
+        assert!(
+            !stay
+                .rows
+                .iter()
+                .any(|row| row.values.contains(&Row::WITHDRAWN))
+        );
     }
     assert!(
         parse(Format::Csv, to_csv(&batch.stays).into(), Labels::Required)
@@ -63,9 +70,10 @@ pub fn psv() -> Target {
 
 pub fn question() -> Target {
     Target::new(stored_seeds("question"), |input| {
-        let Ok(question) = parse_question(input, &Columns::default()) else {
+        let Ok(mut question) = parse_question(input, &Columns::default()) else {
             return false;
         };
+        screen(&mut question.hours);
         check_rows(&question.hours);
         let again = parse_question(&to_question(&question.hours), &Columns::default()).unwrap();
         assert_eq!(to_question(&again.hours), to_question(&question.hours));

@@ -9,7 +9,7 @@ use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{Export, Identity, Mapping, read_export};
 use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
-use tamsin_records::{PatientId, Stay};
+use tamsin_records::{PatientId, Row, Stay};
 
 use crate::linking::{Id, Links, Person, Systems};
 use crate::target::PATIENCE;
@@ -26,9 +26,14 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "fhir_labels")]
     fhir_mapping: Option<PathBuf>,
     /// The identifier system that each Patient.id is in, such as the server's address. Give the
-    /// same with every export [default: that of bare ids]
+    /// same with every export. It is required where bare ids are shared, or a Patient.id is all
+    /// digits [default: this hospital's own]
     #[arg(long, value_name = "SYSTEM", requires = "fhir_labels")]
     fhir_id_system: Option<String>,
+    /// Vouch that the export has the whole of each labelled stay, and remove any stored value of
+    /// those stays that it lacks. Never pass this with an increment alone
+    #[arg(long, requires = "fhir_labels")]
+    pub fhir_replace: bool,
     #[command(flatten)]
     systems: Systems,
 }
@@ -43,7 +48,7 @@ impl Args {
         Ok(self.fhir_labels.as_deref())
     }
 
-    /// Reads the export, sends its links, and returns its stays.
+    /// Reads the export, and sends its links.
     ///
     /// The links go first, so that a person who was erased under any identifier is not stored.
     pub async fn import(
@@ -52,7 +57,7 @@ impl Args {
         folder: &Path,
         paths: &[PathBuf],
         labels: &Path,
-    ) -> Result<Vec<Stay>> {
+    ) -> Result<Export> {
         let mapping = match &self.fhir_mapping {
             Some(file) => Mapping::read(file, site.columns())?,
             None => Mapping::of_site(folder, site.columns())?,
@@ -71,7 +76,7 @@ impl Args {
             }
             systems.insert(system.clone());
         } else {
-            check_bare_ids(&export.identities, &persons, &known)?;
+            check_bare_ids(&export, &persons, &known)?;
         }
         let ids = persons.iter().flat_map(|person| &person.ids);
         systems.extend(ids.filter_map(|id| id.system.clone()));
@@ -82,7 +87,7 @@ impl Args {
         if links.len() > 0 {
             eprintln!("{}", links.account(&links.send(site, false).await?));
         }
-        Ok(export.stays)
+        Ok(export)
     }
 
     fn person(&self, identity: &Identity) -> Person {
@@ -104,9 +109,32 @@ impl Args {
 }
 
 /// A Patient.id is only the server's name for a resource. Taken as a bare id, it could be a
-/// stranger's number, and the two would be erased as one. This refuses where the export shows that.
-fn check_bare_ids(identities: &[Identity], persons: &[Person], known: &KnownSystems) -> Result<()> {
-    let bare = &known.bare;
+/// stranger's number, and the two would be erased as one. So it never becomes a shared id unless
+/// the operator says so, nor one of this hospital's numbers if a counter could have made it.
+fn check_bare_ids(export: &Export, persons: &[Person], known: &KnownSystems) -> Result<()> {
+    let (bare, identities) = (&known.bare, &export.identities);
+    let advice = format!(
+        "give Patient.id a system of its own with `--fhir-id-system URL`, such as the server's \
+         address, or pass `--fhir-id-system {bare}` if it is the patient's number in that system"
+    );
+    ensure!(
+        bare != SHARED,
+        "a bare id is one person at every hospital here, and another hospital's server may have \
+         the same Patient.id for somebody else; {advice}"
+    );
+    let labelled = export.stays.iter().map(|stay| stay.patient.expose());
+    let linked = identities
+        .iter()
+        .flat_map(|identity| identity.same_as.iter().chain([&identity.id]));
+    let resource_ids: HashSet<&str> = labelled.chain(linked.map(String::as_str)).collect();
+    ensure!(
+        !resource_ids
+            .iter()
+            .any(|id| id.bytes().all(|byte| byte.is_ascii_digit())),
+        "a Patient.id is all digits, so it may be the server's own counter and a stranger's record \
+         number; {advice}"
+    );
+
     let mut aliases = HashSet::from([bare]);
     let declared = known.declared.iter();
     aliases.extend(
@@ -119,13 +147,6 @@ fn check_bare_ids(identities: &[Identity], persons: &[Person], known: &KnownSyst
             .as_ref()
             .is_some_and(|system| aliases.contains(system))
     };
-    let resource_ids: HashSet<&str> = identities.iter().map(|it| it.id.as_str()).collect();
-    let advice = format!(
-        "give Patient.id a system of its own with `--fhir-id-system URL`, such as the server's \
-         address, or vouch for it with `--fhir-id-system {bare}`"
-    );
-
-    let mut is_doubtful = false;
     for (identity, person) in identities.iter().zip(persons) {
         let numbers: Vec<&Id> = person.ids.iter().filter(is_bare).collect();
         let is_own = |value: &String| *value == identity.id || identity.same_as.contains(value);
@@ -134,26 +155,6 @@ fn check_bare_ids(identities: &[Identity], persons: &[Person], known: &KnownSyst
             !numbers.iter().any(is_anothers),
             "{}: this Patient's number is another's Patient.id; {advice}",
             person.place()
-        );
-        // Servers count from 1, so another hospital's server has the same ids.
-        let is_counter = identity.id.bytes().all(|byte| byte.is_ascii_digit())
-            && !identity.identifiers.is_empty()
-            && identity
-                .identifiers
-                .iter()
-                .all(|it| it.value != identity.id);
-        ensure!(
-            !is_counter || (numbers.is_empty() && bare != SHARED),
-            "{}: Patient.id looks like the server's own counter, so it could be a stranger's number \
-             in the system {bare}; {advice}",
-            person.place()
-        );
-        is_doubtful |= is_counter;
-    }
-    if is_doubtful {
-        eprintln!(
-            "Taking each Patient.id as a number in the system {bare}. If you also load records under \
-             other numbers there, {advice}."
         );
     }
     Ok(())
@@ -190,7 +191,9 @@ async fn declare(site: &Client, systems: &BTreeSet<String>) -> Result<()> {
 fn ndjson_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let is_ndjson = |file: &PathBuf| file.extension().is_some_and(|ending| ending == "ndjson");
     let mut files = Vec::new();
+    // The paths keep their order, in which a later export's resources supersede an earlier one's.
     for path in paths {
+        let first = files.len();
         match path.read_dir() {
             Ok(entries) => files.extend(
                 entries
@@ -200,9 +203,9 @@ fn ndjson_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
             ),
             Err(_) => files.push(path.clone()),
         }
+        files[first..].sort();
     }
     ensure!(!files.is_empty(), "found no .ndjson file");
-    files.sort();
     Ok(files)
 }
 
@@ -226,8 +229,13 @@ fn report_what_is_skipped(export: &Export) -> Result<()> {
         for (code, count) in skipped {
             eprintln!("{count:>10}  {code}");
         }
+        let is_blank = |row: &Row| row.values.iter().all(|value| value.is_nan());
         ensure!(
-            !export.stays.is_empty(),
+            !export
+                .stays
+                .iter()
+                .flat_map(|stay| &stay.rows)
+                .all(is_blank),
             "every value was skipped; add your codes to fhir.toml, and name it with --fhir-mapping"
         );
     }

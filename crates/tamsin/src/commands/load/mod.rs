@@ -1,6 +1,7 @@
 //! `tamsin load`.
 
 mod fhir;
+mod stays;
 
 use std::path::{Path, PathBuf};
 
@@ -10,9 +11,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tamsin_client::shapes::{BODY_BYTES_MAX, LoadReply};
 use tamsin_client::{Client, retry};
-use tamsin_records::{
-    Columns, CsvWriter, Format, Labels, Record, Stay, check_files, list_files, scan,
-};
+use tamsin_records::{Columns, CsvWriter, Format, Labels, Record, check_files, list_files, scan};
 use tokio::runtime::Runtime;
 
 use crate::progress;
@@ -20,6 +19,7 @@ use crate::target::{PATIENCE, Target};
 
 /// A request ends with the first patient who takes it past this size.
 const REQUEST_BYTES: usize = 8 << 20;
+const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 
 /// Send records to a hospital's site: CSV, Parquet, PhysioNet .psv or a FHIR bulk export
 ///
@@ -27,11 +27,14 @@ const REQUEST_BYTES: usize = 8 << 20;
 /// harmless. Given a whole federation, each file or folder named site-1, site-2, ... goes to the
 /// site of that name. A FHIR Patient's identifiers are linked first, so that erasing any of them
 /// erases the patient; with an admin's token, their systems are declared if they are new.
+///
+/// FHIR exports must add up to whole stays, so name the full export and then every increment since,
+/// oldest first. A stay that would lose a stored value is left as it was, and the command fails.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin load net/site-1 icu.parquet training_setA/
   tamsin load net records/
-  tamsin load net/site-1 export/ --fhir-labels labels.csv")]
+  tamsin load net/site-1 export/ increment/ --fhir-labels labels.csv --fhir-id-system https://ehr.example/fhir")]
 pub struct Args {
     #[command(flatten)]
     target: Target,
@@ -45,65 +48,64 @@ pub struct Args {
     fhir: fhir::Args,
 }
 
-/// What one site is to get.
-enum Source {
-    Files(Vec<PathBuf>),
-    Stays(Vec<Stay>),
-}
-
 pub fn run(args: Args) -> Result<()> {
     let sites = args.target.sites()?;
     let runtime = Runtime::new()?;
     let informed =
         |site: &Client| runtime.block_on(retry(PATIENCE, || site.with_further_columns()));
-    let (site, sources) = match args.fhir.labels()? {
-        Some(labels) => {
-            ensure!(
-                sites.len() == 1,
-                "an export belongs to one hospital; name its folder, such as DIR/site-1"
-            );
-            let site = informed(&sites[0])?;
-            let import = args
-                .fhir
-                .import(&site, args.target.folder(), &args.paths, labels);
-            let stays = runtime.block_on(import).context("no record was loaded")?;
-            (site, vec![Source::Stays(stays)])
-        }
-        None => {
-            let shares = share_out(&args.paths, &sites)?;
-            // Every site has the same columns, and this one has to be up anyway.
-            let first = shares.iter().take_while(|files| files.is_empty()).count();
-            let sources = shares.into_iter().map(Source::Files).collect();
-            (informed(&sites[first])?, sources)
-        }
-    };
+    if let Some(labels) = args.fhir.labels()? {
+        ensure!(
+            sites.len() == 1,
+            "an export belongs to one hospital; name its folder, such as DIR/site-1"
+        );
+        let site = informed(&sites[0])?;
+        let import = args
+            .fhir
+            .import(&site, args.target.folder(), &args.paths, labels);
+        let export = runtime.block_on(import).context("no record was loaded")?;
+        let upload = stays::upload(&site, &export, args.fhir.fhir_replace);
+        let (total, refused) = runtime.block_on(upload).context(UNFINISHED)?;
+        report(total, args.json)?;
+        return stays::ensure_none_refused(refused, labels);
+    }
+
+    let shares = share_out(&args.paths, &sites)?;
+    // Every site has the same columns, and this one has to be up anyway.
+    let first = shares.iter().take_while(|files| files.is_empty()).count();
+    let site = informed(&sites[first])?;
     let columns = site.columns();
 
     let bar = progress::bar("records checked", None);
-    let rows = sources
-        .par_iter()
-        .map(|source| source.check(columns, &bar))
-        .sum::<Result<u64>>();
+    let check = |files: &Vec<PathBuf>| {
+        check_files(files, columns, |rows| bar.inc(rows))
+            .map_err(|(file, error)| anyhow!("{}: {error}", file.display()))
+    };
+    let rows = shares.par_iter().map(check).sum::<Result<u64>>();
     bar.finish_and_clear();
     let bar = progress::bar("records loaded", Some(rows.context("nothing was loaded")?));
-    let upload = |(site, source): (&Client, &Source)| {
+    let upload = |(site, files): (&Client, &Vec<PathBuf>)| {
         let mut upload = Upload::new(site, columns, &runtime, &bar)?;
-        source.each(columns, |record| upload.push(record))?;
+        for file in files {
+            scan(file, &columns.schema(Labels::Required), |record| {
+                upload.push(record)
+            })?;
+        }
         upload.finish()
     };
     let loads = sites
         .par_iter()
-        .zip(&sources)
+        .zip(&shares)
         .with_max_len(1)
         .map(upload)
         .collect::<Result<Vec<_>>>();
     bar.finish_and_clear();
 
-    let total = loads
-        .context("the load is unfinished; it is safe to run again")?
-        .into_iter()
-        .fold(LoadReply::default(), add);
-    if args.json {
+    let loads = loads.context(UNFINISHED)?;
+    report(loads.into_iter().fold(LoadReply::default(), add), args.json)
+}
+
+fn report(total: LoadReply, json: bool) -> Result<()> {
+    if json {
         println!("{}", serde_json::to_string(&total)?);
     } else {
         let LoadReply {
@@ -161,26 +163,6 @@ fn share_out(paths: &[PathBuf], sites: &[Client]) -> Result<Vec<Vec<PathBuf>>> {
         "say whose records these are: name a site, such as DIR/site-1"
     );
     Ok(shares)
-}
-
-impl Source {
-    /// How many records there are, if all are good.
-    fn check(&self, columns: &Columns, bar: &ProgressBar) -> Result<u64> {
-        match self {
-            Self::Files(files) => check_files(files, columns, |rows| bar.inc(rows))
-                .map_err(|(file, error)| anyhow!("{}: {error}", file.display())),
-            Self::Stays(stays) => Ok(stays.iter().map(|stay| stay.rows.len() as u64).sum()),
-        }
-    }
-
-    fn each(&self, columns: &Columns, mut sink: impl FnMut(Record) -> Result<()>) -> Result<()> {
-        match self {
-            Self::Files(files) => files
-                .iter()
-                .try_for_each(|file| scan(file, &columns.schema(Labels::Required), &mut sink)),
-            Self::Stays(stays) => stays.iter().flat_map(Stay::records).try_for_each(sink),
-        }
-    }
 }
 
 /// Cuts a stream of records into requests to one site.

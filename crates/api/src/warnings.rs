@@ -1,0 +1,57 @@
+//! A prediction's doubts, as the `warnings` of its reply.
+
+use tamsin_client::shapes::{WARNING_ROWS_MAX, Warning};
+use tamsin_records::{Columns, Doubt, Doubts, Row};
+
+/// How many hours a warning's text lists.
+const HOURS_SHOWN: usize = 5;
+
+/// The warnings of one stay, given the doubts at each of its rows.
+pub fn of_stay(stay: &[Row], doubts: &[Doubts], columns: &Columns) -> Vec<Warning> {
+    let warn = |(doubt, places): (Doubt, Vec<usize>)| {
+        if doubt.column().is_none() {
+            return warning(doubt, format!("{doubt}."));
+        }
+        let shown = places.iter().take(HOURS_SHOWN);
+        let mut hours = Vec::from_iter(shown.map(|&place| stay[place].hour.to_string())).join(", ");
+        if places.len() > HOURS_SHOWN {
+            hours += &format!(" and {} more", places.len() - HOURS_SHOWN);
+        }
+        warning(doubt, format!("{doubt} (hour {hours})."))
+    };
+    places_of_each(doubts, columns).map(warn).collect()
+}
+
+/// The warnings of a table, given the doubts at each row of the request.
+pub fn of_table(doubts: &[Doubts], columns: &Columns) -> Vec<Warning> {
+    let warn = |(doubt, places): (Doubt, Vec<usize>)| {
+        let shown = places.iter().take(WARNING_ROWS_MAX);
+        Warning {
+            rows: shown.map(|&place| place as u64 + 1).collect(),
+            row_count: Some(places.len() as u64),
+            ..warning(doubt, format!("{doubt}."))
+        }
+    };
+    places_of_each(doubts, columns).map(warn).collect()
+}
+
+/// A warning with the code and the column of `doubt`.
+pub fn warning(doubt: Doubt, detail: String) -> Warning {
+    Warning {
+        code: doubt.code().into(),
+        detail,
+        column: doubt.column().map(|column| column.to_string()),
+        ..Warning::default()
+    }
+}
+
+/// Each doubt that some row has, with the indices of those rows.
+fn places_of_each(rows: &[Doubts], columns: &Columns) -> impl Iterator<Item = (Doubt, Vec<usize>)> {
+    let doubtful = Vec::from_iter((0..rows.len()).filter(|&place| !rows[place].is_empty()));
+    let candidates = (!doubtful.is_empty()).then(|| Doubt::all(columns));
+    candidates.into_iter().flatten().filter_map(move |doubt| {
+        let mut places = doubtful.clone();
+        places.retain(|&place| rows[place].has(doubt));
+        (!places.is_empty()).then_some((doubt, places))
+    })
+}
