@@ -31,6 +31,10 @@ FLAWS = {
         ("shard that the worker trained before", "risks differ by up to"),
     ),
     "a layer that cannot be shared": ([UNUSUAL_LAYER], ("can serve", "LogSoftmax is not supported")),
+    "an export that is not its model": (
+        [("    def stateful", "    def predict(self, inputs):\n        return super().predict(inputs) * 0.99\n\n    def stateful")],
+        ("own risks", "where the learner's own `predict` gives"),
+    ),
     "a false claim to be monotone": ([("shared = True", "monotone = True")], ("can serve", "not in Lactate")),
     "none, with that layer at home": ([UNUSUAL_LAYER, ("shared = True", "shared = False")], None),
 }

@@ -4,12 +4,16 @@ import math
 from collections.abc import Sequence
 
 import lightgbm
+import numpy as np
+from numpy.typing import NDArray
 
 import tamsin.trees
 
 TREES = 400
 # Few hours are septic. Each tree sees all of those, and this share of the others.
 OTHERS_SEEN = 0.05
+# Seeing so few of the other hours raises the log-odds, and this brings them back.
+CORRECTION = math.log(OTHERS_SEEN)
 SETTINGS = {
     "objective": "binary",
     "boost_from_average": False,
@@ -50,6 +54,10 @@ class Trees(tamsin.Learner):
     def restore(self, state: bytes) -> None:
         self.booster = lightgbm.Booster(model_str=state.decode())
 
+    def predict(self, inputs: NDArray[np.float32]) -> NDArray[np.float64]:
+        assert self.booster
+        log_odds = np.asarray(self.booster.predict(inputs, raw_score=True), np.float64) + CORRECTION
+        return 1 / (1 + np.exp(-log_odds))
+
     def export(self) -> bytes:
-        # Seeing so few of the other hours raised the odds, and this brings them back.
-        return tamsin.trees.export(self.booster, log_odds=math.log(OTHERS_SEEN))
+        return tamsin.trees.export(self.booster, log_odds=CORRECTION)

@@ -19,5 +19,8 @@ class Boosted(tamsin.Learner):
     def restore(self, state):
         self.booster = xgboost.Booster(model_file=bytearray(state))
 
+    def predict(self, inputs):
+        return self.booster.inplace_predict(inputs)
+
     def export(self):
         return tamsin.trees.export(self.booster)

@@ -58,6 +58,9 @@ class Puppet(tamsin.Learner):
     def restore(self, state):
         self.weights = np.frombuffer(state, np.float32).copy()
 
+    def predict(self, inputs):
+        return 1 / (1 + np.exp(-inputs @ self.weights))
+
     def export(self):
         nodes = [helper.make_node("MatMul", ["x", "w"], ["z"]), helper.make_node("Sigmoid", ["z"], ["y"])]
         shapes = {"x": [1, len(self.weights)], "y": [1, 1]}

@@ -231,7 +231,7 @@ mod tests {
         let plan = TrainingPlan {
             spec,
             layout: tamsin_learn::default_layout(learner),
-            relay_bytes: u32::MAX,
+            budget: tamsin_protocol::Budget::WHOLE,
         };
         let sites = vec![SigningKey::from_bytes(&[1; 32]).verifying_key()];
         let mut state = State::new(&Genesis {

@@ -9,6 +9,12 @@ pub enum Error {
     /// A checkpoint, contribution or model is malformed, not finite or absurdly large.
     #[error("malformed {0}")]
     Malformed(String),
+    /// A member costs more than is left of its hospital's budget.
+    #[error("over budget: {0}")]
+    OverBudget(#[from] tamsin_protocol::Overrun),
+    /// A member is well formed, but cannot be run or does not give its learner's own risks.
+    #[error("{0}")]
+    Unservable(String),
     /// Training failed and may be tried again.
     #[error("training failed: {0}")]
     Training(String),

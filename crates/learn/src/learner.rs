@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::{Digest, Part, Parts};
+use tamsin_protocol::{Budget, Digest, Part, Parts};
 use tamsin_records::Row;
 
 use crate::blend::Blending;
-use crate::{Error, Run, Stop, ensemble};
+use crate::ensemble::MemberStatus;
+use crate::{Error, Run, Stop};
 
 /// The key of a ChaCha stream.
 pub type Seed = [u8; 32];
@@ -53,9 +54,15 @@ pub trait Learner: Send + Sync {
     /// An empty tally of a site's shards.
     fn tally(&self) -> Box<dyn Tally>;
 
-    /// The most that a hospital with this many shards shares, as [`Parts::relayed_bytes`] counts.
-    fn shared_bytes(&self, shards: u32) -> u64 {
-        ensemble::shared_bytes(shards, 1 << 20)
+    /// What one member is expected to cost, by which a plan is judged before any is trained. The
+    /// base has no members, and costs nothing.
+    fn member_cost(&self) -> Budget {
+        Budget::NONE
+    }
+
+    /// The memory and the operations that it takes to serve this member. It may be anything at all.
+    fn serving_cost(&self, _member: &Part) -> Result<Budget, Error> {
+        Ok(Budget::NONE)
     }
 
     /// How much its members count beside a base.
@@ -112,6 +119,8 @@ pub struct Members<'a> {
     pub own: Option<&'a Parts>,
     /// What each other hospital shares, in order of site. It may be anything at all.
     pub others: Vec<&'a [Part]>,
+    /// What each of the others' members may cost together. Its own were trimmed when they were made.
+    pub budget: Budget,
 }
 
 impl<'a> Members<'a> {
@@ -120,6 +129,7 @@ impl<'a> Members<'a> {
         Self {
             own: Some(own),
             others: Vec::new(),
+            budget: Budget::NONE,
         }
     }
 
@@ -129,17 +139,21 @@ impl<'a> Members<'a> {
         Self {
             own: place.map(|place| &all[place]),
             others: others.map(|(_, parts)| &parts.shared[..]).collect(),
+            budget: Budget::WHOLE,
         }
     }
 }
 
 /// What a [`Combiner`] made.
+#[derive(Default)]
 pub struct Combined {
     /// Nothing if no member has seen a record.
     pub model: Option<Arc<dyn Model>>,
     /// The places in [`Members::others`] that were left out, and why. No hospital can stop another
     /// from serving.
     pub refused: Vec<(usize, Error)>,
+    /// How each member of the remaining hospitals fares, if the model is an ensemble.
+    pub members: Vec<MemberStatus>,
 }
 
 /// Makes one hospital's model of a version. It may keep what the last call read, and nothing older,
@@ -160,7 +174,8 @@ pub struct Driver {
 
 /// A model that can be served. Stays are not empty, and in increasing order of hour.
 pub trait Model: Send + Sync {
-    /// The probability of sepsis at the stay's last hour.
+    /// The probability of sepsis at the stay's last hour. It is NaN if there is no base and every
+    /// member has failed on this stay: the prediction must then be refused.
     fn risk(&self, stay: &[Row]) -> f64;
 
     /// For each row, the same bits as [`Model::risk`] of the stay up to that row.

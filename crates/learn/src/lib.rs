@@ -6,6 +6,7 @@
 //! can subtract, and is the base over which [`blend`] serves the members of any other learner.
 
 pub mod blend;
+pub mod budget;
 pub mod consensus;
 pub mod ensemble;
 mod error;
@@ -22,8 +23,6 @@ mod stop;
 
 pub use error::Error;
 pub use learner::{Combined, Combiner, Driver, Learner, Members, Model, Reversible, Seed, Tally};
-pub use registry::{
-    DEFAULT_LEARNER, default_layout, default_spec, learner, relay_bytes, suited_to, with_base,
-};
+pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner, suited_to, with_base};
 pub use run::{Run, Summation};
 pub use stop::Stop;

@@ -16,10 +16,6 @@ const FALLBACK_LAYOUT: Layout = Layout {
     slices: 50,
 };
 
-/// By default a hospital may choose this many times the federation's shards, and still share all its
-/// members.
-const RELAY_SLACK: u32 = 4;
-
 struct Entry {
     name: &'static str,
     settings: &'static str,
@@ -95,24 +91,6 @@ pub fn suited_to(hospitals: usize, spec: ModelSpec) -> ModelSpec {
         settings: spec.settings.replace("\nhospitals = 40\n", &line),
         ..spec
     }
-}
-
-/// How much of a hospital's contribution hubs should relay: what is `asked`, if that is enough for
-/// `layout`, and otherwise by default a few times as much as that needs.
-pub fn relay_bytes(
-    learner: &dyn Learner,
-    layout: Layout,
-    asked: Option<u32>,
-) -> Result<u32, Error> {
-    let needed = learner.shared_bytes(layout.shards);
-    let ample = learner.shared_bytes(layout.shards.saturating_mul(RELAY_SLACK));
-    let bytes = asked.unwrap_or(ample.try_into().unwrap_or(u32::MAX));
-    if u64::from(bytes) < needed {
-        return Err(Error::ModelSpec(format!(
-            "each hospital shares {needed} bytes, and hubs would relay only {bytes}"
-        )));
-    }
-    Ok(bytes)
 }
 
 /// The layout that suits the named learner.

@@ -279,7 +279,7 @@ impl HubConfig {
         let plan = TrainingPlan {
             spec,
             layout,
-            relay_bytes: settings.founding.relay_bytes,
+            budget: settings.founding.budget,
         };
         let own = Terms::new(
             trust.terms.pseudonym_key,

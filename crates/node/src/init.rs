@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::{HospitalName, Keep, Layout, ModelSpec, SiteId, TrainingPlan};
+use tamsin_protocol::{Budget, HospitalName, Keep, Layout, ModelSpec, SiteId, TrainingPlan};
 
 use crate::access::{self, Role};
 use crate::checksums::Checksums;
@@ -30,8 +30,8 @@ pub struct InitOptions {
     pub hubs: u8,
     /// Every site's layout, until it chooses another.
     pub layout: Layout,
-    /// The most that hubs relay of one hospital's contribution.
-    pub relay_bytes: u32,
+    /// What each hospital's members may cost.
+    pub budget: Budget,
     /// Which checkpoints the sites keep; none leaves that to the learner.
     pub checkpoints: Option<Keep>,
     /// What to learn. The caller has checked it.
@@ -66,7 +66,7 @@ impl InitOptions {
             sites,
             hubs: 1,
             layout,
-            relay_bytes: u32::MAX,
+            budget: Budget::WHOLE,
             checkpoints: None,
             spec,
             ids: IdScope::Shared,
@@ -268,7 +268,7 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
         &TrainingPlan {
             spec: options.spec.clone(),
             layout: options.layout,
-            relay_bytes: options.relay_bytes,
+            budget: options.budget,
         },
     );
     let template = SiteTemplate {

@@ -149,7 +149,7 @@ pub struct Founding {
     pub seed: u64,
     pub shards: u32,
     pub slices: u32,
-    pub relay_bytes: u32,
+    pub budget: tamsin_protocol::Budget,
     pub base: Option<String>,
 }
 

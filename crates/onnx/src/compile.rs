@@ -26,7 +26,9 @@ fn refuse<T>(why: impl Into<String>) -> Outcome<T> {
 #[derive(Clone)]
 enum Value {
     Constant(Rc<Constant>),
-    Row(Row),
+    /// Its shape is 1 by ... by 1 by its length. The rank says which axis runs along it, and is
+    /// unknown after a reshape to a shape that is computed.
+    Row(Row, Option<usize>),
 }
 
 struct Constant {
@@ -124,7 +126,7 @@ pub fn compile(bytes: &[u8], inputs: usize) -> Outcome<Network> {
     };
     compiler
         .values
-        .insert(&input.name, Ok(Value::Row(0..inputs)));
+        .insert(&input.name, Ok(Value::Row(0..inputs, Some(2))));
     for node in &graph.nodes {
         // A refusal counts only once the output needs it. Exporters add sums over shapes, which it
         // never does.
@@ -135,7 +137,7 @@ pub fn compile(bytes: &[u8], inputs: usize) -> Outcome<Network> {
             .extend(node.outputs.first().map(|name| (name.as_str(), value)));
     }
     match compiler.named(&output.name)? {
-        Value::Row(row) if row.len() == 1 => Ok(Network {
+        Value::Row(row, _) if row.len() == 1 => Ok(Network {
             output: row.start,
             ..compiler.network
         }),
@@ -170,14 +172,44 @@ impl Compiler<'_> {
                     self.constant(node, 0)?.transposed()?,
                 )))
             }
-            _ => self.computed(node).map(Value::Row),
+            _ => Ok(Value::Row(self.computed(node)?, self.rank_of_result(node))),
+        }
+    }
+
+    fn rank(&self, node: &Node, operand: usize) -> Option<usize> {
+        match self.operand(node, operand).ok()? {
+            Value::Row(_, rank) => rank,
+            Value::Constant(constant) => Some(constant.dims.len()),
+        }
+    }
+
+    /// The rank of what [`Self::computed`] makes of a node.
+    fn rank_of_result(&self, node: &Node) -> Option<usize> {
+        let listed_axes = || match self.operand(node, 1) {
+            Ok(Value::Constant(list)) => Some(list.values.len()),
+            _ => node.attribute("axes").map(|axes| axes.integers.len()),
+        };
+        match node.operator.as_str() {
+            "Flatten" | "Gemm" => Some(2),
+            "Gather" => (self.rank(node, 0)? + self.rank(node, 1)?).checked_sub(1),
+            "Reshape" => listed_axes(),
+            "Squeeze" => self.rank(node, 0)?.checked_sub(listed_axes()?),
+            "Unsqueeze" => Some(self.rank(node, 0)? + listed_axes()?),
+            operator if step::binary(operator).is_some() => {
+                Some(self.rank(node, 0)?.max(self.rank(node, 1)?))
+            }
+            _ => self.rank(node, 0),
         }
     }
 
     fn computed(&mut self, node: &Node) -> Outcome<Row> {
         let operator = node.operator.as_str();
         let x = self.row(node, 0)?;
-        let along_row = |default| matches!(node.integer("axis", default), -1 | 1);
+        let rank = self.rank(node, 0);
+        let along_row = |default| match usize::try_from(node.integer("axis", default)) {
+            Ok(axis) => rank == Some(axis + 1),
+            Err(_) => node.integer("axis", default) == -1,
+        };
         let exact = node
             .attribute("approximate")
             .is_none_or(|how| how.text == b"none");
@@ -227,7 +259,8 @@ impl Compiler<'_> {
                     .collect::<Outcome<_>>()?;
                 self.push(rows.iter().map(Row::len).sum(), Step::Concatenate(rows))
             }
-            "Gather" if along_row(0) => {
+            // A matrix of columns would make several rows.
+            "Gather" if along_row(0) && self.rank(node, 1) <= Some(1) => {
                 let columns = self.constant(node, 1)?;
                 let rows: Vec<Row> = columns
                     .values
@@ -236,7 +269,7 @@ impl Compiler<'_> {
                     .collect::<Outcome<_>>()?;
                 self.push(rows.len(), Step::Concatenate(rows))
             }
-            "Flatten" if node.integer("axis", 1) == 1 => Ok(x),
+            "Flatten" if node.integer("axis", 1) == 1 && rank >= Some(2) => Ok(x),
             "Flatten" | "Reshape" | "Squeeze" | "Unsqueeze" if x.len() == 1 => Ok(x),
             _ => refuse(format!(
                 "the operator {operator:.40} is not supported, or not as it is used here"
@@ -330,7 +363,7 @@ impl Compiler<'_> {
     fn constant(&mut self, node: &Node, index: usize) -> Outcome<Rc<Constant>> {
         match self.operand(node, index)? {
             Value::Constant(constant) => self.spend(constant.values.len()).map(|()| constant),
-            Value::Row(_) => refuse(format!(
+            Value::Row(..) => refuse(format!(
                 "{:.40} is supported only on weights",
                 node.operator
             )),
@@ -339,7 +372,7 @@ impl Compiler<'_> {
 
     fn row(&mut self, node: &Node, index: usize) -> Outcome<Row> {
         match self.operand(node, index)? {
-            Value::Row(row) => self.spend(row.len()).map(|()| row),
+            Value::Row(row, _) => self.spend(row.len()).map(|()| row),
             Value::Constant(constant)
                 if constant.dims.iter().rev().skip(1).all(|&dim| dim == 1) =>
             {

@@ -2,7 +2,7 @@
 //! processor.
 //!
 //! It serves the members that hospitals share. A network comes from another hospital, so it is
-//! outside input: reading one never panics, and its cost to run is bounded. Every value that
+//! outside input: reading one never panics, and its cost to run is known before it runs. Every value that
 //! depends on the record is a row of numbers. An operator that is not known, or a use of one that
 //! would make anything but a row, is refused by name.
 
@@ -34,6 +34,22 @@ impl Network {
     /// Reads an ONNX model whose input is `inputs` wide.
     pub fn read(bytes: &[u8], inputs: usize) -> Result<Self, Refusal> {
         compile::compile(bytes, inputs)
+    }
+
+    /// The memory that it holds, and that one run takes besides.
+    pub fn memory_bytes(&self) -> u64 {
+        let steps = self.steps.iter().map(|(step, _)| step.heap_bytes());
+        let own = size_of_val(&self.steps[..]) + 2 * size_of_val(&self.memory[..]);
+        (own + steps.sum::<usize>()) as u64
+    }
+
+    /// The time of one run, counted in multiply-adds. It is the same for every record.
+    pub fn operations(&self) -> u64 {
+        let steps = self
+            .steps
+            .iter()
+            .map(|(step, result)| step.operations(result.len()));
+        self.memory.len() as u64 + steps.sum::<u64>()
     }
 
     /// The output for one record, which must be as wide as the input. `scratch` saves an allocation

@@ -66,7 +66,28 @@ pub fn larger(a: f32, b: f32) -> f32 {
     if a < b { b } else { a }
 }
 
+/// Making one number counts as this many multiply-adds, since those of a layer are vectorised and a
+/// call of `pow` or `exp` is not.
+const OPERATIONS_PER_NUMBER: usize = 64;
+
 impl Step {
+    /// The time that it takes to make a row of this length, counted in multiply-adds.
+    pub fn operations(&self, length: usize) -> u64 {
+        let products = match self {
+            Self::Dense(_, weights) => weights.len(),
+            _ => 0,
+        };
+        (products + OPERATIONS_PER_NUMBER * (length + 1)) as u64
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Dense(_, weights) => size_of_val(&weights[..]),
+            Self::Concatenate(rows) => size_of_val(&rows[..]),
+            _ => 0,
+        }
+    }
+
     pub fn run(&self, memory: &[f32], result: &mut [f32]) {
         let at = |row: &Row| &memory[row.clone()];
         match self {

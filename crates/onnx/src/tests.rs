@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use prost::Message;
 
 use crate::Network;
-use crate::proto::{FLOAT, Graph, Model, Named, Node, Tensor};
+use crate::proto::{Attribute, FLOAT, Graph, Model, Named, Node, Tensor};
 
 /// A model from `x` to `y`, with nodes written like "y Add x b", and the constants `w` (2 x 2), `v`
 /// (2 x 1) and `b`.
@@ -72,6 +72,52 @@ fn says_why_it_refuses() {
         "Reshape is not supported",
     );
     check(&vec!["y Relu x"; 10_000], 1.0, 1_000, "too large");
+}
+
+#[test]
+fn an_axis_that_does_not_run_along_the_row_is_refused() {
+    // Gives `operator` the axis 1, and the constant `b` this shape.
+    let read = |nodes: &[&str], operator: &str, dims: &[i64]| {
+        let mut model = Model::decode(&model(nodes, 1.0)[..]).unwrap();
+        let graph = model.graph.as_mut().unwrap();
+        graph.initializers[2].dims = dims.into();
+        let node = graph
+            .nodes
+            .iter_mut()
+            .find(|node| node.operator == operator);
+        node.unwrap().attributes.push(Attribute {
+            name: "axis".into(),
+            integer: 1,
+            ..Attribute::default()
+        });
+        Network::read(&model.encode_to_vec(), 2)
+    };
+    let (gather, softmax) = (
+        ["y Gather x b"],
+        ["h Add x b", "s Softmax h", "y MatMul s v"],
+    );
+    assert!(read(&gather, "Gather", &[1]).is_ok() && read(&gather, "Gather", &[1, 1]).is_err());
+    assert!(read(&softmax, "Softmax", &[1, 1]).is_ok());
+    assert!(read(&softmax, "Softmax", &[1, 1, 1]).is_err());
+}
+
+#[test]
+fn the_cost_follows_what_a_network_computes_and_not_its_size() {
+    let doublings = (0..16).map(|level| format!("x{} Concat x{level} x{level}", level + 1));
+    let nodes = ["x0 Relu x".into()].into_iter().chain(doublings);
+    let nodes: Vec<String> = nodes.chain(["y MatMul x v".into()]).collect();
+    let bytes = model(&Vec::from_iter(nodes.iter().map(String::as_str)), 1.0);
+    let mut model = Model::decode(&bytes[..]).unwrap();
+    for node in &mut model.graph.as_mut().unwrap().nodes {
+        node.attributes.push(Attribute {
+            name: "axis".into(),
+            integer: 1,
+            ..Attribute::default()
+        });
+    }
+    let network = Network::read(&model.encode_to_vec(), 2).unwrap();
+    assert!(bytes.len() < 1000 && network.memory_bytes() > 4 << 17);
+    assert!(network.operations() > 1 << 17);
 }
 
 proptest! {

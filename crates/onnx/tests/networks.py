@@ -43,7 +43,7 @@ def case(name, build):
 
     learner = Untrained(["input"] * WIDTH, seed=1)
     learner.network = build()
-    # The first export traces the graph. The second must carry the weights as they are by then.
+    # A second export must carry the weights as they are by then.
     learner.export()
     for weights in learner.network.state_dict().values():
         if weights.is_floating_point():

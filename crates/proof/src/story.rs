@@ -80,7 +80,7 @@ impl Story {
         let plan = TrainingPlan {
             spec,
             layout: LAYOUT,
-            relay_bytes: u32::MAX,
+            budget: tamsin_protocol::Budget::WHOLE,
         };
         let genesis = Genesis {
             origin: ORIGIN.into(),

@@ -6,6 +6,7 @@
 //! the simulator run the very same rules.
 
 mod admission;
+mod budget;
 mod configuration;
 mod encoding;
 mod entry;
@@ -30,6 +31,7 @@ pub mod systems;
 mod version;
 
 pub use admission::{Admission, Application, Denial, Invitation, Ticket};
+pub use budget::{Budget, Overrun};
 pub use configuration::{Configuration, SignedConfiguration};
 pub use encoding::encoded_bytes;
 pub use entry::{

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::{Digest, Pseudonym, SiteId};
+use crate::{Budget, Digest, Pseudonym, SiteId};
 
 /// A symmetric key.
 pub type Key = [u8; 32];
@@ -99,20 +99,16 @@ pub struct TrainingPlan {
     pub spec: ModelSpec,
     /// The layout for sites that have not chosen their own.
     pub layout: Layout,
-    /// The most that hubs relay of one hospital's contribution, as [`Parts::relayed_bytes`] counts.
-    /// Hubs run no learner, so nothing else tells them what an honest hospital needs.
-    pub relay_bytes: u32,
+    /// What each hospital's members may cost. See [`Budget::among`] for the bound on them all.
+    pub budget: Budget,
 }
 
 impl TrainingPlan {
     /// Names the plan by its content. Hospitals approve this name.
     pub fn name(&self) -> Digest {
         let Layout { shards, slices } = self.layout;
-        let numbers = [shards, slices, self.relay_bytes].map(u32::to_le_bytes);
-        Digest::of(
-            "tamsin plan 1",
-            &[&self.spec.name().0, numbers.as_flattened()],
-        )
+        let numbers = encode(&(shards, slices, self.budget));
+        Digest::of("tamsin plan 2", &[&self.spec.name().0, &numbers])
     }
 }
 
@@ -168,6 +164,11 @@ impl Part {
     /// The content.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// What a hub sends each hospital for a plain part: its bytes, key, tag and digest.
+    pub fn relayed_bytes(&self) -> u64 {
+        self.bytes.len() as u64 + 32 + 16 + 32
     }
 }
 
@@ -294,34 +295,6 @@ pub struct Parts {
     pub shared: Vec<Part>,
     /// Those that only this hospital serves. They never leave it.
     pub home: Vec<Part>,
-}
-
-impl Parts {
-    /// What sealing and sending add to a shared part: its key, its tag and its digest.
-    pub const OVERHEAD_BYTES: u64 = 32 + 16 + 32;
-
-    /// How much a hub must send each hospital that has none of them.
-    pub fn relayed_bytes(&self) -> u64 {
-        self.shared.iter().map(relayed_bytes).sum()
-    }
-
-    /// Keeps the last shared parts at home, as many as it takes for the rest to be relayed. Returns
-    /// how many that was.
-    pub fn confine(&mut self, relay_bytes: u32) -> usize {
-        let mut bytes = 0;
-        let fitting = self.shared.iter().take_while(|part| {
-            bytes += relayed_bytes(part);
-            bytes <= relay_bytes.into()
-        });
-        let rest = self.shared.split_off(fitting.count());
-        let count = rest.len();
-        self.home.extend(rest);
-        count
-    }
-}
-
-fn relayed_bytes(part: &Part) -> u64 {
-    part.bytes().len() as u64 + Parts::OVERHEAD_BYTES
 }
 
 /// What a site makes of its shards' checkpoints. Confidential, and never written to a disk.

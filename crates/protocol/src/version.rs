@@ -29,12 +29,6 @@ pub struct Version {
     pub parts: Arc<[Part]>,
 }
 
-impl Version {
-    /// The most bytes of all hospitals' members together, whatever the training plan allows each.
-    /// It leaves a link room for their covers.
-    pub const BYTES_MAX: u64 = 256 << 20;
-}
-
 /// Shows that the ledger published a version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Provenance {

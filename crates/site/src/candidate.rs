@@ -1,11 +1,11 @@
 //! Scoring the federation's candidate: every hospital's part of it, combined as this hospital would
 //! serve it. Nothing is kept from one scoring to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_learn::{Learner, Members, Model};
+use tamsin_learn::{Learner, Members, Model, budget};
 use tamsin_protocol::sealing::{Sampling, Stamp};
 use tamsin_protocol::{Answer, Contribution, Digest, Part, Query, SiteId, version_name};
 use tokio::task::spawn_blocking;
@@ -23,7 +23,7 @@ pub struct Trial<T> {
     pub value: T,
     /// The name that a version of these contributions would have.
     pub version: Digest,
-    /// The hospitals whose parts did not come, or were refused.
+    /// The hospitals whose parts did not come, or of which members were left out.
     pub without: Vec<SiteId>,
 }
 
@@ -43,8 +43,9 @@ impl Site {
     ) -> Result<Trial<T>, Error> {
         // The round trip brings the newest decisions.
         self.whether(Sampling::AreClean(Vec::new())).await?;
-        let candidate = self.plans().await?.candidate.map(|plan| plan.spec.name());
-        let candidate = candidate.ok_or_else(|| Error::Invalid("there is no candidate".into()))?;
+        let plan = self.plans().await?.candidate;
+        let plan = plan.ok_or_else(|| Error::Invalid("there is no candidate".into()))?;
+        let candidate = plan.spec.name();
         self.own_sample().await?;
         let (others, mut without) = self.fetch_samples(candidate).await?;
         let (stamp, learner, own) = self.own_sample().await?;
@@ -58,10 +59,18 @@ impl Site {
             let combined = learner.combiner().combine(&Members {
                 own: Some(&own.parts),
                 others: others.values().map(|it| &it.members[..]).collect(),
+                budget: budget::in_force(&*learner, plan.budget, 1 + others.len()),
             });
-            let refused = combined.refused.iter();
-            let refused = refused.filter_map(|(at, _)| others.keys().nth(*at).copied());
-            (combined.model.map(|it| ask(&*it)), Vec::from_iter(refused))
+            let value = combined.model.map(|model| ask(&*model));
+            let failed = combined
+                .members
+                .iter()
+                .filter(|member| member.complaint().is_some());
+            let refused = combined.refused.iter().map(|&(place, _)| Some(place));
+            let places = refused.chain(failed.map(|member| member.hospital));
+            let site_at = |place| others.keys().nth(place).copied();
+            let sites = places.map(|place| place.and_then(site_at).unwrap_or(site));
+            (value, BTreeSet::from_iter(sites))
         };
         let (value, refused) = spawn_blocking(score).await.map_err(|_| Error::stopping())?;
         if !self.whether(Sampling::AreClean(stamps)).await? {
@@ -70,7 +79,9 @@ impl Site {
         }
         without.extend(refused);
         Ok(Trial {
-            value: value.ok_or_else(|| Error::unavailable("the candidate has seen no records"))?,
+            value: value.ok_or_else(|| {
+                Error::unavailable("the candidate has seen no records, or its members are left out")
+            })?,
             version: version_name(candidate, names.into_values()),
             without,
         })

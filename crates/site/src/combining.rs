@@ -1,75 +1,127 @@
 //! Makes this hospital's model of a version's members.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tamsin_learn::{Combined, Combiner, Learner, Model};
+use tamsin_learn::ensemble::MemberStatus;
+use tamsin_learn::{Combiner, Learner, Model, budget};
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{Digest, SiteId, Version};
+use tamsin_protocol::{Budget, Digest, SiteId, Version};
 
 use crate::error::Error;
 
-/// A hospital that signed members which no honest site makes. The others are served without them.
+/// A hospital, this one or another, of which some members are not served. The rest are.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeftOut {
     /// Which one.
     pub site: SiteId,
-    /// What is wrong with them.
+    /// Which members, and what is wrong with them.
     pub reason: String,
 }
 
+/// How the members of one version fare at this site.
+#[derive(Clone, Default)]
+pub(crate) struct Verdicts {
+    /// Hospitals whose members are all refused.
+    refused: BTreeMap<SiteId, String>,
+    members: Vec<(SiteId, MemberStatus)>,
+}
+
+impl Verdicts {
+    /// As of now: a member can also fail in a prediction.
+    pub(crate) fn left_out(&self) -> Vec<LeftOut> {
+        let mut reasons: BTreeMap<SiteId, Vec<String>> = BTreeMap::new();
+        let members = self.members.iter();
+        let members = members.filter_map(|(site, member)| Some((*site, member.complaint()?)));
+        for (site, reason) in self.refused.clone().into_iter().chain(members) {
+            reasons.entry(site).or_default().push(reason);
+        }
+        let summary = |(site, mut reasons): (SiteId, Vec<String>)| {
+            if let more @ 1.. = reasons.len().saturating_sub(REASONS_MAX) {
+                reasons.truncate(REASONS_MAX);
+                reasons.push(format!("and {more} more"));
+            }
+            let reason = reasons.join("; ");
+            LeftOut { site, reason }
+        };
+        reasons.into_iter().map(summary).collect()
+    }
+}
+
+/// The status names at most this many members of one hospital.
+const REASONS_MAX: usize = 8;
+
+/// What a site needs of a training plan in order to serve a version of it.
+#[derive(Clone)]
+pub(crate) struct ServingPlan {
+    pub(crate) learner: Arc<dyn Learner>,
+    pub(crate) budget: Budget,
+}
+
 pub(crate) struct Combining {
+    site: SiteId,
     min_share: f64,
     /// With the name of its model spec.
     combiner: Option<(Digest, Box<dyn Combiner>)>,
-    left_out: Vec<LeftOut>,
+    verdicts: Verdicts,
 }
 
 impl Combining {
-    pub(crate) fn new(min_share: f64) -> Self {
+    pub(crate) fn new(site: SiteId, min_share: f64) -> Self {
         Self {
+            site,
             min_share,
             combiner: None,
-            left_out: Vec::new(),
+            verdicts: Verdicts::default(),
         }
     }
 
     /// A site without a version hears of no erasure, so it may keep nothing that was learned.
     pub(crate) fn forget(&mut self) {
-        self.combiner = None;
+        (self.combiner, self.verdicts) = Default::default();
     }
 
     /// Of the last version.
-    pub(crate) fn left_out(&self) -> &[LeftOut] {
-        &self.left_out
+    pub(crate) fn verdicts(&self) -> &Verdicts {
+        &self.verdicts
     }
 
     pub(crate) fn model(
         &mut self,
         version: &Version,
         members: &Members,
-        learner: Option<&dyn Learner>,
+        plan: Option<&ServingPlan>,
     ) -> Result<Arc<dyn Model>, Error> {
         self.combiner.take_if(|(spec, _)| *spec != version.spec);
-        let learner = learner
-            .ok_or_else(|| Error::unavailable("this site cannot build the version's learner"))?;
+        let ServingPlan { learner, budget } =
+            plan.ok_or_else(|| Error::unavailable("this site cannot build the version's learner"))?;
         let (_, combiner) =
             (self.combiner).get_or_insert_with(|| (version.spec, learner.combiner()));
-        let Combined { model, refused } = combiner.combine(&tamsin_learn::Members {
+        // The version's own count of hospitals, so that a version always means one function.
+        let hospitals = members.others.len() + usize::from(members.own.is_some());
+        let combined = combiner.combine(&tamsin_learn::Members {
             own: members.own.as_ref().map(|own| &own.parts),
             others: members.others.iter().map(|(_, parts)| &parts[..]).collect(),
+            budget: budget::in_force(&**learner, *budget, hospitals),
         });
-        let unreadable = (members.unreadable.iter())
-            .map(|&site| (site, "they do not open, or are not as named".into()));
-        let refused =
-            (refused.iter()).map(|(at, error)| (members.others[*at].0, error.to_string()));
-        self.note(
-            unreadable
-                .chain(refused)
-                .map(|(site, reason)| LeftOut { site, reason }),
-        );
+        let site_at = |place: usize| members.others[place].0;
+        let unreadable = members.unreadable.iter();
+        let unreadable =
+            unreadable.map(|&site| (site, "they do not open, or are not as named".into()));
+        let refused = combined.refused.iter();
+        let refused = refused.map(|(place, error)| (site_at(*place), error.to_string()));
+        let with_site = |member: MemberStatus| (member.hospital.map_or(self.site, site_at), member);
+        self.note(Verdicts {
+            refused: unreadable.chain(refused).collect(),
+            members: combined.members.into_iter().map(with_site).collect(),
+        });
 
-        let model = model.ok_or_else(|| {
-            Error::unavailable("there is no model yet, because no trained records are in service")
+        let model = combined.model.ok_or_else(|| {
+            Error::unavailable(if self.verdicts.left_out().is_empty() {
+                "there is no model yet, because no trained records are in service"
+            } else {
+                "there is no model, because its members are left out; the site's status says why"
+            })
         })?;
         if version.share_serving < self.min_share {
             return Err(Error::unavailable(format!(
@@ -80,10 +132,10 @@ impl Combining {
         Ok(model)
     }
 
-    fn note(&mut self, left_out: impl Iterator<Item = LeftOut>) {
-        let before = std::mem::replace(&mut self.left_out, left_out.collect());
-        for LeftOut { site, reason } in &self.left_out {
-            if before.iter().all(|known| known.site != *site) {
+    fn note(&mut self, verdicts: Verdicts) {
+        let before = std::mem::replace(&mut self.verdicts, verdicts).left_out();
+        for LeftOut { site, reason } in self.verdicts.left_out() {
+            if before.iter().all(|known| known.site != site) {
                 tracing::warn!(%site, reason, "serving without a hospital's members");
             }
         }

@@ -12,12 +12,13 @@ use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, clock};
 use tamsin_protocol::site::{Disk, Output, Site, Trouble};
 use tamsin_protocol::{
-    CallId, Digest, Holding, Layout, Pseudonym, ToHub, TrainingPlan, TrainingPlans,
+    Budget, CallId, Digest, Holding, Layout, Pseudonym, ToHub, TrainingPlan, TrainingPlans,
 };
 use tamsin_unlearn::{Engine, Report};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
+use crate::combining::{Combining, ServingPlan};
 use crate::input::{Input, LinkId, Waiter};
 use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
@@ -62,6 +63,7 @@ pub(crate) struct Driver {
     learners: HashMap<Digest, Arc<dyn Learner>>,
     /// Of the newest version.
     installed_spec: Digest,
+    installed_budget: Budget,
     logged_trouble: Option<Trouble>,
 }
 
@@ -79,7 +81,7 @@ impl Driver {
             },
             installer: Installer::start(
                 Arc::clone(&site.serving),
-                site.config.min_serving_share,
+                Combining::new(site.config.id, site.config.min_serving_share),
                 site.inputs.clone(),
             )?,
             serving: Arc::clone(&site.serving),
@@ -94,6 +96,7 @@ impl Driver {
             plans: None,
             learners: HashMap::new(),
             installed_spec: Digest::default(),
+            installed_budget: Budget::NONE,
             logged_trouble: None,
         };
         let runtime = tokio::runtime::Handle::current();
@@ -218,6 +221,10 @@ impl Driver {
                     self.remember(recovery_log::CONFIGURATION, &signed);
                     let systems = Systems::of(&self.config, Some(&signed.configuration));
                     self.systems.store(Arc::new(systems));
+                    // A hospital's share of the budget depends on how many there are.
+                    if self.plans.as_ref() == Some(&signed.configuration.plans) {
+                        self.follow();
+                    }
                 }
                 Output::RememberLosses(losses) => self.remember(recovery_log::LOSSES, &losses),
                 Output::Follow(plans) => {
@@ -232,11 +239,9 @@ impl Driver {
                     watermark,
                     until,
                 } => {
-                    let learner = self.learners.get(&version.spec).cloned();
-                    self.installed_spec = version.spec;
-                    self.forget_learners();
+                    let plan = self.begin_serving(version.spec);
                     self.installer
-                        .install(version, members, learner, watermark, until);
+                        .install(version, members, plan, watermark, until);
                 }
                 Output::Extend { watermark, until } => self.installer.extend(watermark, until),
                 Output::Withdraw => self.installer.withdraw(),
@@ -269,6 +274,21 @@ impl Driver {
         self.forget_learners();
     }
 
+    /// Notes the model spec of the newest version, and gives what it takes to serve that. One that
+    /// has just been switched away from keeps the budget that it had.
+    fn begin_serving(&mut self, spec: Digest) -> Option<ServingPlan> {
+        let learner = self.learners.get(&spec).cloned();
+        let mut plans = self.plans.iter().flat_map(TrainingPlans::iter);
+        let budget = plans
+            .find(|plan| plan.spec.name() == spec)
+            .map(|plan| plan.budget);
+        drop(plans);
+        let budget = budget.unwrap_or(self.installed_budget);
+        (self.installed_spec, self.installed_budget) = (spec, budget);
+        self.forget_learners();
+        learner.map(|learner| ServingPlan { learner, budget })
+    }
+
     /// Lets go of old learners, and so of their workers. The newest version may still be of an old
     /// model spec.
     fn forget_learners(&mut self) {
@@ -291,7 +311,7 @@ impl Driver {
         TrainingPlan {
             spec,
             layout,
-            relay_bytes,
+            budget,
         }: TrainingPlan,
     ) -> Option<tamsin_unlearn::TrainingPlan> {
         let name = spec.name();
@@ -306,11 +326,12 @@ impl Driver {
                 .ok()?,
         };
         self.learners.insert(name, Arc::clone(&learner));
+        let hospitals = self.rules.membership().present().count();
         Some(tamsin_unlearn::TrainingPlan {
+            budget: tamsin_learn::budget::in_force(&*learner, budget, hospitals),
             spec,
             learner,
             layout: self.layout.unwrap_or(layout),
-            relay_bytes,
         })
     }
 }

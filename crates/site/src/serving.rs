@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 
 use arc_swap::ArcSwapOption;
-use tamsin_learn::{Learner, Model};
+use tamsin_learn::Model;
 use tamsin_node::clock;
 use tamsin_protocol::sealing::Members;
 use tamsin_protocol::site::Site as Rules;
 use tamsin_protocol::{Digest, LogIndex, Millis, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::combining::{Combining, LeftOut};
+use crate::combining::{Combining, LeftOut, ServingPlan, Verdicts};
 use crate::error::Error;
 use crate::input::Input;
 
@@ -66,7 +66,7 @@ impl Drop for Lease {
 /// Fields drop in order, so the model is gone before the rules hear that it is.
 struct Leased {
     model: Result<Arc<dyn Model>, Error>,
-    left_out: Vec<LeftOut>,
+    verdicts: Verdicts,
     version: Version,
     lease: Arc<Lease>,
 }
@@ -177,7 +177,7 @@ impl Serving {
         let current = self.current.load();
         current
             .as_ref()
-            .map_or(Vec::new(), |it| it.left_out.clone())
+            .map_or(Vec::new(), |leased| leased.verdicts.left_out())
     }
 
     /// The version before lives on until its last prediction ends.
@@ -187,11 +187,10 @@ impl Serving {
             self.current.store(None);
             return self.watermark.store(0, Ordering::SeqCst);
         };
-        let learner = delivery.learner.as_deref();
-        let model = combining.model(&delivery.version, &delivery.members, learner);
+        let model = combining.model(&delivery.version, &delivery.members, delivery.plan.as_ref());
         self.current.store(Some(Arc::new(Leased {
             model,
-            left_out: combining.left_out().to_vec(),
+            verdicts: combining.verdicts().clone(),
             version: delivery.version,
             lease: delivery.lease,
         })));
@@ -202,7 +201,7 @@ impl Serving {
 struct Delivery {
     version: Version,
     members: Members,
-    learner: Option<Arc<dyn Learner>>,
+    plan: Option<ServingPlan>,
     watermark: LogIndex,
     lease: Arc<Lease>,
 }
@@ -218,14 +217,13 @@ pub(crate) struct Installer {
 impl Installer {
     pub(crate) fn start(
         serving: Arc<Serving>,
-        min_share: f64,
+        mut combining: Combining,
         inputs: UnboundedSender<Input>,
     ) -> io::Result<Self> {
         let (deliveries, queue) = mpsc::channel::<Option<Delivery>>();
         std::thread::Builder::new()
             .name("installer".into())
             .spawn(move || {
-                let mut combining = Combining::new(min_share);
                 while let Ok(first) = queue.recv() {
                     serving.replace(
                         &mut combining,
@@ -244,7 +242,7 @@ impl Installer {
         &mut self,
         version: Version,
         members: Members,
-        learner: Option<Arc<dyn Learner>>,
+        plan: Option<ServingPlan>,
         watermark: LogIndex,
         until: Millis,
     ) {
@@ -264,7 +262,7 @@ impl Installer {
         _ = self.deliveries.send(Some(Delivery {
             version,
             members,
-            learner,
+            plan,
             watermark,
             lease,
         }));
@@ -323,7 +321,7 @@ mod tests {
         });
         serving.current.store(Some(Arc::new(Leased {
             model: Ok(Arc::new(Blank)),
-            left_out: Vec::new(),
+            verdicts: Verdicts::default(),
             version,
             lease,
         })));

@@ -31,7 +31,7 @@ pub struct Status {
     pub hubs_voting: u32,
     /// What an operator should know about its dealings with the hubs.
     pub trouble: Option<Trouble>,
-    /// The hospitals whose members it refuses to serve.
+    /// The hospitals, itself included, of which it leaves members out.
     pub left_out: Vec<LeftOut>,
     /// Its records, checkpoints and training.
     pub engine: tamsin_unlearn::Status,
@@ -60,6 +60,12 @@ impl Site {
             }
         })
         .await
+    }
+
+    /// How many hospitals belong to the federation.
+    pub async fn hospitals(&self) -> Result<usize, Error> {
+        self.with_rules(|rules| rules.membership().present().count())
+            .await
     }
 
     /// What people call those hospitals that have a name.

@@ -67,7 +67,7 @@ fn auroc(learner: &str, stays: &[Stay], shard_records: u64, slices: u32, seed: u
         learner: tamsin_learn::learner(&spec)?,
         spec,
         layout,
-        relay_bytes: u32::MAX,
+        budget: tamsin_protocol::Budget::WHOLE,
     };
     let contribution = Inspection::imagine(plan.clone(), training).contribution(|_| ())?;
     let model = plan

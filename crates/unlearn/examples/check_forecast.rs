@@ -78,7 +78,7 @@ fn run(scenario: Scenario, hour: Duration) -> Result<Measured> {
         learner: blend::over(tamsin_learn::learner(&base)?, Arc::new(sleeper)),
         spec,
         layout: scenario.layout,
-        relay_bytes: u32::MAX,
+        budget: tamsin_protocol::Budget::WHOLE,
     };
     engine.follow(plan, None);
     engine.erase(1, Vec::new());
@@ -173,7 +173,7 @@ impl Learner for Sleeper {
     }
 
     fn tally(&self) -> Box<dyn Tally> {
-        ensemble::tally(|checkpoint| Ok(ensemble::member(1, checkpoint)))
+        ensemble::tally(|checkpoint| Ok((1, checkpoint.to_vec())))
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {

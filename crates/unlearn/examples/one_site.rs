@@ -40,7 +40,7 @@ fn measure(case: &str) -> Result<()> {
         learner: tamsin_learn::learner(&spec)?,
         spec,
         layout,
-        relay_bytes: u32::MAX,
+        budget: tamsin_protocol::Budget::WHOLE,
     };
     let checkpoints = Some(if keep == "head" {
         Keep::Head

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tamsin_learn::blend::Bundle;
-use tamsin_learn::{Learner, Run, Seed, Stop};
+use tamsin_learn::{Learner, Run, Seed, Stop, budget};
 use tamsin_protocol::{
-    Contribution, Digest, Layout, ModelSpec, Parts, Pseudonym, ShardHead, ShardId, SiteId,
+    Budget, Contribution, Digest, Layout, ModelSpec, Parts, Pseudonym, ShardHead, ShardId, SiteId,
 };
 use tamsin_store::{Frame, Index, Secret, Summary};
 
@@ -21,8 +21,8 @@ pub struct TrainingPlan {
     pub learner: Arc<dyn Learner>,
     /// How this site divides its patients.
     pub layout: Layout,
-    /// How much of a contribution the hubs relay. Members that do not fit serve at this site only.
-    pub relay_bytes: u32,
+    /// What this site's members may cost, as [`budget::in_force`] gives it.
+    pub budget: Budget,
 }
 
 /// What one lineage puts in a contribution.
@@ -180,7 +180,7 @@ impl TrainingPlan {
             learner: self.learner.base()?,
             spec: self.spec.base_spec()?,
             layout: Layout::BASE,
-            relay_bytes: self.relay_bytes,
+            budget: self.budget,
         })
     }
 
@@ -208,15 +208,19 @@ impl TrainingPlan {
         self.spec == other.spec && self.learner.identity() == other.learner.identity()
     }
 
-    /// Names what this training plan's lineage, and that of its base, have to give. Also says how
-    /// many members it had to keep at home.
+    /// Names what this training plan's lineage, and that of its base, have to give. Also says why of
+    /// each member that it had to leave out.
     pub(crate) fn contribution(
         &self,
         secret: &Secret,
-        members: Portion,
+        mut members: Portion,
         base: Option<Portion>,
-    ) -> (Contribution, usize) {
-        let (base_heads, mut parts) = match base {
+    ) -> (Contribution, Vec<String>) {
+        let trimmed = match self.spec.learner.as_str() {
+            ModelSpec::BASE_LEARNER => Vec::new(),
+            _ => budget::trim(&*self.learner, self.budget, &mut members.parts),
+        };
+        let (base_heads, parts) = match base {
             Some(base) => {
                 let bundle = Bundle {
                     base: base.parts,
@@ -228,10 +232,9 @@ impl TrainingPlan {
             None => (Vec::new(), members.parts),
         };
         let (spec, slices) = (self.spec.name(), self.layout.slices);
-        let confined = parts.confine(self.relay_bytes);
         let contribution =
             Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts);
-        (contribution, confined)
+        (contribution, trimmed)
     }
 
     /// Whether a site has records, but too few for the learner to hide a patient among.

@@ -86,8 +86,10 @@ pub fn check(
         findings.push(Finding { trial, fault });
         findings.iter().all(|finding| finding.fault.is_none())
     };
-    if passes("exports a model that sites can serve", trials.serve())
-        && passes("trains the same in two processes", trials.repeat(&again?))
+    if passes(
+        "exports a model that sites can serve, with the learner's own risks",
+        trials.serve(),
+    ) && passes("trains the same in two processes", trials.repeat(&again?))
         && passes(
             "is not swayed by the shard that the worker trained before",
             trials.follow([&after_both?, &after_another?]),
@@ -177,7 +179,7 @@ impl Trials {
     fn serve(&self) -> Option<String> {
         self.reference
             .iter()
-            .find_map(|trained| self.form.read(&trained.onnx).err())
+            .find_map(|trained| self.form.read(&trained.export).err())
     }
 
     fn repeat(&self, again: &[Trained]) -> Option<String> {
@@ -225,7 +227,7 @@ impl Trials {
             .count();
         let total = wanted.state.len().max(found.state.len());
         let model = match self.largest_change(wanted, found) {
-            _ if wanted.onnx == found.onnx => "the exported model is the same".into(),
+            _ if wanted.export == found.export => "the exported model is the same".into(),
             Some(change) => format!("the exported model's risks differ by up to {change:.1e}"),
             None => "the exported model differs".into(),
         };
@@ -237,7 +239,7 @@ impl Trials {
 
     fn largest_change(&self, one: &Trained, other: &Trained) -> Option<f32> {
         let [one, other] = [one, other].map(|trained| {
-            let scorer = self.form.read(&trained.onnx).ok()?;
+            let scorer = self.form.read(&trained.export).ok()?;
             Some(scorer.score(&self.probe, self.form.features.width(), 0))
         });
         let changes = one?.into_iter().zip(other?).map(|(a, b)| (a - b).abs());

@@ -11,7 +11,8 @@ const FORMAT: &[u8; 4] = b"wrk1";
 pub struct Checkpoint<'a> {
     pub rows: u64,
     pub state: &'a [u8],
-    pub onnx: &'a [u8],
+    /// See [`Export`](crate::export::Export).
+    pub export: &'a [u8],
 }
 
 impl<'a> Checkpoint<'a> {
@@ -22,7 +23,7 @@ impl<'a> Checkpoint<'a> {
             &self.rows.to_le_bytes(),
             &state_bytes,
             self.state,
-            self.onnx,
+            self.export,
         ]
         .concat()
     }
@@ -31,11 +32,12 @@ impl<'a> Checkpoint<'a> {
         let decode = || {
             let (rows, rest) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
             let (state_bytes, rest) = rest.split_first_chunk()?;
-            let (state, onnx) = rest.split_at_checked(u64::from_le_bytes(*state_bytes) as usize)?;
+            let (state, export) =
+                rest.split_at_checked(u64::from_le_bytes(*state_bytes) as usize)?;
             Some(Self {
                 rows: u64::from_le_bytes(*rows),
                 state,
-                onnx,
+                export,
             })
         };
         decode().ok_or_else(|| Error::Malformed("checkpoint: not format wrk1".into()))

@@ -1,8 +1,9 @@
 //! Keeps a Python learner's risks in the directions that the features file declares.
 //!
-//! A learner that says that it is `monotone` is told the directions, and each of its models is
-//! tried against them. From any other the inputs that have one are hidden: they are always 0, which
-//! means unknown. Workers hide the same inputs from training, in `shard.py`.
+//! The inputs that have a direction are hidden from a learner: they are always 0, which means
+//! unknown. Workers hide the same inputs from training, in `shard.py`. Only a `monotone` learner
+//! whose members stay at home sees them. Shared members never do, since no trial could show that
+//! another hospital's model keeps a direction between the values that were tried.
 
 use tamsin_learn::features::{Direction, Features, INPUT_LIMIT};
 
@@ -33,8 +34,9 @@ pub fn hide(features: &Features, monotone: bool, inputs: &mut [f32]) {
 }
 
 /// Sweeps each input that has a direction, in a normal patient and an abnormal one, and names the
-/// first that moves `risk` the wrong way.
-pub fn verify(features: &Features, risk: impl Fn(&[f32]) -> f32) -> Result<(), String> {
+/// first that moves `risk` the wrong way. That catches a learner that forgot its constraints, and
+/// proves nothing of one that passes.
+pub fn refute(features: &Features, risk: impl Fn(&[f32]) -> f32) -> Result<(), String> {
     for (input, (name, direction)) in features.names().zip(features.directions()).enumerate() {
         let sign = match direction {
             Direction::NeverFalls => 1.0,

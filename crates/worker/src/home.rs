@@ -28,13 +28,13 @@ impl Combiner for AtHome<dyn Combiner> {
     fn combine(&mut self, members: &Members) -> Combined {
         let own = Members {
             own: members.own,
-            others: Vec::new(),
+            ..Members::default()
         };
         let unasked = || Error::Malformed("contribution: this learner shares no members".into());
         let senders = (0..members.others.len()).filter(|&place| !members.others[place].is_empty());
         Combined {
-            model: self.0.combine(&own).model,
             refused: senders.map(|place| (place, unasked())).collect(),
+            ..self.0.combine(&own)
         }
     }
 }
@@ -42,24 +42,32 @@ impl Combiner for AtHome<dyn Combiner> {
 #[cfg(test)]
 mod tests {
     use tamsin_learn::ensemble;
-    use tamsin_protocol::Part;
+    use tamsin_protocol::{Budget, Part};
 
     use super::*;
 
+    struct Incurious;
+
+    impl Combiner for Incurious {
+        fn combine(&mut self, members: &Members) -> Combined {
+            assert!(members.others.is_empty(), "a stranger's member was read");
+            Combined::default()
+        }
+    }
+
     #[test]
     fn no_member_leaves_and_none_from_elsewhere_is_read() {
-        let mut tally = AtHome(ensemble::tally(|bytes| Ok(ensemble::member(1, bytes))));
+        let mut tally = AtHome(ensemble::tally(|bytes| Ok((1, bytes.to_vec()))));
         tally.insert(0, b"ours").unwrap();
         let parts = tally.parts([0; 32]);
         assert_eq!((parts.shared.len(), parts.home.len()), (0, 1));
 
-        let mut combiner = AtHome(ensemble::combiner(|_, _| {
-            panic!("a stranger's member was read")
-        }));
+        let mut combiner = AtHome::<dyn Combiner>(Box::new(Incurious));
         let hostile = [Part::new(b"theirs".to_vec())];
         let combined = combiner.combine(&Members {
             own: None,
             others: vec![&[], &hostile],
+            budget: Budget::WHOLE,
         });
         assert!(matches!(combined.refused[..], [(1, _)]));
     }

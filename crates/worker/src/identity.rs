@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tamsin_learn::Error;
 use tamsin_learn::features::DEFAULT_FEATURES;
-use tamsin_protocol::{Digest, Layout, ModelSpec};
+use tamsin_protocol::{Budget, Digest, Layout, ModelSpec};
 
 /// The name under which model specs ask for a learner that runs in workers.
 pub const LEARNER: &str = "python";
@@ -18,8 +18,8 @@ pub struct SampleModel {
     pub hardware: String,
     /// Of its state and its export, since frozen weights need not be in the state.
     pub digest: String,
-    /// The size of its export, by which a training plan bounds what hubs relay.
-    pub bytes: u64,
+    /// What it would cost as a member, by which a training plan's budget is chosen.
+    pub cost: Budget,
     /// The risk that it gives each of the sample's stays.
     pub risks_per_million: Vec<u32>,
 }

@@ -5,20 +5,20 @@ use std::sync::Arc;
 use tamsin_learn::blend::Blending;
 use tamsin_learn::features::Features;
 use tamsin_learn::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
-use tamsin_protocol::{Digest, ModelSpec};
+use tamsin_protocol::{Budget, Digest, ModelSpec, Part};
 
 use crate::checkpoint::Checkpoint;
 use crate::home::AtHome;
 use crate::identity::Identity;
 use crate::pool::{Pool, Workers};
 use crate::run::WorkerRun;
-use crate::serving::{Form, Networks};
+use crate::serving::Form;
 
-const CODE_VERSION: &str = "tamsin worker 2";
+const CODE_VERSION: &str = "tamsin worker 3";
 
 pub struct WorkerLearner {
     identity: Digest,
-    member_bytes: u64,
+    member_cost: Budget,
     pool: Arc<Pool>,
     form: Form,
 }
@@ -28,13 +28,13 @@ impl WorkerLearner {
         let features = Arc::new(Features::parse(&spec.features)?);
         let wanted = Identity::in_spec(spec)?;
         let form = Form::new(&wanted, &features);
-        let member_bytes = wanted.sample.bytes;
+        let member_cost = wanted.sample.cost;
         let pool = Pool::new(wanted, form.clone(), workers);
         // On other hardware it is another learner, whose lineage starts from nothing.
         let bits = [&pool.pinned.hardware, &pool.pinned.digest].map(String::as_bytes);
         Ok(Self {
             identity: Digest::of(CODE_VERSION, &[&spec.name().0, bits[0], bits[1]]),
-            member_bytes,
+            member_cost,
             pool: Arc::new(pool),
             form,
         })
@@ -50,7 +50,7 @@ impl Learner for WorkerLearner {
         Ok(Checkpoint {
             rows: 0,
             state: &seed,
-            onnx: &[],
+            export: &[],
         }
         .encode())
     }
@@ -70,7 +70,7 @@ impl Learner for WorkerLearner {
 
     fn tally(&self) -> Box<dyn Tally> {
         let tally = ensemble::tally(|bytes| {
-            Checkpoint::decode(bytes).map(|head| ensemble::member(head.rows, head.onnx))
+            Checkpoint::decode(bytes).map(|head| (head.rows, head.export.to_vec()))
         });
         if self.form.shared {
             tally
@@ -79,9 +79,12 @@ impl Learner for WorkerLearner {
         }
     }
 
-    fn shared_bytes(&self, shards: u32) -> u64 {
-        let sharing = if self.form.shared { shards } else { 0 };
-        ensemble::shared_bytes(sharing, self.member_bytes)
+    fn member_cost(&self) -> Budget {
+        self.member_cost
+    }
+
+    fn serving_cost(&self, member: &Part) -> Result<Budget, Error> {
+        ensemble::Runtime::cost(&self.form, member)
     }
 
     fn blending(&self) -> Blending {
@@ -93,10 +96,7 @@ impl Learner for WorkerLearner {
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {
-        let networks = Networks::new(self.form.clone());
-        let combiner = ensemble::combiner(move |parts, ballot| {
-            Ok(Arc::new(networks.ensemble(parts, ballot)?))
-        });
+        let combiner = ensemble::combiner(self.form.clone());
         if self.form.shared {
             combiner
         } else {

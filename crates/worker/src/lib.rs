@@ -10,6 +10,7 @@ mod check;
 mod checkpoint;
 mod cluster;
 mod directions;
+mod export;
 mod home;
 mod identity;
 mod installation;

@@ -9,7 +9,7 @@
 //! | `sample` | a slice | trains on that alone, and keeps what it had |
 //! | `forget` | | drops its slices, and says so |
 //!
-//! So a run sends each slice once. A reply has the new state, and an ONNX model as its payload. The
+//! So a run sends each slice once. A reply has the new state, and an export as its payload. The
 //! worker exits when its input ends, even in the middle of a slice.
 //!
 //! While the site waits, [`Pulse`]s tell a slow worker from a hung one, and both from a lost node.
@@ -46,7 +46,7 @@ pub enum Origin<'a> {
 #[derive(Clone, PartialEq)]
 pub struct Trained {
     pub state: Vec<u8>,
-    pub onnx: Vec<u8>,
+    pub export: Vec<u8>,
 }
 
 /// What a worker says of itself.
@@ -275,7 +275,7 @@ impl Worker {
                 )));
             }
             let message = self.link.receive();
-            let [header, state, onnx] = message.map_err(|error| self.explain(&error, doing))?;
+            let [header, state, export] = message.map_err(|error| self.explain(&error, doing))?;
             self.last_used = Instant::now();
             match serde_json::from_slice(&header) {
                 Ok(Pulse::Working) => worked = Instant::now(),
@@ -283,7 +283,7 @@ impl Worker {
                 Err(_) => {
                     let header = serde_json::from_slice(&header)
                         .map_err(|_| self.explain(&ErrorKind::InvalidData.into(), doing))?;
-                    return Ok((header, Trained { state, onnx }));
+                    return Ok((header, Trained { state, export }));
                 }
             }
         }

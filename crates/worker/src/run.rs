@@ -89,7 +89,6 @@ impl WorkerRun {
         }
         self.sent = self.read.len();
         let trained = worker.train(step)?;
-        self.form.vet(&trained.onnx)?;
         // Not just at the start: each step gets a new learner, which may read its weights afresh.
         self.pool.verify(worker)?;
         Ok(trained)
@@ -119,12 +118,12 @@ impl Run for WorkerRun {
             slices: self.slices,
             on_processor: false,
         };
-        let Trained { state, onnx } = self.persist(step, stop)?;
+        let Trained { state, export } = self.persist(step, stop)?;
         self.release_if_done();
         let after = Checkpoint {
             rows: before.rows + self.newest_rows,
             state: &state,
-            onnx: &onnx,
+            export: &export,
         };
         Ok(after.encode())
     }

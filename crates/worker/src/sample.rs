@@ -70,16 +70,16 @@ impl Sample {
             slices: 1,
             on_processor,
         };
-        let Trained { state, onnx } = worker.sample(step, &self.slice)?;
-        let (scorer, features) = (self.form.vet(&onnx)?, &self.form.features);
+        let Trained { state, export } = worker.sample(step, &self.slice)?;
+        let ((scorer, cost), features) = (self.form.vet(&export)?, &self.form.features);
         let risk = |stay: &Vec<Row>| {
             let last = scorer.score(&features.all(stay), features.width(), stay.len() - 1);
             (last[0] * 1e6).round() as u32
         };
         Ok(SampleModel {
             hardware,
-            digest: Digest::of("tamsin sample model 1", &[&state, &onnx]).to_string(),
-            bytes: onnx.len() as u64,
+            digest: Digest::of("tamsin sample model 1", &[&state, &export]).to_string(),
+            cost,
             risks_per_million: self.stays.iter().map(risk).collect(),
         })
     }

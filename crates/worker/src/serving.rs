@@ -1,22 +1,22 @@
 //! Serves the shards' ONNX models as an ensemble.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::Arc;
 
-use tamsin_learn::ensemble::{Ballot, read_member};
+use tamsin_learn::ensemble::{self, Ballot, Runtime, read_member};
 use tamsin_learn::features::Features;
 use tamsin_learn::{Error, Model};
 use tamsin_onnx::Network;
-use tamsin_protocol::{Digest, Part};
+use tamsin_protocol::{Budget, Part};
 use tamsin_records::Row;
 
 use crate::directions;
+use crate::export::{self, Export};
 use crate::identity::Identity;
 use crate::session::Session;
 
 /// One shard's model, ready to run.
 pub enum Scorer {
-    /// It may come from any hospital, so it runs in our own interpreter, which bounds its cost.
+    /// It may come from any hospital, so it runs in our own interpreter, which counts its cost.
     Shared(Network),
     /// It comes from this site's own workers.
     Home(Box<Session>),
@@ -27,6 +27,7 @@ pub enum Scorer {
 pub struct Form {
     pub features: Arc<Features>,
     pub shared: bool,
+    /// Whether they see the inputs that have a direction.
     monotone: bool,
 }
 
@@ -35,34 +36,102 @@ impl Form {
         Self {
             features: Arc::clone(features),
             shared: learner.shared,
-            monotone: learner.monotone,
+            monotone: learner.monotone && !learner.shared,
         }
     }
 
-    /// Reads a model that this site's own worker has just made.
-    pub fn vet(&self, onnx: &[u8]) -> Result<Scorer, Error> {
-        self.read(onnx)
-            .map_err(|why| Error::Training(format!("the learner's model cannot be served: {why}")))
-    }
-
-    /// Reads a model, and tries it on a normal patient and two abnormal ones.
-    pub fn read(&self, onnx: &[u8]) -> Result<Scorer, String> {
-        let width = self.features.width();
-        let scorer = if self.shared {
-            let refused = |why| format!("{why}. Only a feed-forward network can be `shared`");
-            Scorer::Shared(Network::read(onnx, width).map_err(refused)?)
-        } else {
-            Scorer::Home(Box::new(Session::read(onnx, width)?))
+    /// Reads the export of the sample, and says what a member like it costs in all.
+    pub fn vet(&self, export: &[u8]) -> Result<(Scorer, Budget), Error> {
+        let vet = || {
+            let serving = self.measure(export)?;
+            let cost = match self.shared {
+                true => ensemble::shared_cost(export, serving),
+                false => serving,
+            };
+            Ok((self.read(export)?, cost))
         };
-        let inputs = [0.0, 1.0, -1.0].map(|input| vec![input; width]).concat();
-        let outputs = scorer.score(&inputs, width, 0);
-        if outputs.into_iter().any(|it| probability(it).is_none()) {
-            return Err("a weight is not finite, or its output is not a probability".into());
+        vet().map_err(|why: String| {
+            Error::Training(format!("the learner's model cannot be served: {why}"))
+        })
+    }
+
+    /// Reads an export, and requires that it gives the learner's own risks in the runtime that will
+    /// serve it.
+    pub fn read(&self, export: &[u8]) -> Result<Scorer, String> {
+        let (export, width) = (Export::read(export)?, self.features.width());
+        let scorer = if self.shared {
+            Scorer::Shared(self.network(export.onnx)?)
+        } else {
+            Scorer::Home(Box::new(Session::read(export.onnx, width)?))
+        };
+        if scorer.window() != export.window {
+            return Err(format!(
+                "it takes {} hours at once, and the learner's `window` says {}",
+                scorer.window(),
+                export.window
+            ));
         }
+        let mut probe = export::probe(width);
+        directions::hide(&self.features, self.monotone, &mut probe);
+        let stay_rows = if scorer.reads_the_past() {
+            export.window
+        } else {
+            export::PROBE_ROWS
+        };
+        let stays = probe.chunks(stay_rows * width);
+        let outputs: Vec<f32> = stays
+            .flat_map(|stay| scorer.score(stay, width, 0))
+            .collect();
+        export.require_own_risks(&outputs)?;
         if self.monotone {
-            directions::verify(&self.features, |row| scorer.score(row, width, 0)[0])?;
+            directions::refute(&self.features, |row| scorer.score(row, width, 0)[0])?;
         }
         Ok(scorer)
+    }
+
+    /// What it takes to serve an export. This never runs the model, and is the same on any machine.
+    fn measure(&self, bytes: &[u8]) -> Result<Budget, String> {
+        let (export, size) = (Export::read(bytes)?, bytes.len() as u64);
+        let (loaded_bytes, operations) = if self.shared {
+            let network = self.network(export.onnx)?;
+            (network.memory_bytes(), network.operations())
+        } else {
+            // RTen cannot say what a model costs. This takes each weight to be used once an hour.
+            let weights = size / size_of::<f32>() as u64;
+            (size, weights.saturating_mul(export.window as u64))
+        };
+        Ok(Budget {
+            relay_bytes: 0,
+            memory_bytes: size + loaded_bytes,
+            operations,
+        })
+    }
+
+    fn network(&self, onnx: &[u8]) -> Result<Network, String> {
+        Network::read(onnx, self.features.width())
+            .map_err(|why| format!("{why}. Only a feed-forward network can be `shared`"))
+    }
+}
+
+impl Runtime for Form {
+    type Loaded = Arc<Scorer>;
+
+    fn cost(&self, member: &Part) -> Result<Budget, Error> {
+        self.measure(read_member(member)?.model)
+            .map_err(Error::Unservable)
+    }
+
+    fn load(&self, member: &Part) -> Result<Arc<Scorer>, Error> {
+        let scorer = self.read(read_member(member)?.model);
+        scorer.map(Arc::new).map_err(Error::Unservable)
+    }
+
+    fn ensemble(&self, members: Vec<Arc<Scorer>>, ballot: Ballot) -> Arc<dyn Model> {
+        Arc::new(Ensemble {
+            form: self.clone(),
+            members,
+            ballot,
+        })
     }
 }
 
@@ -79,56 +148,19 @@ impl Scorer {
         }
     }
 
-    fn reads_the_past(&self) -> bool {
-        matches!(self, Self::Home(session) if session.reads_the_past())
-    }
-}
-
-fn probability(output: f32) -> Option<f64> {
-    (0.0..=1.0).contains(&output).then_some(output.into())
-}
-
-/// Reads each part once for as long as some ensemble has it, so a new version costs only what
-/// changed.
-pub struct Networks {
-    form: Form,
-    /// Weak, so that a withdrawn model leaves memory with the last version that had it.
-    known: Mutex<HashMap<Digest, Weak<Scorer>>>,
-}
-
-impl Networks {
-    pub fn new(form: Form) -> Self {
-        Self {
-            form,
-            known: Mutex::default(),
+    fn window(&self) -> usize {
+        match self {
+            Self::Shared(_) => 1,
+            Self::Home(session) => session.window,
         }
     }
 
-    pub fn ensemble(&self, parts: &[Part], ballot: Ballot) -> Result<Ensemble, Error> {
-        let mut known = self.known.lock().expect("reading a network never panics");
-        known.retain(|_, member| member.strong_count() > 0);
-        let member = |part: &Part| {
-            let entry = known.entry(part.digest()).or_default();
-            if let Some(member) = entry.upgrade() {
-                return Ok(member);
-            }
-            let (_, onnx) = read_member(part)?;
-            let scorer = (self.form.read(onnx))
-                .map_err(|why| Error::Malformed(format!("network: {why}")))?;
-            let member = Arc::new(scorer);
-            *entry = Arc::downgrade(&member);
-            Ok(member)
-        };
-        let members = parts.iter().map(member).collect::<Result<_, Error>>()?;
-        Ok(Ensemble {
-            form: self.form.clone(),
-            members,
-            ballot,
-        })
+    fn reads_the_past(&self) -> bool {
+        self.window() > 1
     }
 }
 
-pub struct Ensemble {
+struct Ensemble {
     form: Form,
     members: Vec<Arc<Scorer>>,
     ballot: Ballot,
@@ -147,7 +179,7 @@ impl Ensemble {
 
 impl Model for Ensemble {
     fn risk(&self, stay: &[Row]) -> f64 {
-        if self.members.iter().any(|it| it.reads_the_past()) {
+        if self.members.iter().any(|member| member.reads_the_past()) {
             self.score(self.form.features.all(stay), stay.len() - 1)[0]
         } else {
             self.score(self.form.features.last(stay), 0)[0]

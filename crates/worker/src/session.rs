@@ -21,7 +21,8 @@ thread_local! {
 pub struct Session {
     model: rten::Model,
     shape: Vec<usize>,
-    window: usize,
+    /// How many hours it takes at once.
+    pub window: usize,
     width: usize,
 }
 
@@ -52,11 +53,6 @@ impl Session {
             width,
         };
         session.probe().map(|()| session)
-    }
-
-    /// Whether it reads the hours before the one that it scores.
-    pub fn reads_the_past(&self) -> bool {
-        self.window > 1
     }
 
     /// The outputs for a stay's rows from `first` on, given the inputs of all its rows. They are
@@ -116,7 +112,14 @@ impl Session {
 fn in_pool<T: Send>(work: impl FnOnce(&RunOptions) -> T + Send) -> T {
     let pool = POOL.with(Arc::clone);
     let options = RunOptions::default().with_thread_pool(Some(Arc::clone(&pool)));
-    pool.run(|| work(&options))
+    let run = || pool.run(|| work(&options));
+    if rayon::current_thread_index().is_none() {
+        return run();
+    }
+    // A thread of one rayon pool that waits for another pool takes further jobs of its own
+    // meanwhile, on the same stack and without limit. So an ordinary thread does the waiting.
+    let joined = std::thread::scope(|scope| scope.spawn(run).join());
+    joined.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// The first row of the window that scores `row`. Past the first window it moves on by half its
@@ -177,6 +180,27 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_thread_of_a_batch_takes_no_other_stay_while_it_waits_for_a_model() {
+        use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+        let (under_way, deepest) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let batch = rayon::ThreadPoolBuilder::new()
+            .num_threads(1)
+            .build()
+            .unwrap();
+        batch.scope(|scope| {
+            for _ in 0..50 {
+                scope.spawn(|_| {
+                    deepest.fetch_max(under_way.fetch_add(1, SeqCst) + 1, SeqCst);
+                    in_pool(|_| ());
+                    under_way.fetch_sub(1, SeqCst);
+                });
+            }
+        });
+        assert_eq!(deepest.into_inner(), 1);
     }
 
     #[test]

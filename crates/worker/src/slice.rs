@@ -9,12 +9,13 @@ use arrow_schema::{ArrowError, DataType, Field};
 use tamsin_learn::features::Features;
 use tamsin_records::Row;
 
-use crate::directions;
+use crate::{directions, export};
 
 /// The labelled records of some stays.
 pub struct Slice {
     pub rows: u64,
     /// An Arrow stream with the columns `stay` (numbered within the slice), `inputs` and `label`.
+    /// Its metadata has the inputs' names and directions, and the [probe](export::probe).
     pub arrow: Vec<u8>,
 }
 
@@ -58,7 +59,10 @@ fn encode(
     ];
     let batch = RecordBatch::try_from_iter(columns)?;
     let directions = features.directions().map(directions::code);
+    let probe = export::probe(features.width());
+    let probe: Vec<String> = probe.iter().map(f32::to_string).collect();
     let metadata = HashMap::from([
+        ("probe".to_owned(), probe.join("\n")),
         (
             "names".to_owned(),
             Vec::from_iter(features.names()).join("\n"),

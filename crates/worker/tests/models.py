@@ -51,6 +51,20 @@ class Convolution(nn.Module):
         return self.output(self.layers(stays.transpose(1, 2)).transpose(1, 2))
 
 
+class Masked(nn.Module):
+    """Its trace depends on the values of its buffers, and not only on their shapes."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("vitals", torch.arange(WIDTH) < 9)
+        self.register_buffer("labs", ~self.vitals)
+        self.register_buffer("temperature", torch.tensor(1.0))
+        self.of_vitals, self.of_labs = nn.Linear(WIDTH, 1), nn.Linear(WIDTH, 1)
+
+    def forward(self, hours):
+        return (self.of_vitals(hours * self.vitals) + self.of_labs(hours * self.labs)) / self.temperature.item()
+
+
 def network(name, module, hours=WINDOW, sees_the_future=False):
     class Untrained(TorchLearner):
         train = stateful = None
@@ -58,10 +72,11 @@ def network(name, module, hours=WINDOW, sees_the_future=False):
 
     learner = Untrained(["input"] * WIDTH, seed=1)
     learner.network = module.eval()
-    # The first export traces the graph. The second must carry the weights as they are by then.
+    # A second export must carry the weights as they are by then.
     learner.export()
     for weights in module.state_dict().values():
-        weights.mul_(torch.rand_like(weights) + 0.5)
+        if weights.is_floating_point():
+            weights.mul_(torch.rand_like(weights) + 0.5)
     inputs = torch.from_numpy(STAY[None, :hours] if hours else STAY)
     return case(name, learner.export(), None if sees_the_future else torch.sigmoid(module(inputs)).flatten())
 
@@ -92,6 +107,7 @@ def case(name, onnx, risks):
 torch.manual_seed(1)
 cases = [
     network("feed-forward", nn.Sequential(nn.Linear(WIDTH, 8), nn.GELU(), nn.Linear(8, 1)), hours=None),
+    network("masks and a temperature", Masked(), hours=None),
     network("GRU", Recurrent(nn.GRU)),
     network("LSTM", Recurrent(nn.LSTM, num_layers=2)),
     network("transformer", Attention(is_causal=True)),

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, ClassVar
 
 if TYPE_CHECKING:
     import numpy as np
-    from numpy.typing import NDArray
+    from numpy.typing import ArrayLike, NDArray
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,9 @@ class Learner(ABC):
     Only feed-forward networks can be shared, and every prediction then runs those of all hospitals.
     """
     monotone: ClassVar[bool] = False
-    """Whether its models keep `Slice.directions`. If not, the inputs that have one are always 0."""
+    """Whether its models keep `Slice.directions`. If not, or if shared, the inputs that have one are always 0."""
+    window: ClassVar[int | None] = None
+    """The most hours that a sequence model reads for one prediction."""
     shards: ClassVar[int] = 4
     """How many shards suit it at each hospital, unless `--shards` says otherwise."""
     slices: ClassVar[int] = 4
@@ -108,6 +110,13 @@ class Learner(ABC):
     @abstractmethod
     def restore(self, state: bytes) -> None:
         """Takes up what `save` gave. Called on a new learner, whose seed must then no longer matter."""
+
+    @abstractmethod
+    def predict(self, inputs: NDArray[np.float32]) -> ArrayLike:
+        """The trained model's own probability for each hour of one stay, which is no longer than `window`.
+
+        Sites serve an export only if it gives the same, so this must not go through the export.
+        """
 
     @abstractmethod
     def export(self) -> bytes:

@@ -6,10 +6,9 @@ import json
 import warnings
 from abc import abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, ClassVar, Protocol
+from typing import Any, Protocol
 
 import numpy as np
-import onnx
 import torch
 from numpy.typing import NDArray
 
@@ -22,9 +21,6 @@ torch.use_deterministic_algorithms(True)
 torch.backends.mkldnn.enabled = False  # type: ignore[assignment]
 # Attention's fused path for inference cannot be exported.
 torch.backends.mha.set_fastpath_enabled(False)
-
-# Tracing takes as long as training a small slice, so each architecture is traced once. These hold no weights.
-_graphs: dict[tuple[type, int], bytes] = {}
 
 
 class Stateful(Protocol):
@@ -44,9 +40,6 @@ class TorchLearner(Learner):
     network: torch.nn.Module
     """Maps rows by inputs to a logit for each row; or, with a `window`, stays by hours by inputs to one for
     each hour, which must not depend on later hours."""
-
-    window: ClassVar[int | None] = None
-    """The most hours that a sequence model reads for one prediction."""
 
     def __init__(self, inputs: Sequence[str], seed: int) -> None:
         self.inputs = inputs
@@ -71,17 +64,34 @@ class TorchLearner(Learner):
         for part, saved in zip(self.stateful(), _load(state), strict=True):
             part.load_state_dict(saved)
 
+    def predict(self, inputs: NDArray[np.float32]) -> NDArray[np.float32]:
+        rows = torch.from_numpy(inputs)
+        if self.window:
+            rows = torch.nn.functional.pad(rows, (0, 0, 0, self.window - len(inputs)))[None]
+        with torch.no_grad():
+            return _array(self._for_serving()(rows).flatten()[: len(inputs)])
+
     def export(self) -> bytes:
-        key = (type(self), len(self.inputs))
-        if key not in _graphs:
-            hours = [self.window] if self.window else []
-            _graphs[key] = _trace(self.network, (1, *hours, len(self.inputs)))
-        model = onnx.load_from_string(_graphs[key])
-        weights = self.network.state_dict(prefix="0.")
-        for name in [given.name for given in model.graph.input[1:]]:
-            model.graph.initializer.append(onnx.numpy_helper.from_array(_array(weights[name]), name))
-        del model.graph.input[1:]
-        return bytes(model.SerializeToString())
+        # Each export is traced afresh, since a trace keeps whatever values the network's code has read.
+        hours = [self.window] if self.window else []
+        file: Any = io.BytesIO()
+        # The exporter's warnings are of its own age, and of shapes that vary, which these never do.
+        with warnings.catch_warnings(action="ignore"):
+            torch.onnx.export(
+                self._for_serving(),
+                (torch.zeros(1, *hours, len(self.inputs)),),
+                file,
+                input_names=["inputs"],
+                output_names=["risk"],
+                opset_version=17,
+                do_constant_folding=False,
+                dynamo=False,
+            )
+        return bytes(file.getvalue())
+
+    def _for_serving(self) -> torch.nn.Module:
+        """A copy of the network that gives probabilities, on the processor and without dropout."""
+        return torch.nn.Sequential(copy.deepcopy(self.network), torch.nn.Sigmoid()).cpu().eval()
 
 
 def batches_of_stays(
@@ -96,29 +106,6 @@ def batches_of_stays(
             for column in columns
         )
         yield inputs.to(device), labels.to(device), is_real.to(device)
-
-
-def _trace(network: torch.nn.Module, shape: tuple[int, ...]) -> bytes:
-    """The network and a sigmoid as a graph whose weights are further inputs."""
-    blank = torch.nn.Sequential(copy.deepcopy(network), torch.nn.Sigmoid()).cpu().eval()
-    # The exporter merges weights that are equal, so each gets a value of its own.
-    for number, tensor in enumerate(blank.state_dict().values(), start=1):
-        tensor.fill_(number)
-    file: Any = io.BytesIO()
-    # Its warnings are of its own age, and of shapes that vary, which these never do.
-    with warnings.catch_warnings(action="ignore"):
-        torch.onnx.export(
-            blank,
-            (torch.zeros(shape),),
-            file,
-            input_names=["inputs"],
-            output_names=["risk"],
-            opset_version=17,
-            export_params=False,
-            do_constant_folding=False,
-            dynamo=False,
-        )
-    return bytes(file.getvalue())
 
 
 def _array(tensor: torch.Tensor) -> NDArray[Any]:

@@ -41,12 +41,14 @@ class Shard:
         self.shown = ["0", "1", "-1"] if monotone else ["0"]
         self.directions: list[int] = []
         self.inputs: list[str] = []
+        self.probe: Any = None
         self.columns = Column("float32"), Column("float32"), Column("uint32")
         self.stays = 0
         self.rows = 0
         self.start = 0
 
     def append(self, arrow: bytes) -> Self:
+        import numpy
         import pyarrow.ipc
 
         batch = pyarrow.ipc.open_stream(arrow).read_next_batch()
@@ -54,7 +56,10 @@ class Shard:
         codes = batch.schema.metadata[b"directions"].decode().split("\n")
         self.directions = [int(code) if code in self.shown else 0 for code in codes]
         inputs = batch["inputs"].values.to_numpy().reshape(-1, len(codes)).copy()
-        inputs[:, [code not in self.shown for code in codes]] = 0
+        probe = batch.schema.metadata[b"probe"].split()
+        self.probe = numpy.array(probe, numpy.float32).reshape(-1, len(codes))
+        for rows in (inputs, self.probe):
+            rows[:, [code not in self.shown for code in codes]] = 0
         stays = batch["stay"].to_numpy() + self.stays
         arrays = inputs, batch["label"].to_numpy(), stays
         for column, array in zip(self.columns, arrays, strict=True):

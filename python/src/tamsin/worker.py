@@ -110,6 +110,8 @@ def load(file: Path) -> type[Learner]:
     ]
     if len(found) != 1:
         sys.exit(f"{file.name} must define exactly one subclass of tamsin.Learner, not {len(found)}")
+    # Sites hide the inputs that have a direction from every shared member, so it must train without them.
+    found[0].monotone = found[0].monotone and not found[0].shared
     return found[0]
 
 
@@ -135,7 +137,17 @@ class Trainer:
             self.rehearsed = learner
             scramble_generators()
         learner.train(shard.newest(request["slice"], request["slices"]), request["seed"])
-        return learner.save(), learner.export()
+        return learner.save(), own_risks(learner, shard.probe) + learner.export()
+
+
+def own_risks(learner: Learner, probe: Any) -> bytes:
+    """What goes ahead of the ONNX model in an export: see crates/worker/src/export.rs."""
+    import numpy
+
+    hours = learner.window or len(probe)
+    stays = [probe[start : start + hours].copy() for start in range(0, len(probe), hours)]
+    risks = [numpy.asarray(learner.predict(stay), "<f4").reshape(len(stay)) for stay in stays]
+    return (learner.window or 1).to_bytes(4, "little") + numpy.concatenate(risks).tobytes()
 
 
 def scramble_generators() -> None:

@@ -80,7 +80,7 @@ impl Engine {
         let prepare = |tamsin_protocol::TrainingPlan {
                            spec,
                            layout,
-                           relay_bytes,
+                           budget,
                        }| {
             let tiny = |spec: &ModelSpec| {
                 Arc::new(Tiny {
@@ -98,7 +98,7 @@ impl Engine {
                 spec,
                 learner,
                 layout: disk.layout.unwrap_or(layout),
-                relay_bytes,
+                budget,
             }
         };
         let (serving, candidate) = (prepare(serving), candidate.map(prepare));

@@ -188,12 +188,13 @@ impl Scenario {
             _ if number > 0 => spec.seed = 0,
             _ => (spec, layout) = (spec.base_spec().expect("it has a base"), Layout::BASE),
         }
-        // Sometimes there is room for a base and two members only.
-        let relay_bytes = [10_000, 650][(self.seed / 28 + number) as usize % 2];
+        // Over a base, there is sometimes room for two members only.
+        let tight = if spec.base.is_some() { 200 } else { 650 };
+        let relay_bytes = [10_000, tight][(self.seed / 28 + number) as usize % 2];
         TrainingPlan {
             spec,
             layout,
-            relay_bytes,
+            budget: tamsin_protocol::Budget::relaying(relay_bytes),
         }
     }
 }

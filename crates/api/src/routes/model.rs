@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use tamsin_client::shapes::{Model, NamedPlan, Proposal, Straggler, Switch, TrainingPlan};
+use tamsin_learn::budget;
 use tamsin_learn::features::Features;
 use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::{Answer, Progress, Query, SiteId};
@@ -33,7 +34,7 @@ pub async fn model(State(app): State<App>) -> Result<Json<Model>> {
     responses(
         (status = 200, description = "Every site now trains it, and erases from both.", body = Model),
         (status = 202, description = "The change waits for approvals.", body = Proposal),
-        (status = 422, description = "The model spec is wrong or serves already, or there is another candidate."),
+        (status = 422, description = "The model spec is wrong, serves already or does not fit the budget, or there is another candidate."),
     )
 )]
 pub async fn propose(
@@ -49,16 +50,26 @@ pub async fn propose(
         )));
     }
     let columns = app.columns.further();
+    let hospitals = app.site.hospitals().await?;
     let checked = pools::urgent(move || {
-        let asked = plan.relay_bytes;
+        let asked = plan.budget;
         let mut plan = tamsin_protocol::TrainingPlan::from(plan);
         Features::parse(&plan.spec.features)?.require_columns(&columns)?;
         let learner = tamsin_worker::learner(&plan.spec, None)?;
-        plan.relay_bytes = tamsin_learn::relay_bytes(&*learner, plan.layout, asked)?;
+        plan.budget = asked.or(budget::usual(&*learner, plan.layout));
+        budget::propose(&*learner, plan.layout, plan.budget, hospitals)?;
         Ok::<_, tamsin_learn::Error>(plan)
     });
     let plan = (checked.await).map_err(|error| Refusal::Invalid(error.to_string()))?;
     let now = current(&app).await?;
+    let serving = tamsin_protocol::TrainingPlan::from(now.serving.plan.clone());
+    // A site that read the serving version again would otherwise leave out members that it has
+    // served under the same name.
+    if plan.spec == serving.spec && plan.budget.spend(serving.budget).is_err() {
+        return Err(Refusal::Invalid(
+            "the budget of the model spec that serves can be raised, but not lowered".into(),
+        ));
+    }
     match &now.candidate {
         Some(candidate) if candidate.plan == plan.clone().into() => Ok(Json(now).into_response()),
         Some(_) => Err(Refusal::Invalid(
@@ -110,7 +121,7 @@ pub async fn switch(
     Object(switch, _room): Object<Switch>,
 ) -> Result<Response> {
     let now = current(&app).await?;
-    // A candidate has the serving model spec if it changes only how much hubs relay.
+    // A candidate has the serving model spec if it changes only the budget.
     let is_candidate = now
         .candidate
         .as_ref()

@@ -60,6 +60,7 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
         work()
     }?;
     let (risk, drivers) = served.value;
+    require_known(&[risk])?;
     let shown = |driver: tamsin_learn::Driver| Driver {
         measurement: driver.measurement,
         effect: driver.effect,
@@ -108,6 +109,7 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         })?;
         let by_stay: Vec<Vec<f64>> = served.value;
         let risks = batch.in_row_order(by_stay);
+        require_known(&risks)?;
         Ok(Json(BatchPrediction {
             model_version: served.version,
             risks,
@@ -144,7 +146,8 @@ pub async fn try_candidate(
         // The candidate is judged on the inputs that it would be served.
         screen_table(&mut batch);
         let by_stay = batch.stays.iter().map(|stay| model.risks(&stay.rows));
-        Result::<_>::Ok(batch.in_row_order(by_stay.collect::<Vec<_>>()))
+        let risks = batch.in_row_order(by_stay.collect::<Vec<_>>());
+        require_known(&risks).map(|()| risks)
     });
     let trial = trial.await?;
     Ok(Json(CandidatePrediction {
@@ -152,4 +155,14 @@ pub async fn try_candidate(
         without: trial.without.iter().map(ToString::to_string).collect(),
         risks: trial.value?,
     }))
+}
+
+/// Refuses a prediction on which every member has failed, in a model without a base.
+fn require_known(risks: &[f64]) -> Result<()> {
+    if risks.iter().any(|risk| risk.is_nan()) {
+        let reason = "no member of the model gives a probability for these measurements, and it \
+                      has no base; the site's status names the members";
+        return Err(tamsin_site::Error::unavailable(reason).into());
+    }
+    Ok(())
 }

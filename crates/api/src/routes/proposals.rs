@@ -176,8 +176,13 @@ fn differences(serving: &TrainingPlan, proposed: &TrainingPlan) -> Vec<String> {
         let TrainingPlan {
             spec,
             layout,
-            relay_bytes,
+            budget,
         } = plan;
+        let tamsin_protocol::Budget {
+            relay_bytes,
+            memory_bytes,
+            operations,
+        } = budget;
         let ModelSpec {
             learner,
             seed,
@@ -189,7 +194,8 @@ fn differences(serving: &TrainingPlan, proposed: &TrainingPlan) -> Vec<String> {
         let base = base.as_deref().unwrap_or("none");
         format!(
             "learner = {learner:?}\nseed = {seed}\nshards = {shards}\nslices = {slices}\n\
-             relay_bytes = {relay_bytes}\n# settings\n{settings}\n# base\n{base}\n# features\n{features}\n"
+             relay_bytes = {relay_bytes}\nmemory_bytes = {memory_bytes}\noperations = {operations}\n\
+             # settings\n{settings}\n# base\n{base}\n# features\n{features}\n"
         )
     };
     let (old, new) = (text(serving), text(proposed));

@@ -467,7 +467,7 @@ pub struct Status {
     pub refusal: Option<String>,
     /// What keeps training or purging from going on, if anything does.
     pub trouble: Option<String>,
-    /// Hospitals whose members this site refuses to serve, by site, each with the reason.
+    /// Hospitals of which this site leaves members out, its own included, each with the reason.
     pub left_out: std::collections::BTreeMap<String, String>,
     /// Drafts that wait for a person's approval here.
     pub drafts: u64,

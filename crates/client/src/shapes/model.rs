@@ -23,10 +23,35 @@ pub struct TrainingPlan {
     pub shards: u32,
     /// Slices in each of them.
     pub slices: u32,
-    /// The most that hubs relay of one hospital's members, in bytes. If a proposal leaves it out,
-    /// it is enough for four times the shards.
+    /// What all of one hospital's members may cost.
+    #[serde(flatten)]
+    pub budget: Budget,
+}
+
+/// What all of one hospital's members may cost. What a proposal leaves out is enough for four times
+/// the shards, or for members that stay at home is all that a site allows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Budget {
+    /// Bytes that hubs relay.
     #[serde(default)]
-    pub relay_bytes: Option<u32>,
+    pub relay_bytes: Option<u64>,
+    /// Memory at each site that serves them.
+    #[serde(default)]
+    pub memory_bytes: Option<u64>,
+    /// The time of one prediction, in multiply-adds.
+    #[serde(default)]
+    pub operations: Option<u64>,
+}
+
+impl Budget {
+    /// Takes from `usual` whatever is not given.
+    pub fn or(self, usual: tamsin_protocol::Budget) -> tamsin_protocol::Budget {
+        tamsin_protocol::Budget {
+            relay_bytes: self.relay_bytes.unwrap_or(usual.relay_bytes),
+            memory_bytes: self.memory_bytes.unwrap_or(usual.memory_bytes),
+            operations: self.operations.unwrap_or(usual.operations),
+        }
+    }
 }
 
 impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
@@ -49,7 +74,11 @@ impl From<tamsin_protocol::TrainingPlan> for TrainingPlan {
             base,
             shards,
             slices,
-            relay_bytes: Some(plan.relay_bytes),
+            budget: Budget {
+                relay_bytes: Some(plan.budget.relay_bytes),
+                memory_bytes: Some(plan.budget.memory_bytes),
+                operations: Some(plan.budget.operations),
+            },
         }
     }
 }
@@ -64,7 +93,7 @@ impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
             base,
             shards,
             slices,
-            relay_bytes,
+            budget,
         }: TrainingPlan,
     ) -> Self {
         Self {
@@ -76,7 +105,7 @@ impl From<TrainingPlan> for tamsin_protocol::TrainingPlan {
                 base,
             },
             layout: Layout { shards, slices },
-            relay_bytes: relay_bytes.unwrap_or_default(),
+            budget: budget.or(tamsin_protocol::Budget::NONE),
         }
     }
 }

@@ -21,6 +21,7 @@ pub fn measure(lab: &Lab, world: &World) -> Result<Figures> {
     let rival = |members| -> Result<_> {
         let sum = [mean_of_weights(lab, members)?.write()];
         lab.combine(&Members {
+            budget: tamsin_protocol::Budget::WHOLE,
             own: None,
             others: vec![&sum],
         })
@@ -36,6 +37,7 @@ pub fn measure(lab: &Lab, world: &World) -> Result<Figures> {
             .tally(&[&lab.train(&world.hospitals[kind][..20])?])?
             .parts(noise(&[]));
         let settling_in = risks(&*lab.combine(&Members {
+            budget: tamsin_protocol::Budget::WHOLE,
             own: Some(&first_stays),
             ..Members::among(&before, None)
         })?);

@@ -13,16 +13,13 @@ use crate::Error;
 pub struct Bundle {
     /// What the base's tally gave.
     pub base: Parts,
-    /// What the members' tally gave: an [`ensemble::member`](crate::ensemble::member) for each shard.
+    /// What the members' tally gave: an [`Member`](crate::ensemble::Member) for each shard.
     pub members: Parts,
     /// How many members there would be if every shard were in service.
     pub shards: u32,
 }
 
 impl Bundle {
-    /// What it takes to relay the header.
-    pub(super) const HEADER_BYTES: u64 = 2 + 4 + Parts::OVERHEAD_BYTES;
-
     /// The parts of the contribution. A hospital that has nothing to say has none.
     pub fn pack(self) -> Parts {
         let Self { base, members, .. } = self;

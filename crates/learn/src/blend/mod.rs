@@ -9,9 +9,10 @@ mod model;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use tamsin_protocol::{Digest, Layout, Part};
+use tamsin_protocol::{Budget, Digest, Part};
 use tamsin_records::Row;
 
 pub use self::bundle::Bundle;
@@ -58,7 +59,7 @@ impl Blending {
 
     /// The mean over a hospital's shards, given the members of those that are in service.
     fn hospital<'a>(self, members: impl IntoIterator<Item = &'a Part>, shards: u32) -> f64 {
-        let records = (members.into_iter()).filter_map(|part| Some(read_member(part).ok()?.0));
+        let records = (members.into_iter()).filter_map(|part| Some(read_member(part).ok()?.rows));
         let sum: f64 = records.map(|records| self.standing(records)).sum();
         (sum / f64::from(shards.max(1))).min(1.0)
     }
@@ -109,9 +110,12 @@ impl Learner for Blended {
         self.members.tally()
     }
 
-    fn shared_bytes(&self, shards: u32) -> u64 {
-        let base = Bundle::HEADER_BYTES + self.base.shared_bytes(Layout::BASE.shards);
-        base.saturating_add(self.members.shared_bytes(shards))
+    fn member_cost(&self) -> Budget {
+        self.members.member_cost()
+    }
+
+    fn serving_cost(&self, member: &Part) -> Result<Budget, Error> {
+        self.members.serving_cost(member)
     }
 
     fn blending(&self) -> Blending {
@@ -158,6 +162,8 @@ impl Combiner for Blender {
         let base = self.base.combine(&Members {
             own: own.as_ref().map(|own| &own.base),
             others: (others.iter().map(|it| it.map_or(&[][..], |it| it.base))).collect(),
+            // A base is one part of a fixed size, and is never refused for what members cost.
+            budget: Budget::WHOLE,
         });
         if !self.blending.shared {
             others.clear();
@@ -166,18 +172,30 @@ impl Combiner for Blender {
         let members = self.members.combine(&Members {
             own: own.as_ref().map(|own| &own.members),
             others: (others.iter().map(|it| it.map_or(&[][..], |it| it.members))).collect(),
+            budget: all.budget,
         });
         leave_out(&mut others, &members.refused);
 
         let blending = self.blending;
-        let own = own.iter().map(
-            |Bundle {
-                 members, shards, ..
-             }| {
-                blending.hospital(members.shared.iter().chain(&members.home), *shards)
-            },
-        );
-        let others = (others.iter().flatten()).map(|it| blending.hospital(it.members, it.shards));
+        let unserved = members
+            .members
+            .iter()
+            .filter(|member| member.refusal.is_some());
+        let unserved: HashSet<Digest> = unserved.map(|member| member.part).collect();
+        let standing = |shared: &[Part], home: &[Part], shards| {
+            let served = shared.iter().chain(home);
+            blending.hospital(
+                served.filter(|part| !unserved.contains(&part.digest())),
+                shards,
+            )
+        };
+        let own = own
+            .iter()
+            .map(|own| standing(&own.members.shared, &own.members.home, own.shards));
+        let others = others
+            .iter()
+            .flatten()
+            .map(|other| standing(other.members, &[], other.shards));
         let mut standings: Vec<f64> = own.chain(others).collect();
         // The sum then rounds alike at every hospital, whichever is its own.
         standings.sort_by(f64::total_cmp);
@@ -190,7 +208,11 @@ impl Combiner for Blender {
             Some(members) if share > 0.0 => mix(base, members, share),
             _ => base,
         });
-        Combined { model, refused }
+        Combined {
+            model,
+            refused,
+            members: members.members,
+        }
     }
 }
 

@@ -13,7 +13,8 @@ const MEMBERS_DRIVER: &str = "other patterns";
 const CERTAINTY_GAP: f64 = 1e-6;
 
 /// The model whose log-odds lie `share` of the way from those of `base` to those of `members`. It
-/// rises with both, so it keeps any direction that both keep.
+/// rises with both, so it keeps any direction that both keep. Where the members give no risk, the
+/// base serves alone.
 pub fn mix(base: Arc<dyn Model>, members: Arc<dyn Model>, share: f64) -> Arc<dyn Model> {
     Arc::new(Mix {
         base,
@@ -35,6 +36,9 @@ impl Mix {
     }
 
     fn risk_of(&self, base: f64, members: f64) -> f64 {
+        if members.is_nan() {
+            return base;
+        }
         1.0 / (1.0 + libm::exp(-log_odds(base) - self.shift(base, members)))
     }
 }
@@ -53,10 +57,11 @@ impl Model for Mix {
     /// What moved the base, and then as one more driver all that the members add to it.
     fn drivers(&self, stay: &[Row]) -> Vec<Driver> {
         let mut drivers = self.base.drivers(stay);
-        drivers.push(Driver {
+        let effect = self.shift(self.base.risk(stay), self.members.risk(stay));
+        drivers.extend(effect.is_finite().then(|| Driver {
             measurement: MEMBERS_DRIVER.into(),
-            effect: self.shift(self.base.risk(stay), self.members.risk(stay)),
-        });
+            effect,
+        }));
         drivers.sort_by(|a, b| b.effect.abs().total_cmp(&a.effect.abs()));
         drivers
     }

@@ -3,11 +3,12 @@
 use tamsin_protocol::Parts;
 
 use super::*;
+use crate::ensemble::tests::{Constants, UNSERVABLE, hospital as constants_of};
 use crate::{Model, ensemble};
 
 const FULL: u64 = 1000;
 
-/// Serves the mean of its members' log-odds.
+/// Always gives these log-odds.
 struct Constant(f64);
 
 impl Model for Constant {
@@ -21,25 +22,22 @@ impl Model for Constant {
 }
 
 fn constants() -> Box<dyn Combiner> {
-    ensemble::combiner(|parts, _| {
-        let log_odds = |part| match read_member(part)?.1 {
-            &[byte] => Ok(f64::from(byte.cast_signed())),
-            _ => Err(Error::Malformed("not a constant".into())),
-        };
-        let sum = parts.iter().map(log_odds).sum::<Result<f64, Error>>()?;
-        Ok(Arc::new(Constant(sum / parts.len() as f64)))
-    })
+    ensemble::combiner(Constants::default())
+}
+
+fn probability(log_odds: f64) -> f32 {
+    Constant(log_odds).risk(&[]) as f32
 }
 
 /// A hospital of four shards whose base says -4, with members that say 4 and have these records.
 fn hospital(records: &[u64]) -> Parts {
-    let shared = |records: &[u64], log_odds: i8| Parts {
-        shared: (records.iter())
-            .filter_map(|&it| ensemble::member(it, &log_odds.to_le_bytes()))
-            .collect(),
-        home: Vec::new(),
-    };
-    let (base, members, shards) = (shared(&[1], -4), shared(records, 4), 4);
+    let members = records.iter().map(|&rows| (rows, probability(4.0)));
+    over_base(&Vec::from_iter(members))
+}
+
+fn over_base(members: &[(u64, f32)]) -> Parts {
+    let base = constants_of(&[(1, probability(-4.0))]);
+    let (members, shards) = (constants_of(members), 4);
     let bundle = Bundle {
         base,
         members,
@@ -91,8 +89,24 @@ fn without_members_the_model_is_the_base_to_the_bit() {
     let model = combine(true, &[hospital(&[]), hospital(&[])])
         .model
         .unwrap();
-    assert_eq!(model.risk(&[]), Constant(-4.0).risk(&[]));
+    assert_eq!(model.risk(&[]), f64::from(probability(-4.0)));
     assert_eq!(model.drivers(&[]), []);
+}
+
+#[test]
+fn where_the_members_fail_the_risk_is_the_bases_to_the_bit() {
+    let model = combine(true, &[over_base(&[(FULL, f32::NAN); 4])])
+        .model
+        .unwrap();
+    assert_eq!(model.risk(&[]), f64::from(probability(-4.0)));
+    assert_eq!(model.risks(&[Row::empty(1)]), [model.risk(&[])]);
+    assert_eq!(model.drivers(&[]), []);
+}
+
+#[test]
+fn a_member_that_is_left_out_has_no_standing() {
+    let members = [(FULL, probability(4.0)), (FULL, UNSERVABLE)];
+    assert_eq!(share(true, &[over_base(&members)]), 12.5);
 }
 
 #[test]

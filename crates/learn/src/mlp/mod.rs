@@ -12,14 +12,15 @@ use std::sync::Arc;
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::Deserialize;
-use tamsin_protocol::{Digest, ModelSpec};
+use tamsin_protocol::{Budget, Digest, ModelSpec, Part};
 
 use self::network::{BLOCK, Shape};
 use self::serving::{Ensemble, INPUTS_MAX};
 use self::state::State;
 use self::training::Training;
+use crate::ensemble::Ballot;
 use crate::features::Features;
-use crate::{Combiner, Error, Learner, Run, Seed, Tally, ensemble};
+use crate::{Combiner, Error, Learner, Model, Run, Seed, Tally, ensemble};
 
 /// Changes whenever the arithmetic does, so that old checkpoints are retrained and not continued.
 const CODE_VERSION: &str = "tamsin mlp 3";
@@ -117,27 +118,41 @@ impl Learner for Mlp {
         let shape = self.shape;
         ensemble::tally(move |checkpoint| {
             let state = State::decode(checkpoint, shape.weight_count())?;
-            Ok(ensemble::member(
-                state.rows,
-                &serving::quantise(shape, &state.weights),
-            ))
+            Ok((state.rows, serving::quantise(shape, &state.weights)))
         })
     }
 
-    fn shared_bytes(&self, shards: u32) -> u64 {
-        let member = serving::quantise(self.shape, &vec![0.0; self.shape.weight_count()]);
-        ensemble::shared_bytes(shards, member.len() as u64)
+    fn member_cost(&self) -> Budget {
+        let model = serving::quantise(self.shape, &vec![0.0; self.shape.weight_count()]);
+        ensemble::shared_cost(&model, serving::cost(self.shape))
+    }
+
+    fn serving_cost(&self, member: &Part) -> Result<Budget, Error> {
+        ensemble::Runtime::cost(self, member)
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {
-        let (features, shape) = (Arc::clone(&self.features), self.shape);
-        ensemble::combiner(move |parts, ballot| {
-            Ok(Arc::new(Ensemble::new(
-                Arc::clone(&features),
-                shape,
-                parts,
-                ballot,
-            )?))
+        ensemble::combiner(self.clone())
+    }
+}
+
+impl ensemble::Runtime for Mlp {
+    type Loaded = Part;
+
+    fn cost(&self, member: &Part) -> Result<Budget, Error> {
+        serving::check(self.shape, member).map(|()| serving::cost(self.shape))
+    }
+
+    fn load(&self, member: &Part) -> Result<Part, Error> {
+        Ok(member.clone())
+    }
+
+    fn ensemble(&self, parts: Vec<Part>, ballot: Ballot) -> Arc<dyn Model> {
+        Arc::new(Ensemble {
+            features: Arc::clone(&self.features),
+            shape: self.shape,
+            parts,
+            ballot,
         })
     }
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::Part;
+use tamsin_protocol::{Budget, Part};
 use tamsin_records::Row;
 use wide::{i8x16, i16x16, i32x8};
 
@@ -58,7 +58,7 @@ struct Member<'a> {
 
 impl<'a> Member<'a> {
     fn read(shape: Shape, part: &'a Part) -> Result<Self, Error> {
-        let (_, model) = read_member(part)?;
+        let model = read_member(part)?.model;
         let (numbers, weights) = (model.split_at_checked(size_of::<f32>() * (3 * shape.width + 1)))
             .filter(|(_, weights)| {
                 weights.len() == shape.width * shape.inputs.next_multiple_of(STRIDE)
@@ -107,29 +107,26 @@ pub fn check(shape: Shape, part: &Part) -> Result<(), Error> {
         .ok_or_else(|| Error::Malformed("network: a weight is not finite or absurdly large".into()))
 }
 
+/// What a member of this shape takes to serve. Each unit also has three numbers to apply.
+pub fn cost(shape: Shape) -> Budget {
+    let unit = shape.inputs.next_multiple_of(STRIDE) + 3 * size_of::<f32>();
+    let size = (shape.width * unit) as u64;
+    Budget {
+        relay_bytes: 0,
+        memory_bytes: size,
+        operations: size,
+    }
+}
+
 pub struct Ensemble {
-    features: Arc<Features>,
-    shape: Shape,
-    parts: Vec<Part>,
-    ballot: Ballot,
+    pub features: Arc<Features>,
+    pub shape: Shape,
+    /// Each has passed [`check`].
+    pub parts: Vec<Part>,
+    pub ballot: Ballot,
 }
 
 impl Ensemble {
-    pub fn new(
-        features: Arc<Features>,
-        shape: Shape,
-        parts: &[Part],
-        ballot: Ballot,
-    ) -> Result<Self, Error> {
-        parts.iter().try_for_each(|part| check(shape, part))?;
-        Ok(Self {
-            features,
-            shape,
-            parts: parts.to_vec(),
-            ballot,
-        })
-    }
-
     /// Scores records whose inputs lie one after another. Each member is fetched once for them all.
     fn score(&self, inputs: &[f32]) -> Vec<f64> {
         let stride = self.shape.inputs.next_multiple_of(STRIDE);

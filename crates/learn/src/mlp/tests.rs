@@ -40,7 +40,11 @@ fn parts(mlp: &Mlp, shards: &[&[Vec<Row>]]) -> Vec<Part> {
 
 fn combine(mlp: &Mlp, theirs: &[Part]) -> crate::Combined {
     let others = vec![theirs];
-    mlp.combiner().combine(&Members { own: None, others })
+    mlp.combiner().combine(&Members {
+        own: None,
+        others,
+        budget: Budget::WHOLE,
+    })
 }
 
 fn model(mlp: &Mlp, parts: &[Part]) -> Option<Arc<dyn Model>> {
@@ -171,8 +175,8 @@ fn a_contribution_that_training_could_not_have_made_is_refused() {
     let with = |at: usize, patch: [u8; 4]| [&sound[..at], &patch, &sound[at + 4..]].concat();
     assert!(accepts(&sound));
     assert!(!accepts(&sound[..sound.len() - 1]));
-    assert!(!accepts(&with(8, f32::NAN.to_le_bytes())));
-    assert!(!accepts(&with(12, 1e9f32.to_le_bytes())));
+    assert!(!accepts(&with(12, f32::NAN.to_le_bytes())));
+    assert!(!accepts(&with(16, 1e9f32.to_le_bytes())));
 }
 
 #[test]

@@ -11,6 +11,9 @@ pub(super) const TERM_LIMIT: f32 = 127.0;
 
 /// Bounds a checkpoint at 16 MB, and a solve at about a tenth of a second.
 const TERMS_MAX: usize = 2000;
+
+// A hospital shares at most two bytes for each term, and a few short headers.
+const _: () = assert!(2 * TERMS_MAX as u64 + 1024 <= tamsin_protocol::Budget::BASE_BYTES);
 /// Adding this to a small float rounds it to a whole number, which the float's low bits then spell.
 const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
 

@@ -45,6 +45,7 @@ impl Combiner for Weigher {
         Combined {
             model: (!seats.is_empty()).then(model),
             refused,
+            members: Vec::new(),
         }
     }
 }

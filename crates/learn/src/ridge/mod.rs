@@ -157,16 +157,6 @@ impl Learner for Ridge {
         Box::new(tally::Sum::new(self.form.clone()))
     }
 
-    /// All shards make one member, whose size is the same for any records.
-    fn shared_bytes(&self, _shards: u32) -> u64 {
-        let member = member::Member {
-            records: 1,
-            weights: vec![0.0; self.form.basis.width()],
-            habits: vec![0.0; self.form.habits.len()],
-        };
-        member.write().bytes().len() as u64 + tamsin_protocol::Parts::OVERHEAD_BYTES
-    }
-
     fn combiner(&self) -> Box<dyn Combiner> {
         Box::new(combine::Weigher(self.form.clone()))
     }

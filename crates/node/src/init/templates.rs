@@ -83,7 +83,12 @@ lease = "{lease}"
 
 pub fn hub(node: &NewNode, hubs: &[NewNode], options: &InitOptions) -> String {
     let NewNode { name, number, .. } = node;
-    let (Layout { shards, slices }, relay_bytes) = (options.layout, options.relay_bytes);
+    let Layout { shards, slices } = options.layout;
+    let tamsin_protocol::Budget {
+        relay_bytes,
+        memory_bytes,
+        operations,
+    } = options.budget;
     let (learner, seed) = (
         Value::from(options.spec.learner.as_str()),
         options.spec.seed,
@@ -118,7 +123,7 @@ learner = {learner}
 seed = {seed}
 shards = {shards}
 slices = {slices}
-relay_bytes = {relay_bytes}
+budget = {{ relay_bytes = {relay_bytes}, memory_bytes = {memory_bytes}, operations = {operations} }}
 {base}
 [ledger]
 {ledger}

@@ -46,8 +46,10 @@ impl Extract {
 pub struct Annex {
     /// What the federation trains.
     pub spec: ModelSpec,
-    /// How much of a contribution its hubs relay.
-    pub relay_bytes: u32,
+    /// What each hospital's members may cost.
+    pub budget: tamsin_protocol::Budget,
+    /// How many hospitals belong, which can make that less.
+    pub hospitals: usize,
     /// Whether a candidate trains beside it.
     pub has_candidate: bool,
     /// How the sites that are not founders joined.
@@ -121,7 +123,11 @@ impl UnsignedExtract {
         }
         let annex = Annex {
             spec: state.plans().serving.spec.clone(),
-            relay_bytes: state.plans().serving.relay_bytes,
+            budget: state.plans().serving.budget,
+            hospitals: state
+                .members()
+                .filter(|(_, member)| !member.removed)
+                .count(),
             has_candidate: state.plans().candidate.is_some(),
             membership: state.governance().membership_records(),
             held,

@@ -46,7 +46,7 @@ fn invited() -> (State, Ticket) {
             shards: 1,
             slices: 1,
         },
-        relay_bytes: u32::MAX,
+        budget: crate::Budget::WHOLE,
     };
     let sites = vec![key(1).verifying_key()];
     let mut state = State::new(&Genesis {

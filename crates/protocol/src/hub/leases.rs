@@ -137,7 +137,7 @@ mod tests {
                 shards: 1,
                 slices: 1,
             },
-            relay_bytes: u32::MAX,
+            budget: crate::Budget::WHOLE,
         };
         let state = State::new(&Genesis {
             origin: "test".into(),

@@ -63,7 +63,7 @@ impl EntryBuilder<'_> {
     }
 
     fn fault_in(&self, OpenProposal { ballot, attachment }: &OpenProposal) -> Option<&'static str> {
-        // The same model spec may be proposed again only to change how much hubs relay of it.
+        // The same model spec may be proposed again only to change its budget.
         let serving = &self.state.plans().serving;
         let is_serving = |plan: &TrainingPlan| {
             plan.spec == serving.spec && (plan.layout != serving.layout || plan == serving)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::model::version_name;
 use crate::sealing::{KeyringTree, SealedContribution};
-use crate::{Digest, LogIndex, Part, SiteId, Slot, Version};
+use crate::{Budget, Digest, LogIndex, Part, SiteId, Slot, Version};
 
 /// Keyrings, by the site that made each.
 pub(super) type Keyrings = BTreeMap<SiteId, Arc<KeyringTree>>;
@@ -36,6 +36,12 @@ impl Offer {
                 keyring,
             }
         })
+    }
+
+    /// What a hub can see of its members' cost. The room for a base is not charged.
+    pub(super) fn cost(&self) -> Budget {
+        let bytes = self.contribution.relayed_bytes();
+        Budget::relaying(bytes.saturating_sub(Budget::BASE_BYTES))
     }
 }
 

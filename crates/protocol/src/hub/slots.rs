@@ -8,7 +8,7 @@ use super::relay::{Keyrings, Offer, Place, Relay};
 use super::settings::GRACE_MS;
 use crate::{
     Attestation, Claim, Digest, Event, LogIndex, Member, Millis, Publication, SiteId, SlotChange,
-    State, Version, encoded_bytes,
+    State, encoded_bytes,
 };
 
 /// Versions that clear no erasure are at least this far apart.
@@ -190,16 +190,25 @@ impl Slots {
         }
         self.pay_for_offers(quotas, now);
         let (spec, readers) = (state.plans().serving.spec.name(), self.readers(state, now));
-        let share_bytes = Version::BYTES_MAX / state.members().count().max(1) as u64;
-        let relay_bytes = share_bytes.min(state.plans().serving.relay_bytes.into());
+        let present = state
+            .members()
+            .filter(|(_, member)| !member.removed)
+            .count();
         let mut choices = Vec::new();
         // A cover does not name its model spec, and two specs can train the same members.
         let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.version.spec != spec);
         let mut urgent = false;
         for (site, member) in state.members() {
+            // A hospital's share shrinks when another joins, once it has had time to hear of that.
+            let sharers = if readers.contains(&site) {
+                readers.len()
+            } else {
+                present
+            };
+            let budget = state.plans().serving.budget.among(sharers);
             let is_fit = |offer: &Offer| {
                 offer.contribution.manifest.spec == spec
-                    && offer.contribution.relayed_bytes() <= relay_bytes
+                    && budget.spend(offer.cost()).is_ok()
                     && (readers.iter()).all(|&it| it == site || offer.keyring.reaches(it))
             };
             let (offer, clean_through) = match self.judge(state, now, site, member, is_fit) {

@@ -32,7 +32,7 @@ fn state(requests: &[(u64, &[u16])]) -> State {
                 shards: 1,
                 slices: 1,
             },
-            relay_bytes: u32::MAX,
+            budget: crate::Budget::WHOLE,
         },
         lease_ms: 5000,
         approvals: None,

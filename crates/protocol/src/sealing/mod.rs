@@ -61,7 +61,7 @@ impl SealedContribution {
             .is_ok()
     }
 
-    /// What [`Parts::relayed_bytes`](crate::Parts::relayed_bytes) was, if it is honestly sealed.
+    /// The sum of its plain parts' [`Part::relayed_bytes`], if it is honestly sealed.
     pub fn relayed_bytes(&self) -> u64 {
         let members = (self.members.iter()).map(|it| it.bytes().len() + size_of::<Digest>());
         let keys = self.member_keys.len().saturating_sub(size_of::<Tag>());

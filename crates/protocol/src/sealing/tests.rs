@@ -249,7 +249,8 @@ fn a_site_and_a_hub_count_the_same_bytes() {
     for shared in [&[][..], &["", "one", "another"]] {
         let plain = contribution(1, shared);
         let sealed = seal(1, &[2], &plain).sealed;
-        assert_eq!(sealed.relayed_bytes(), plain.parts.relayed_bytes());
+        let parts = plain.parts.shared.iter().map(Part::relayed_bytes);
+        assert_eq!(sealed.relayed_bytes(), parts.sum::<u64>());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tamsin_protocol::sealing::SealedContribution;
-use tamsin_protocol::{Digest, Part, SiteId, ToHub, ToSite};
+use tamsin_protocol::{Budget, Digest, Part, SiteId, ToHub, ToSite};
 
 use crate::script::*;
 
@@ -26,7 +26,7 @@ fn an_offer_that_a_hospital_could_not_open_is_not_relayed() {
 
 #[test]
 fn no_more_is_relayed_than_the_training_plan_allows() {
-    let bound = plan(0).relay_bytes as usize;
+    let bound = (plan(0).budget.relay_bytes + Budget::BASE_BYTES) as usize;
     // Parts without bytes still cost every hospital a digest each.
     for (count, bytes, is_relayed) in [
         (1, bound / 2, true),

@@ -37,7 +37,7 @@ pub fn plan(seed: u64) -> TrainingPlan {
             shards: 1,
             slices: 1,
         },
-        relay_bytes: 1 << 20,
+        budget: tamsin_protocol::Budget::relaying(1 << 20),
     }
 }
 

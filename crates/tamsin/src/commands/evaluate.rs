@@ -191,7 +191,7 @@ impl Records {
         let TrainingPlan {
             spec,
             layout,
-            relay_bytes,
+            budget,
         } = plan;
         let sites = Client::sites(folder)
             .context("--retrain needs SITE to be the folder that `tamsin init` made")?;
@@ -202,13 +202,14 @@ impl Records {
         // One learner for all, so that they share its workers.
         let folder = configs.first().map(|config| config.folder.clone());
         let learner = tamsin_worker::learner(&spec, folder.as_deref())?;
+        let budget = tamsin_learn::budget::in_force(&*learner, budget, configs.len());
         let inspect = |config: &SiteConfig| {
             let layout = config.layout.unwrap_or(layout);
             let plan = tamsin_unlearn::TrainingPlan {
                 spec: spec.clone(),
                 learner: Arc::clone(&learner),
                 layout,
-                relay_bytes,
+                budget,
             };
             let shards = plan.shards();
             Ok(Inspection::read(

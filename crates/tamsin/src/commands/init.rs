@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     let TrainingPlan {
         spec,
         layout,
-        relay_bytes,
+        budget,
     } = args.plan.plan(None, founders)?;
     let learner = tamsin_worker::learner(&spec, None)?;
     anyhow::ensure!(
@@ -104,7 +104,7 @@ pub fn run(args: Args) -> Result<()> {
         sites,
         hubs,
         layout,
-        relay_bytes,
+        budget,
         checkpoints,
         columns: Features::parse(&spec.features)?.further_columns(),
         spec,

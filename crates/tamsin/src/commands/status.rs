@@ -21,7 +21,7 @@ const AT_RISK_MS: u64 = DEADLINE_MS * 2 / 3;
 /// Say whether anything is late, and why
 ///
 /// Exits with 4 if an erasure is overdue, near its deadline or waiting for a hospital that is away,
-/// or if a site that was asked is in trouble or has drafts that wait for approval.
+/// or if a site that was asked is in trouble, leaves members out or has drafts that wait for approval.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -170,7 +170,11 @@ fn site_concerns(status: &Status) -> Vec<String> {
             )
         }),
     ];
-    concerns.into_iter().flatten().collect()
+    let left_out = status.left_out.iter().map(|(owner, reason)| {
+        let owner = hospital_label(owner, status.names.get(owner));
+        format!("{site} leaves out members of {owner}: {reason}.")
+    });
+    concerns.into_iter().flatten().chain(left_out).collect()
 }
 
 fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use tamsin_client::shapes;
 use tamsin_learn::features::Features;
-use tamsin_learn::ridge;
-use tamsin_protocol::{Layout, ModelSpec, TrainingPlan};
+use tamsin_learn::{budget, ridge};
+use tamsin_protocol::{Budget, Layout, ModelSpec, TrainingPlan};
 use tamsin_worker::Launch;
 
 use super::learner;
@@ -45,7 +46,15 @@ pub struct PlanArgs {
     slices: Option<u32>,
     /// The most that hubs relay of one hospital's members [default: enough for four times the shards]
     #[arg(long, value_name = "BYTES")]
-    relay_bytes: Option<u32>,
+    relay_bytes: Option<u64>,
+    /// The most memory that one hospital's members take at a site [default: enough for four times
+    /// the shards, or 1 GiB for members that stay at home]
+    #[arg(long, value_name = "BYTES")]
+    memory_bytes: Option<u64>,
+    /// The most multiply-adds that one hospital's members add to a prediction [default: enough for
+    /// four times the shards, or 268 million for members that stay at home]
+    #[arg(long, value_name = "N")]
+    operations: Option<u64>,
 }
 
 impl PlanArgs {
@@ -84,9 +93,7 @@ impl PlanArgs {
         let alike = present
             .as_ref()
             .filter(|it| it.spec.learner == spec.learner);
-        let relayed_so_far = alike
-            .filter(|_| self.relay_bytes.is_none())
-            .map(|it| it.relay_bytes);
+        let budget_so_far = alike.map_or(Budget::NONE, |plan| plan.budget);
         // The hospitals keep their layout through a change, unless another one suits the new
         // learner.
         let suited = tamsin_worker::usual_layout(&spec)?;
@@ -101,11 +108,17 @@ impl PlanArgs {
             slices: self.slices.unwrap_or(usual.slices),
         };
         let learner = tamsin_worker::learner(&spec, None)?;
-        let relay_bytes = tamsin_learn::relay_bytes(&*learner, layout, self.relay_bytes)?;
+        let asked = shapes::Budget {
+            relay_bytes: self.relay_bytes,
+            memory_bytes: self.memory_bytes,
+            operations: self.operations,
+        };
+        let budget = asked.or(budget::usual(&*learner, layout).at_least(budget_so_far));
+        budget::propose(&*learner, layout, budget, hospitals)?;
         Ok(TrainingPlan {
             spec,
             layout,
-            relay_bytes: relay_bytes.max(relayed_so_far.unwrap_or(0)),
+            budget,
         })
     }
 

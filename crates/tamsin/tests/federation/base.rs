@@ -91,7 +91,7 @@ async fn an_audit_retrains_the_base_as_well() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_hospital_with_more_members_than_hubs_relay_says_so_and_stays_in_service() -> Result<()> {
+async fn a_hospital_with_more_members_than_its_budget_says_so_and_stays_in_service() -> Result<()> {
     let spec = Spec::new(2).with(SMALL_LAYOUT).with(MLP);
     let region = Region::init(spec.with(["--approvals=1"]))?;
     region.edit("site-1", "site.toml", |text| {
@@ -103,7 +103,8 @@ async fn a_hospital_with_more_members_than_hubs_relay_says_so_and_stays_in_servi
     region.fill().await?;
     let trouble = region.site(1).status().await?.trouble.unwrap_or_default();
     assert!(
-        trouble.starts_with("3 of this hospital's members serve only here"),
+        trouble
+            .starts_with("3 of this hospital's members are left out, such as shard 8: over budget"),
         "{trouble}"
     );
     let slots = region.site(2).version(region.settle().await?).await?.sites;
@@ -118,18 +119,26 @@ async fn a_hospital_with_more_members_than_hubs_relay_says_so_and_stays_in_servi
 
     let (code, printed) = tamsin(&region, &["model", "propose"], &["--relay-bytes=100"]).await?;
     assert!(
-        code != Some(0) && printed.contains("hubs would relay only 100"),
+        code != Some(0) && printed.contains("the budget has room for 100"),
         "{printed}"
     );
     let trained = region.site(1).status().await?.rows_trained;
-    model(&region, "propose", &["--relay-bytes=100000000"]).await?;
+    let raised =
+        ["--relay-bytes", "--memory-bytes", "--operations"].map(|flag| [flag, "100000000"]);
+    model(&region, "propose", raised.as_flattened()).await?;
     model(&region, "switch", &["--wait"]).await?;
     eventually("every member to be shared", PATIENCE, || async {
         let status = region.site(1).status().await?;
         ensure!(status.settled && status.trouble.is_none() && status.rows_trained == trained);
         Ok(())
     })
-    .await
+    .await?;
+    let (code, printed) = tamsin(&region, &["model", "propose"], &["--operations=9999999"]).await?;
+    assert!(
+        code != Some(0) && printed.contains("not lowered"),
+        "{printed}"
+    );
+    Ok(())
 }
 
 #[tokio::test]

@@ -36,6 +36,7 @@ mod sharing;
 mod slow_clients;
 mod support;
 mod traces;
+mod unsound;
 mod up;
 mod warnings;
 mod workers;

@@ -127,7 +127,7 @@ impl Toy {
             spec,
             learner: self.clone(),
             layout: Layout { shards, slices },
-            relay_bytes: u32::MAX,
+            budget: tamsin_protocol::Budget::WHOLE,
         }
     }
 

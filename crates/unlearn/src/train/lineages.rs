@@ -53,8 +53,8 @@ pub(crate) struct Lineages {
     /// No longer wanted, and told to stop. Until their jobs have, those may yet write files.
     leaving: Vec<Lineage>,
     next_id: LineageId,
-    /// How many members the last contribution had no room to share.
-    confined: usize,
+    /// Why the last contribution left out each member that it did.
+    trimmed: Vec<String>,
 }
 
 impl Lineages {
@@ -75,7 +75,7 @@ impl Lineages {
             active: Vec::new(),
             leaving: Vec::new(),
             next_id: 0,
-            confined: 0,
+            trimmed: Vec::new(),
         };
         lineages.add_missing(&mut recovered);
         for layout in std::mem::take(&mut recovered.layouts)
@@ -124,9 +124,9 @@ impl Lineages {
         let rest = self.contributing().len()..;
         (self.leaving).extend(self.active.extract_if(rest, |it| !is_wanted(it)));
         self.leaving.iter_mut().for_each(Lineage::stop);
-        // The bound is no part of any checkpoint, so a lineage outlives a change of it.
-        let (leading, relay_bytes) = (&mut self.active[0], self.plans.serving.relay_bytes);
-        if std::mem::replace(&mut leading.plan.relay_bytes, relay_bytes) != relay_bytes {
+        // The budget is no part of any checkpoint, so a lineage outlives a change of it.
+        let (leading, budget) = (&mut self.active[0], self.plans.serving.budget);
+        if std::mem::replace(&mut leading.plan.budget, budget) != budget {
             leading.contribute_afresh();
         }
         self.add_missing(&mut Recovered::default());
@@ -210,22 +210,21 @@ impl Lineages {
         let members = portions.next().expect("one lineage leads");
         let plan = &self.active[0].plan;
         let contribution;
-        (contribution, self.confined) =
+        (contribution, self.trimmed) =
             plan.contribution(&self.resources.secret, members, portions.next());
         contribution
     }
 
-    /// Why some work has failed, or else why other hospitals lack some of this one's members.
+    /// Why some work has failed, or else why some of this hospital's members serve nowhere.
     pub fn trouble(&self) -> Option<String> {
-        let (count, bytes) = (self.confined, self.plans.serving.relay_bytes);
-        let confined = || {
+        let trimmed = self.trimmed.first().map(|reason| {
             format!(
-                "{count} of this hospital's members serve only here, because hubs relay at most \
-                 {bytes} bytes of a contribution; choose fewer shards in site.toml, or raise \
-                 the bound with `tamsin model propose --relay-bytes`"
+                "{} of this hospital's members are left out, such as {reason}. To make room, choose \
+                 fewer shards, or raise the budget with `tamsin model propose`",
+                self.trimmed.len()
             )
-        };
-        (self.active.iter().find_map(Lineage::trouble)).or((count > 0).then(confined))
+        });
+        self.active.iter().find_map(Lineage::trouble).or(trimmed)
     }
 
     pub fn candidate(&self) -> Option<Digest> {

@@ -43,7 +43,7 @@ fn plan(seed: u64) -> TrainingPlan {
             shards: 1,
             slices: 1,
         },
-        relay_bytes: u32::MAX,
+        budget: tamsin_protocol::Budget::WHOLE,
     }
 }
 

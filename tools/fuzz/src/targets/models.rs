@@ -113,6 +113,7 @@ pub fn contribution(name: &str) -> Target {
         let combined = learner.combiner().combine(&Members {
             own: Some(&honest),
             others: vec![&rogue],
+            budget: tamsin_protocol::Budget::WHOLE,
         });
         check_risks(&*combined.model.unwrap());
         combined.refused.is_empty()

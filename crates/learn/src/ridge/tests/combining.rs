@@ -108,10 +108,11 @@ fn a_member_that_no_records_could_make_is_left_out() {
         (patched(16, &(-0.01_f32).to_le_bytes()), "absurdly large"),
     ] {
         let members = Members {
+            budget: tamsin_protocol::Budget::NONE,
             own: Some(&own),
             others: vec![&[], &parts],
         };
-        let Combined { model, refused } = learner.combiner().combine(&members);
+        let Combined { model, refused, .. } = learner.combiner().combine(&members);
         let [(1, error)] = &refused[..] else {
             panic!("{complaint}: {refused:?}");
         };

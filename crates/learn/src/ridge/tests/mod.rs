@@ -162,7 +162,7 @@ proptest! {
         let mut bytes = sound.shared[0].bytes().to_vec();
         damage.iter().take(4).for_each(|(index, byte)| *index.get_mut(&mut bytes) = *byte);
         let damaged = [Part::new(bytes)];
-        let members = Members { own: Some(&sound), others: vec![&damaged] };
+        let members = Members { own: Some(&sound), others: vec![&damaged], ..Members::default() };
         let model = learner.combiner().combine(&members).model.unwrap();
         prop_assert!((0.0..1.0).contains(&model.risk(&stay(9))));
     }

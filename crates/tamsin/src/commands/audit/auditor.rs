@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use tamsin_client::{Client, retry};
+use tamsin_learn::budget;
 use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Challenge, Files, Reading, Replay, Report, Scope, Statement};
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardId};
@@ -107,7 +108,7 @@ impl Auditor<'_> {
         };
         let plan = TrainingPlan {
             spec: annex.spec,
-            relay_bytes: annex.relay_bytes,
+            budget: budget::in_force(&*learner, annex.budget, annex.hospitals),
             learner,
             layout,
         };
@@ -196,9 +197,9 @@ impl Auditor<'_> {
             shards,
         );
         let (after, inspection) = (self.challenge(false).await?, inspection?);
+        let budget = budget::in_force(&*plan.learner, before.annex.budget, before.annex.hospitals);
         ensure!(
-            (&before.annex.spec, before.layout, before.annex.relay_bytes)
-                == (&plan.spec, plan.layout, plan.relay_bytes),
+            (&before.annex.spec, before.layout, budget) == (&plan.spec, plan.layout, plan.budget),
             Exit::TryAgain("the site changed its learner or layout during the audit".into())
         );
         ensure!(

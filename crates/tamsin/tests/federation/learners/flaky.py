@@ -55,6 +55,9 @@ class Flaky(tamsin.Learner):
     def restore(self, state):
         self.state = np.frombuffer(state, np.float32).reshape(2, -1).copy()
 
+    def predict(self, inputs):
+        return 1 / (1 + np.exp(-inputs @ self.state[0]))
+
     def export(self):
         nodes = [helper.make_node("MatMul", ["x", "w"], ["z"]), helper.make_node("Sigmoid", ["z"], ["y"])]
         x, y = ([helper.make_tensor_value_info(name, TensorProto.FLOAT, None)] for name in "xy")

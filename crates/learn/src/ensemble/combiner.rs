@@ -1,0 +1,158 @@
+//! Chooses the members of a version that a site serves, and says why it leaves any out.
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tamsin_protocol::{Budget, Digest, Part};
+
+use super::{Ballot, Voter, read_member};
+use crate::budget::Meter;
+use crate::{Combined, Combiner, Error, Members, Model};
+
+/// How one learner's members are read and run.
+pub trait Runtime: Send + 'static {
+    /// A member that is ready to run.
+    type Loaded: Clone + Send;
+
+    /// See [`Learner::serving_cost`](crate::Learner::serving_cost).
+    fn cost(&self, member: &Part) -> Result<Budget, Error>;
+
+    /// Makes a member that is within its budget ready to run, or says why it may not be served.
+    fn load(&self, member: &Part) -> Result<Self::Loaded, Error>;
+
+    /// The model of these members, which are in the order in which the ballot numbers them.
+    fn ensemble(&self, members: Vec<Self::Loaded>, ballot: Ballot) -> Arc<dyn Model>;
+}
+
+/// How one member of a version fares at this site.
+#[derive(Clone, Debug)]
+pub struct MemberStatus {
+    /// Its hospital's place in [`Members::others`], or nothing for the site's own.
+    pub hospital: Option<usize>,
+    /// The digest of its part.
+    pub part: Digest,
+    /// Why it is left out of the model altogether, if it is.
+    pub refusal: Option<Error>,
+    shard: u32,
+    has_failed: Arc<AtomicBool>,
+}
+
+impl MemberStatus {
+    /// What an operator should know of it by now, if anything.
+    pub fn complaint(&self) -> Option<String> {
+        let reason = match &self.refusal {
+            Some(refusal) => refusal.to_string(),
+            None if self.has_failed.load(Ordering::Relaxed) => {
+                "it gave no probability for some stays, and was left out of their risks".into()
+            }
+            None => return None,
+        };
+        Some(format!("shard {}: {reason}", self.shard))
+    }
+}
+
+/// The combiner of an ensemble whose members `runtime` runs.
+pub fn combiner<R: Runtime>(runtime: R) -> Box<dyn Combiner> {
+    let (known, previous) = Default::default();
+    Box::new(Assembler {
+        runtime,
+        known,
+        previous,
+    })
+}
+
+/// What has been worked out about one part, so that a new version costs only what changed.
+struct Known<R: Runtime> {
+    cost: Result<Budget, Error>,
+    loaded: OnceCell<Result<R::Loaded, Error>>,
+    has_failed: Arc<AtomicBool>,
+}
+
+struct Assembler<R: Runtime> {
+    runtime: R,
+    /// The parts of the newest version.
+    known: HashMap<Digest, Known<R>>,
+    /// Those of the version before. It is empty between calls, since they may have been erased.
+    previous: HashMap<Digest, Known<R>>,
+}
+
+impl<R: Runtime> Assembler<R> {
+    fn read(&mut self, part: &Part) -> (&R, &Known<R>) {
+        let known = self.known.entry(part.digest()).or_insert_with(|| {
+            let kept = self.previous.remove(&part.digest());
+            kept.unwrap_or_else(|| Known {
+                cost: read_member(part).and_then(|_| self.runtime.cost(part)),
+                loaded: OnceCell::new(),
+                has_failed: Arc::default(),
+            })
+        });
+        (&self.runtime, known)
+    }
+
+    /// An honest hospital sends only members that fit. So the first that does not refuses them all,
+    /// and the rest are not even read.
+    fn require_fit(&mut self, parts: &[Part], budget: Budget) -> Result<(), Error> {
+        let mut meter = Meter(budget);
+        let mut charge = |part| meter.charge(part, true, |part| self.read(part).1.cost.clone());
+        parts.iter().try_for_each(&mut charge)
+    }
+
+    /// Adds one hospital's members to `loaded` and `statuses`, and gives those that will vote.
+    fn seat(
+        &mut self,
+        hospital: Option<usize>,
+        parts: &[Part],
+        loaded: &mut Vec<R::Loaded>,
+        statuses: &mut Vec<MemberStatus>,
+    ) -> Vec<Voter> {
+        let mut voters = Vec::new();
+        for part in parts {
+            let Ok(member) = read_member(part) else {
+                continue;
+            };
+            let (runtime, known) = self.read(part);
+            let load = || known.cost.clone().and_then(|_| runtime.load(part));
+            let outcome = known.loaded.get_or_init(load);
+            if let Ok(ready) = outcome {
+                loaded.push(ready.clone());
+                voters.push(Voter {
+                    rows: member.rows as f64,
+                    has_failed: Arc::clone(&known.has_failed),
+                });
+            }
+            statuses.push(MemberStatus {
+                hospital,
+                part: part.digest(),
+                refusal: outcome.as_ref().err().cloned(),
+                shard: member.shard,
+                has_failed: Arc::clone(&known.has_failed),
+            });
+        }
+        voters
+    }
+}
+
+impl<R: Runtime> Combiner for Assembler<R> {
+    fn combine(&mut self, all: &Members) -> Combined {
+        self.previous = std::mem::take(&mut self.known);
+        let (mut loaded, mut members, mut refused) = (Vec::new(), Vec::new(), Vec::new());
+        let own = all.own.map(|own| [&own.shared[..], &own.home].concat());
+        let own = self.seat(None, &own.unwrap_or_default(), &mut loaded, &mut members);
+        let mut others = Vec::new();
+        for (place, parts) in all.others.iter().enumerate() {
+            match self.require_fit(parts, all.budget) {
+                Ok(()) => others.push(self.seat(Some(place), parts, &mut loaded, &mut members)),
+                Err(error) => refused.push((place, error)),
+            }
+        }
+        self.previous.clear();
+        let has_members = !loaded.is_empty();
+        Combined {
+            model: has_members.then(|| self.runtime.ensemble(loaded, Ballot::new(own, others))),
+            refused,
+            members,
+        }
+    }
+}

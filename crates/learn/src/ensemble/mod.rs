@@ -1,0 +1,172 @@
+//! What all ensembles share: each shard is one member, each member is one part, and they all
+//! vote.
+
+mod combiner;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tamsin_protocol::{Budget, Part, Parts};
+
+pub use self::combiner::{MemberStatus, Runtime, combiner};
+use crate::consensus::{self, Opinion};
+use crate::{Error, Seed, Tally};
+
+/// The risk that learners start from: about one ICU hour in fifty.
+pub const BASE_RATE: f64 = 0.02;
+
+/// No hospital's probability counts as exceeding the median by more than this many times the median,
+/// or as falling short in the same ratio.
+const REACH: f64 = 1.5;
+
+/// No shard is this large, and the weights of any number of members add up safely below it.
+const ROWS_MAX: u64 = 1 << 40;
+
+/// What a member's part holds.
+#[derive(Clone, Copy)]
+pub struct Member<'a> {
+    /// How many records it has learned from.
+    pub rows: u64,
+    /// Which of its hospital's shards it is.
+    pub shard: u32,
+    /// The model, in its learner's own format.
+    pub model: &'a [u8],
+}
+
+impl Member<'_> {
+    /// The part that [`read_member`] reads.
+    pub fn part(self) -> Part {
+        let (rows, shard) = (self.rows.to_le_bytes(), self.shard.to_le_bytes());
+        Part::new([&rows[..], &shard, self.model].concat())
+    }
+}
+
+/// Reads what [`Member::part`] made.
+pub fn read_member(part: &Part) -> Result<Member<'_>, Error> {
+    let read = || {
+        let (rows, rest) = part.bytes().split_first_chunk()?;
+        let (shard, model) = rest.split_first_chunk()?;
+        let (rows, shard) = (u64::from_le_bytes(*rows), u32::from_le_bytes(*shard));
+        (1..ROWS_MAX)
+            .contains(&rows)
+            .then_some(Member { rows, shard, model })
+    };
+    read().ok_or_else(|| Error::Malformed("ensemble member: impossible number of rows".into()))
+}
+
+/// What a shared member with this model costs in all, given what it takes to serve.
+pub fn shared_cost(model: &[u8], serving: Budget) -> Budget {
+    let (rows, shard) = (1, 0);
+    Budget {
+        relay_bytes: Member { rows, shard, model }.part().relayed_bytes(),
+        ..serving
+    }
+}
+
+/// A member's place in a [`Ballot`].
+struct Voter {
+    rows: f64,
+    /// Set once it has given something else than a probability. Only the status reads this.
+    has_failed: Arc<AtomicBool>,
+}
+
+/// How an ensemble's members vote. A hospital's opinion is the mean of its members' probabilities,
+/// weighted by their rows, and the ensemble's is the hospitals' [`consensus`].
+pub struct Ballot {
+    /// For each hospital, its weight and its members.
+    hospitals: Vec<(f64, Vec<Voter>)>,
+}
+
+impl Ballot {
+    /// The members are numbered in this order. Hospitals without any are passed over.
+    fn new(own: Vec<Voter>, mut others: Vec<Vec<Voter>>) -> Self {
+        let rows = |voters: &Vec<Voter>| voters.iter().map(|voter| voter.rows).sum::<f64>();
+        let own = Some(own).filter(|voters| !voters.is_empty());
+        others.retain(|voters| !voters.is_empty());
+        let own_weight = own.as_ref().map(rows);
+        let mut weights: Vec<f64> = others.iter().map(rows).collect();
+        consensus::cap(own_weight, &mut weights);
+        let hospitals = own_weight.zip(own).into_iter();
+        Self {
+            hospitals: hospitals.chain(weights.into_iter().zip(others)).collect(),
+        }
+    }
+
+    /// The risk of each of some `records`. `score` gives the numbered member's probabilities for
+    /// them all; a member abstains where it gives anything else. Where all abstain, the risk is NaN.
+    pub fn count<I: IntoIterator<Item = f32>>(
+        &self,
+        records: usize,
+        mut score: impl FnMut(usize) -> I,
+    ) -> Vec<f64> {
+        let mut opinions = vec![Vec::with_capacity(self.hospitals.len()); records];
+        let mut members = 0..;
+        for (weight, voters) in &self.hospitals {
+            let mut sums = vec![(0.0, 0.0); records];
+            for (Voter { rows, has_failed }, member) in voters.iter().zip(&mut members) {
+                for ((sum, voting), probability) in sums.iter_mut().zip(score(member)) {
+                    if (0.0..=1.0).contains(&probability) {
+                        *sum += rows * f64::from(probability);
+                        *voting += rows;
+                    } else {
+                        has_failed.store(true, Ordering::Relaxed);
+                    }
+                }
+            }
+            for (opinions, (sum, voting)) in opinions.iter_mut().zip(sums) {
+                opinions.extend((voting > 0.0).then(|| Opinion {
+                    weight: *weight,
+                    value: sum / voting,
+                }));
+            }
+        }
+        let reach = |median, slack| {
+            let times = 1.0 + slack * REACH;
+            [median / times, median * times]
+        };
+        let risk = |mut opinions: Vec<_>| consensus::mean(&mut opinions, reach).unwrap_or(f64::NAN);
+        opinions.into_iter().map(risk).collect()
+    }
+}
+
+/// A tally whose parts are the shards' members, in order. `export` gives a checkpoint's rows and
+/// model. A shard without rows has nothing to say, and no member.
+pub fn tally(
+    export: impl Fn(&[u8]) -> Result<(u64, Vec<u8>), Error> + Send + 'static,
+) -> Box<dyn Tally> {
+    Box::new(Exports {
+        export,
+        by_shard: BTreeMap::new(),
+    })
+}
+
+struct Exports<F> {
+    export: F,
+    by_shard: BTreeMap<u32, Part>,
+}
+
+impl<F: Fn(&[u8]) -> Result<(u64, Vec<u8>), Error> + Send> Tally for Exports<F> {
+    fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
+        let (rows, ref model) = (self.export)(checkpoint)?;
+        if rows > 0 {
+            self.by_shard
+                .insert(shard, Member { rows, shard, model }.part());
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, shard: u32, _checkpoint: &[u8]) -> Result<(), Error> {
+        self.by_shard.remove(&shard);
+        Ok(())
+    }
+
+    fn parts(&self, _noise: Seed) -> Parts {
+        Parts {
+            shared: self.by_shard.values().cloned().collect(),
+            home: Vec::new(),
+        }
+    }
+}

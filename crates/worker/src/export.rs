@@ -1,0 +1,75 @@
+//! What a worker exports: an ONNX model, and the risks that the learner itself gives for a *probe*.
+//!
+//! A site serves the model only if its own runtime gives the same risks. The probe is made up, so
+//! the risks are a function of the model and owe nothing more to any patient. They travel with the
+//! member and are compared whenever it is loaded, so no checkpoint depends on the verdict.
+
+use tamsin_learn::features::INPUT_LIMIT;
+
+/// How many hours the probe has. A sequence model takes them as stays of one window each.
+pub const PROBE_ROWS: usize = 128;
+
+/// Two runtimes that add in another order differ by less than this in log-odds.
+const LOG_ODDS_TOLERANCE: f32 = 4e-4;
+/// A sigmoid that is approximated is off by less than this near 0 and 1.
+const ROUNDING: f32 = 1e-6;
+
+/// The probe's rows, one after another. The first is normal throughout. The others stray from
+/// normal by ever more, up to the limit of an input, and half of them have many unknown inputs.
+pub fn probe(width: usize) -> Vec<f32> {
+    let input = |index: usize| {
+        let row = index / width;
+        let mixed = (index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let [.., chance, size] = (mixed ^ (mixed >> 32))
+            .wrapping_mul(mixed | 1)
+            .to_le_bytes();
+        let is_unknown = row == 0 || (row % 2 == 1 && chance < 160);
+        let reach = [0.5, 1.0, 2.0, INPUT_LIMIT][row / 2 % 4];
+        if is_unknown {
+            0.0
+        } else {
+            reach * f32::from(size.cast_signed()) / 128.0
+        }
+    };
+    (0..PROBE_ROWS * width).map(input).collect()
+}
+
+/// A view of the bytes that `worker.py` makes: these fields in order, little-endian.
+pub struct Export<'a> {
+    /// How many hours the model takes at once.
+    pub window: usize,
+    own_risks: &'a [[u8; 4]],
+    pub onnx: &'a [u8],
+}
+
+impl<'a> Export<'a> {
+    pub fn read(bytes: &'a [u8]) -> Result<Self, String> {
+        let read = || {
+            let (window, rest) = bytes.split_first_chunk()?;
+            let (own_risks, onnx) = rest.split_at_checked(PROBE_ROWS * size_of::<f32>())?;
+            Some(Self {
+                window: u32::from_le_bytes(*window) as usize,
+                own_risks: own_risks.as_chunks().0,
+                onnx,
+            })
+        };
+        read().ok_or_else(|| "it lacks the learner's own risks".into())
+    }
+
+    /// Refuses a model that gives these `outputs` for the probe, unless they are the learner's own.
+    pub fn require_own_risks(&self, outputs: &[f32]) -> Result<(), String> {
+        let own_risks = self.own_risks.iter().copied().map(f32::from_le_bytes);
+        for (&served, own) in outputs.iter().zip(own_risks) {
+            if ![served, own].iter().all(|risk| (0.0..=1.0).contains(risk)) {
+                return Err("a weight is not finite, or its output is not a probability".into());
+            }
+            if (served - own).abs() > ROUNDING + LOG_ODDS_TOLERANCE * own * (1.0 - own) {
+                return Err(format!(
+                    "its export gives a risk of {served:.6} where the learner's own `predict` \
+                     gives {own:.6}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
