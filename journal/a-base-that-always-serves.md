@@ -43,6 +43,8 @@ would leave a long prefix for no bytes; the shipped trees have one slice, and so
 
 ## What hubs relay
 
+*Overturned: [one budget](one-budget.md) now covers memory and time too, and members that do not fit serve nowhere.*
+
 Once hubs ran no learner, nothing bounded what one hospital could make them send to all. The bound is in the training plan and not in the model spec, so changing it trains nothing.
 An honest hospital that would pass it keeps its last members at home. Withholding them instead would have left a manifest that names heads which serve nowhere, or an audit with nothing to compare.
 

@@ -1,5 +1,7 @@
 # Learners in Python: who serves the models, and what a worker costs
 
+*Overturned in part: [each export is traced afresh and compared with its learner](served-as-trained.md).*
+
 *The fingerprint has since gained a sample model, which adds to the overhead measured here: see [pin a learner's effect](pin-the-effect.md).*
 
 *Overturned in part: members that stay at home now run in [an existing runtime](a-runtime-for-trees-and-sequences.md).*

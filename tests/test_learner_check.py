@@ -13,6 +13,10 @@ from tamsin.fingerprint import fingerprint
 EXAMPLE = (ROOT / "python/examples/sepsis_net.py").read_text()
 SEEDING = "torch.manual_seed(seed)  # For the dropout."
 UNUSUAL_LAYER = ("nn.ReLU()", "nn.LogSoftmax(1)")
+BLOAT = """class Bloat(nn.Module):
+    def forward(self, x):
+        return x + 0 * x[:1].repeat(1, 3_000_000).sum() if torch.jit.is_tracing() else x
+"""
 
 # For each flaw: the edits that plant it, and words from the trial that must fail and from its finding.
 FLAWS = {
@@ -34,6 +38,10 @@ FLAWS = {
     "an export that is not its model": (
         [("    def stateful", "    def predict(self, inputs):\n        return super().predict(inputs) * 0.99\n\n    def stateful")],
         ("own risks", "where the learner's own `predict` gives"),
+    ),
+    "a small model at home that makes a huge value": (
+        [("shared = True", "shared = False"), ("nn.ReLU()", "Bloat()"), ("class SepsisNet", BLOAT + "class SepsisNet")],
+        ("can serve", "no site could afford it"),
     ),
     "a false claim to be monotone": ([("shared = True", "monotone = True")], ("can serve", "not in Lactate")),
     "none, with that layer at home": ([UNUSUAL_LAYER, ("shared = True", "shared = False")], None),

@@ -34,10 +34,14 @@ pub fn probe(width: usize) -> Vec<f32> {
     (0..PROBE_ROWS * width).map(input).collect()
 }
 
-/// A view of the bytes that `worker.py` makes: these fields in order, little-endian.
+/// A view of the bytes that `export.py` makes: these fields in order, little-endian.
 pub struct Export<'a> {
     /// How many hours the model takes at once.
     pub window: usize,
+    /// What one run makes and takes, as the worker found by running it. Only this site's own
+    /// workers are believed, so only of members that stay at home.
+    pub run_bytes: u64,
+    pub operations: u64,
     own_risks: &'a [[u8; 4]],
     pub onnx: &'a [u8],
 }
@@ -46,9 +50,13 @@ impl<'a> Export<'a> {
     pub fn read(bytes: &'a [u8]) -> Result<Self, String> {
         let read = || {
             let (window, rest) = bytes.split_first_chunk()?;
+            let (run_bytes, rest) = rest.split_first_chunk()?;
+            let (operations, rest) = rest.split_first_chunk()?;
             let (own_risks, onnx) = rest.split_at_checked(PROBE_ROWS * size_of::<f32>())?;
             Some(Self {
                 window: u32::from_le_bytes(*window) as usize,
+                run_bytes: u64::from_le_bytes(*run_bytes),
+                operations: u64::from_le_bytes(*operations),
                 own_risks: own_risks.as_chunks().0,
                 onnx,
             })

@@ -57,11 +57,14 @@ impl Form {
 
     /// Reads an export, and requires that it gives the learner's own risks in the runtime that will
     /// serve it.
-    pub fn read(&self, export: &[u8]) -> Result<Scorer, String> {
-        let (export, width) = (Export::read(export)?, self.features.width());
+    pub fn read(&self, bytes: &[u8]) -> Result<Scorer, String> {
+        let (export, width) = (Export::read(bytes)?, self.features.width());
         let scorer = if self.shared {
             Scorer::Shared(self.network(export.onnx)?)
         } else {
+            // The sample and the check have no plan's budget to keep such a model from RTen.
+            let affordable = Budget::WHOLE.spend(self.measure(bytes)?);
+            affordable.map_err(|overrun| format!("no site could afford it: {overrun}"))?;
             Scorer::Home(Box::new(Session::read(export.onnx, width)?))
         };
         if scorer.window() != export.window {
@@ -96,13 +99,11 @@ impl Form {
             let network = self.network(export.onnx)?;
             (network.memory_bytes(), network.operations())
         } else {
-            // RTen cannot say what a model costs. This takes each weight to be used once an hour.
-            let weights = size / size_of::<f32>() as u64;
-            (size, weights.saturating_mul(export.window as u64))
+            (size.saturating_add(export.run_bytes), export.operations)
         };
         Ok(Budget {
             relay_bytes: 0,
-            memory_bytes: size + loaded_bytes,
+            memory_bytes: size.saturating_add(loaded_bytes),
             operations,
         })
     }

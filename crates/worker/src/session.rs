@@ -1,7 +1,7 @@
 //! Runs a member that stays at its hospital, with the RTen runtime.
 //!
 //! RTen has nearly every ONNX operator, but bounds neither time nor memory, so it is given only
-//! what this site's own workers have exported.
+//! what this site's own workers have exported, and have found to fit the budget.
 //!
 //! A model takes either one hour's inputs, or those of a *window* of hours and then gives a risk
 //! for each. Its shapes never vary: hours that have yet to come are zeros. Since no hour's risk may

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 # The parts of this package that decide what a checkpoint holds.
-_OWN_FILES = ["learner.py", "pytorch.py", "shard.py", "trees.py", "wire.py", "worker.py"]
+_OWN_FILES = ["export.py", "learner.py", "pytorch.py", "shard.py", "trees.py", "wire.py", "worker.py"]
 # What its modules import on a learner's behalf.
 _OWN_IMPORTS = {"tamsin.pytorch": {"torch", "onnx"}, "tamsin.trees": {"onnx"}}
 

@@ -18,6 +18,7 @@ from typing import Any
 
 from tamsin import machine
 from tamsin.confinement import Scratch, confine
+from tamsin.export import export
 from tamsin.fingerprint import fingerprint
 from tamsin.learner import Learner
 from tamsin.shard import Shard
@@ -137,17 +138,7 @@ class Trainer:
             self.rehearsed = learner
             scramble_generators()
         learner.train(shard.newest(request["slice"], request["slices"]), request["seed"])
-        return learner.save(), own_risks(learner, shard.probe) + learner.export()
-
-
-def own_risks(learner: Learner, probe: Any) -> bytes:
-    """What goes ahead of the ONNX model in an export: see crates/worker/src/export.rs."""
-    import numpy
-
-    hours = learner.window or len(probe)
-    stays = [probe[start : start + hours].copy() for start in range(0, len(probe), hours)]
-    risks = [numpy.asarray(learner.predict(stay), "<f4").reshape(len(stay)) for stay in stays]
-    return (learner.window or 1).to_bytes(4, "little") + numpy.concatenate(risks).tobytes()
+        return learner.save(), export(learner, shard.probe)
 
 
 def scramble_generators() -> None:

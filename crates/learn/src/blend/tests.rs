@@ -145,7 +145,7 @@ fn a_hospital_that_is_refused_is_named_and_counts_for_nothing() {
 
 #[test]
 fn the_members_are_one_driver_of_the_size_that_they_add() {
-    let model = combine(true, &[hospital(&[FULL; 4])]).model.unwrap();
+    let model = mix(Arc::new(Constant(-4.0)), Arc::new(Constant(4.0)), 0.5);
     let [driver] = &model.drivers(&[])[..] else {
         panic!("constants have no drivers of their own")
     };

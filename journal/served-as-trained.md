@@ -1,0 +1,28 @@
+# How does a site know that it serves what was trained?
+
+**The problem.** `learner check` compared exports with other exports, and a site tried each on three rows for NaN. Nothing compared an export with the model.
+Three PyTorch networks passed the check and the audit, and were served with other risks than they had been trained to give:
+
+- two boolean masks, and a temperature read with `.item()`. The graph was traced once, from a copy whose tensors were filled with 1, 2, 3 and so on;
+- a softmax within groups of columns. Our interpreter took a gathered matrix for one row.
+
+And where every member gave NaN, the vote answered with 2%.
+
+**The decision.** A learner must have `predict`. At each export the worker has it score a probe of 128 made-up hours, and those risks stay with the ONNX model, in the checkpoint
+and in the member. Whichever site loads the member runs the probe in the serving runtime and compares. Where no member answers, the base serves alone or the prediction is refused.
+
+| option | why not |
+|---|---|
+| compare in the training step, and fail the step | the same records fail in the same way for ever, so the shard's erasures would never complete |
+| compare in the step, and record the verdict in the checkpoint | checkpoints and audits would depend on the runtime, whose kernels differ by processor |
+| probe with real rows | the rows would have to be kept in checkpoints and sent with members |
+| a default `predict` that runs the export in another runtime | it compares the export with itself |
+
+The price is 532 bytes a member, and 128 runs when it is loaded. The probe is a sample: it finds a wrong export, not one that was built to pass it.
+
+**The causes are fixed too.** The interpreter tracks each value's rank, and refuses an axis that does not run along the row. Each export traces the real network,
+which takes 13 ms for `sepsis_net.py` and 59 ms for `gru.py` (mean of ten, with 100 inputs, on a 32-core VM under heavy load). Tracing once had been a saving of that size.
+The two networks that were exported wrongly are now served to within 1.2e-7 of PyTorch on a site's records, and the third is refused.
+
+**Batches aborted a site** for a related reason: RTen runs in a rayon pool, and a thread of the batch's pool that waits for another pool takes further stays meanwhile, on the same
+stack. An ordinary thread now does the waiting.

@@ -1,0 +1,76 @@
+"""What a worker sends of a trained model. The format is described in crates/worker/src/export.rs.
+
+NumPy and ONNX are imported late, so that the worker can configure them first.
+"""
+
+import struct
+from typing import Any
+
+from tamsin.learner import Learner
+
+# Making one number counts as this many multiply-adds, since a matrix product is the fastest of all kernels.
+OPERATIONS_PER_NUMBER = 8
+
+
+def export(learner: Learner, probe: Any) -> bytes:
+    """The learner's ONNX model, after its window, its cost and its own risks for the rows of `probe`."""
+    import numpy
+
+    model = learner.export()
+    hours = learner.window or len(probe)
+    stays = [probe[start : start + hours].copy() for start in range(0, len(probe), hours)]
+    risks = [numpy.asarray(learner.predict(stay), "<f4").reshape(len(stay)) for stay in stays]
+    # No site takes a worker's word for what a shared model costs.
+    memory_bytes, operations = (0, 0) if learner.shared else cost(model, probe[-1])
+    header = struct.pack("<IQQ", learner.window or 1, memory_bytes, operations)
+    return header + numpy.concatenate(risks).tobytes() + model
+
+
+def cost(model: bytes, row: Any) -> tuple[int, int]:
+    """The bytes that one run of a model makes, and its multiply-adds, found by running it on hours like `row`.
+
+    A site's runtime cannot say this without running the model itself, and so risking the site.
+    """
+    import numpy
+    import onnx
+    from onnx.reference import ReferenceEvaluator
+
+    parsed = onnx.load_from_string(model)
+    graph = parsed.graph
+    if any(attribute.HasField("g") for node in graph.node for attribute in node.attribute):
+        raise ValueError("a model with a Loop, Scan or If has no fixed cost, and cannot be served")
+    weights = {tensor.name for tensor in graph.initializer}
+    (given,) = (value for value in graph.input if value.name not in weights)
+    dims = given.type.tensor_type.shape.dim
+    hours = [dims[1].dim_value] if len(dims) == 3 else []
+    inputs = {given.name: numpy.tile(row, (1, *hours, 1))}
+    values: Any = ReferenceEvaluator(parsed).run(None, inputs, intermediate=True)
+
+    memory_bytes = operations = 0
+    for node in graph.node:
+        operands, results = (
+            [numpy.asarray(values[name]) for name in names if name] for names in (node.input, node.output)
+        )
+        made = sum(result.size for result in results)
+        memory_bytes += sum(result.nbytes for result in results)
+        operations += OPERATIONS_PER_NUMBER * made + _products(node.op_type, operands, made)
+    return memory_bytes, operations
+
+
+def _products(operator: str, operands: list[Any], made: int) -> int:
+    """The multiply-adds of an operator that makes `made` numbers. Most read each operand once."""
+    sizes = [int(operand.size) for operand in operands]
+    match operator:
+        case "Gather" | "Shape":
+            return made
+        case "MatMul" | "MatMulInteger":
+            return made * int(operands[0].shape[-1])
+        case "Gemm":
+            return int((made * sizes[0] * sizes[1]) ** 0.5)
+        case "Conv" | "ConvInteger" | "ConvTranspose":
+            return made * sizes[1] // len(operands[1])
+        case "RNN" | "GRU" | "LSTM":
+            return sizes[0] // int(operands[0].shape[-1]) * (sizes[1] + sizes[2])
+        case "Einsum" | "Attention":
+            return made * max(max(operand.shape, default=1) for operand in operands)
+    return sum(sizes)
