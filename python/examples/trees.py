@@ -57,7 +57,7 @@ class Trees(tamsin.Learner):
     def predict(self, inputs: NDArray[np.float32]) -> NDArray[np.float64]:
         assert self.booster
         log_odds = np.asarray(self.booster.predict(inputs, raw_score=True), np.float64) + CORRECTION
-        return 1 / (1 + np.exp(-log_odds))
+        return np.asarray(1 / (1 + np.exp(-log_odds)))
 
     def export(self) -> bytes:
         return tamsin.trees.export(self.booster, log_odds=CORRECTION)

@@ -13,6 +13,8 @@ use crate::{Network, Refusal};
 /// it may make.
 const BYTES_MAX: usize = 16 << 20;
 const NUMBERS_MAX: usize = 2 * BYTES_MAX / size_of::<f32>();
+/// Bounds the nodes, with their operands and attributes, and so the memory that decoding takes.
+const FIELDS_MAX: usize = 100_000;
 
 /// No trained weight or constant is as large as this.
 const WEIGHT_MAX: f32 = 1e9;
@@ -95,6 +97,11 @@ impl Constant {
 pub fn compile(bytes: &[u8], inputs: usize) -> Outcome<Network> {
     if bytes.len() > BYTES_MAX {
         return refuse(format!("the model is larger than {} MiB", BYTES_MAX >> 20));
+    }
+    match proto::count_fields(bytes, &proto::PATH_TO_NODES) {
+        Some(..=FIELDS_MAX) => {}
+        Some(_) => return refuse("the model's graph is too large to serve"),
+        None => return refuse("this is not an ONNX model"),
     }
     let Ok(proto::Model { graph: Some(graph) }) = proto::Model::decode(bytes) else {
         return refuse("this is not an ONNX model");

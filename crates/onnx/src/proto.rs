@@ -74,6 +74,31 @@ pub struct Tensor {
     pub raw: Bytes,
 }
 
+/// The tags that lead from a [`Model`] to its graph, and on to the nodes.
+pub const PATH_TO_NODES: [usize; 2] = [7, 1];
+
+/// How many fields a message has, with those of the messages along `path`. Nothing if it is
+/// malformed. Decoding makes hundreds of bytes of a field of two, so they are counted first.
+pub fn count_fields(mut bytes: &[u8], path: &[usize]) -> Option<usize> {
+    let mut count = 0;
+    while !bytes.is_empty() {
+        let key = prost::decode_length_delimiter(&mut bytes).ok()?;
+        let length = match key & 7 {
+            0 => 1 + bytes.iter().position(|byte| byte & 0x80 == 0)?,
+            1 => 8,
+            2 => prost::decode_length_delimiter(&mut bytes).ok()?,
+            5 => 4,
+            _ => return None,
+        };
+        let content = bytes.split_off(..length)?;
+        count += match path {
+            [tag, rest @ ..] if *tag == key >> 3 => 1 + count_fields(content, rest)?,
+            _ => 1,
+        };
+    }
+    Some(count)
+}
+
 impl Node {
     pub fn attribute(&self, name: &str) -> Option<&Attribute> {
         self.attributes

@@ -72,6 +72,7 @@ fn says_why_it_refuses() {
         "Reshape is not supported",
     );
     check(&vec!["y Relu x"; 10_000], 1.0, 1_000, "too large");
+    check(&vec!["y Identity x"; 30_000], 1.0, 1, "graph is too large");
 }
 
 #[test]
