@@ -1,5 +1,7 @@
 # The audit trail is the only thing stored
 
+*Since extended: [the ledger adds lines to the trail, and witnesses its length](how-does-a-trail-know-what-it-lacks.md).*
+
 **The problem.** A request had no case reference, and who asked was only a line in a log that may be rotated away. Nothing stood between
 one slip and 50,000 erasures. Unlike nearly all else at a site, these facts cannot be recomputed. They do not belong in the ledger,
 either: a reference and the names of staff are one hospital's business.

@@ -12,6 +12,7 @@ from playwright.sync_api import expect, sync_playwright
 expect.set_options(timeout=1000 * PATIENCE_SECONDS)
 
 HOSPITALS = {"site-1": "Northfield General", "site-2": "St Mary's", "site-3": "Riverside Infirmary"}
+NORTHFIELD = "Northfield General (site-1)"
 NAME_FLAGS = [f"--name={site}={name}" for site, name in HOSPITALS.items()]
 JARGON = re.compile(r"shard|slice|checkpoint|digest|ledger|\bhubs?\b|fenced|version", re.IGNORECASE)
 
@@ -133,7 +134,7 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
     press(page, "button", "Review")
     expect(tile(page, "Will be found")).to_have_text("2")
     cells = page.get_by_role("row", name="MRN-everywhere").get_by_role("cell")
-    expect(cells).to_have_text(["2", "MRN-everywhere", "3 hospitals", "8"])
+    expect(cells).to_have_text(["2", "MRN-everywhere", "All hospitals (shared)", "3 hospitals", "8"])
     expect(page.get_by_role("cell", name="<b>MRN</b>")).to_be_visible()
     assert net.persist("site-1", "/v1/erasures")["total"] == 0
 
@@ -167,19 +168,20 @@ def test_the_review_names_what_is_refused_unknown_linked_or_already_erased(page,
         "site-1", "/v1/erasures?wait=complete", json={"patient_ids": ["100201"], "reference": "DSR-7"}
     )
     sign_in(page, local, token_of(local, "ann"))
-    # The site counts rows without the blank and the repeat.
-    review(page, ["100234", "", "100234", "site-2|77121"], "DSR-42")
-    expect(page.get_by_role("alert")).to_contain_text(re.compile(r"site-2\|77121” in row 4 .*B-\[0-9\]\{5\}"))
+    review(page, ["100234", "", "100234", "site-2|77121", "1.00234E+05"], "DSR-42")
+    expect(region(page, "What to mend").locator("tbody tr")).to_have_text(
+        [re.compile(r"^4.*B-\[0-9\]\{5\}"), re.compile("^5a spreadsheet")]
+    )
     shoot(page, "refused")
 
     review(page, ["100202", "100234", "B-77121", "100201", "site-2|B-77122", "10023"], "DSR-42")
     expect(page.locator(".tile strong")).to_have_text(["3", "2", "1", "1"])
     missing = region(page, "Will not be found")
-    expect(missing.get_by_role("cell")).to_have_text(["3", "B-77121", "6", "10023"])
+    expect(missing.get_by_role("cell")).to_have_text(["3", "B-77121", NORTHFIELD, "6", "10023", NORTHFIELD])
     expect(missing).to_contain_text(re.compile(r"mistyped.*another hospital's number.*site-2\|B-77120"))
     first = region(page, "Will be found").locator("tbody tr").first
     expect(first.get_by_role("cell")).to_have_text(
-        ["2", "100234 and 1 linked identifier", "2 hospitals", "8"]
+        ["2", "100234 and 1 linked identifier", NORTHFIELD, "2 hospitals", "8"]
     )
     expect(region(page, "Already requested").locator("tbody")).to_contain_text(
         re.compile("100201.*Erased.*DSR-7")
@@ -250,10 +252,13 @@ def test_a_request_shows_its_case_who_asked_and_whether_anybody_held_it(page, lo
     page.keyboard.press("Escape")
 
     # A linked identifier finds the person's erasure, and a request's own id need not have the form of a patient's.
-    for text, found in [("site-2|B-77120", "Erased"), (unheld, "Nobody held")]:
+    for text, found in [("site-2|B-77120", "Erased"), (unheld[:12], "Nobody held")]:
         page.get_by_role("searchbox").fill(text)
         press(page, "button", "Search")
         expect(page.locator("tbody tr")).to_have_text([re.compile(found)])
+    page.get_by_role("searchbox").fill("dsr-42")
+    press(page, "button", "Search")
+    expect(page.locator("tbody tr")).to_have_text([re.compile(erased[:12]), re.compile(unheld[:12])])
 
 
 def test_a_long_list_is_a_draft_until_a_second_person_approves_it(page, local):
@@ -343,15 +348,18 @@ def test_the_audit_trail_is_paged_and_exported_without_patient_ids(page, net):
 
     press(page, "link", "Audit trail")
     rows = page.locator("tbody tr")
-    expect(rows.first).to_contain_text("annLooked for patients across the network2")
-    expect(rows.filter(has_text="Was refused")).to_have_count(1)
+    expect(rows).to_have_count(25)
     shoot(page, "trail")
-    cases = lambda: re.findall(r"DSR-(\d+)\s", page.locator("tbody").inner_text())
-    seen = cases()
-    press(page, "button", "Older")
-    expect(page.get_by_text("Page 2")).to_be_visible()
-    assert seen + cases() == [str(patient) for patient in reversed(range(30))]
-    expect(page.get_by_role("button", name="Older")).to_be_disabled()
+    lines, number = rows.all_text_contents(), 1
+    while page.get_by_role("button", name="Older").is_enabled():
+        press(page, "button", "Older")
+        number += 1
+        expect(page.get_by_text(f"Page {number}")).to_be_visible()
+        lines += rows.all_text_contents()
+    assert sum("annLooked for patients across the network2" in line for line in lines) == 1
+    assert sum("Was refused" in line for line in lines) == 1
+    cases = re.findall(r"Asked for erasure1DSR-(\d+)[0-9a-f]{12}$", "\n".join(lines), re.MULTILINE)
+    assert cases == [str(patient) for patient in reversed(range(30))]
     press(page, "button", "Newer")
     expect(rows).to_have_count(25)
 
@@ -397,7 +405,7 @@ def test_a_blocked_request_stays_first_among_100_000(page, net):
     expect(page.locator("tbody tr")).to_have_text([re.compile(net.erase("site-1", ["MRN-old-4242"])[0][:12])])
     page.get_by_role("searchbox").fill("MRN-1-1")
     page.keyboard.press("Enter")
-    expect(page.get_by_text("No erasure has been requested under that id.")).to_be_visible()
+    expect(page.get_by_text("No erasure has been requested under that id")).to_be_visible()
 
     press(page, "link", "Network")
     expect(tile(page, "Hospitals online")).to_have_text("2 of 3")
@@ -444,21 +452,36 @@ def test_sign_in_follows_roles_and_revocation(page, federation):
     expect(page.get_by_label("Access token")).to_be_visible()
 
 
-def test_registry_files_are_read_exactly_or_refused(page, federation):
-    page.goto(federation(1).start().url("site-1"))
-    read = "async text => { try { return (await import('./registry.js')).patientIds(text) } catch (e) { return e.message } }"
-    assert page.evaluate(read, " a \n\nb\r\na") == [
-        {"patient_id": "a", "line": 1},
-        {"patient_id": "b", "line": 3},
-    ]
-    assert page.evaluate(read, 'x;Patient_ID\n1;" a;""b"" "\n') == [{"patient_id": ' a;"b" ', "line": 2}]
-    assert len(page.evaluate(read, f"{'s' * 128}|{'v' * 128}")) == 1
-    for ambiguous, line in [
-        ("a\nsite-2|", 2),
-        ("a\nb,c", 2),
-        ("mrn,name\na,b", 1),
-        ('a\n"b', 2),
-        ("patient_id,x\n,1", 2),
-        ("é" * 65, 1),
-    ]:
-        assert f"line {line} " in page.evaluate(read, ambiguous)
+def test_a_registrys_columns_say_whose_patients_are_erased(page, local, tmp_path):
+    sign_in(page, local, token_of(local, "ann"))
+    press(page, "link", "Erase")
+    registry = tmp_path / "registry.csv"
+    registry.write_text("Facility;patient_id;Surname;Ward\nRiverside Infirmary;100234;Müller;4\n", "utf-16")
+    page.get_by_label("Or a registry file").set_input_files(registry)
+    press(page, "button", "Review")
+    expect(region(page, "What to mend")).to_contain_text("“Ward” is not understood")
+    page.get_by_label("Ignore “Ward”").check()
+    shoot(page, "unknown-column")
+    press(page, "button", "Review")
+    whose = region(page, "Whose numbers these are")
+    expect(fact(whose, "Riverside Infirmary (site-3)")).to_have_text("1 identifier")
+    expect(whose).to_contain_text("Columns not used: Surname, Ward")
+    press(page, "button", "Erase 1 patient")
+    expect(page.get_by_role("status")).to_have_text("1 of 1 erased")
+    assert [local.persist(site, "/v1/status")["patients"] for site in local.sites] == [100, 100, 0]
+    press(page, "link", "Network")
+    expect(page.get_by_text("of 200 patients")).to_be_visible()
+
+
+def test_the_trail_shows_a_gap_and_who_erased_this_hospitals_patients(page, local):
+    local.erase("site-2", ["B-77120"], wait="complete")
+    local.kill("site-1")
+    shutil.rmtree(local.folder / "site-1/data")
+    local.start("site-1")
+    local.persist("site-1", "/v1/network")
+    sign_in(page, local, token_of(local, "ann"))
+    press(page, "link", "Audit trail")
+    expect(region(page, "This trail is not complete")).to_contain_text("were lost")
+    expect(page.get_by_role("row", name="Gap: events are missing")).to_be_visible()
+    expect(page.get_by_role("row", name="Erasure of this hospital's patients")).to_contain_text("St Mary's")
+    shoot(page, "trail-gap")

@@ -3,7 +3,7 @@
 import { callout, count, downloadCsv, facts, fold, h, meter, paged, plural, show, tile } from "./dom.js";
 import { draftMark } from "./drafts.js";
 import { askedBy, caseOf, link, notFoundHint, progress, standing } from "./erasure.js";
-import { listFields, preview, send } from "./list.js";
+import { listFields, owner, preview, send } from "./list.js";
 import { ask, attempt, hospitalName, keepFresh } from "./site.js";
 
 /** Small enough that following a long list never holds up the hub for long. */
@@ -28,8 +28,10 @@ function name(page) {
   const reference = h("input", { id: "reference", type: "text", maxlength: 128, autocomplete: "off", "aria-describedby": "reference-help" });
   const message = h("p.error", { role: "alert" });
   const back = () => page.step(0, form);
-  const onsubmit = attempt(message, async () =>
-    review({ ...page, back, reference: reference.value.trim() || undefined }, await preview(await fields.read())));
+  const onsubmit = attempt(message, async () => {
+    const found = await preview(await fields.read());
+    review({ ...page, back, reference: reference.value.trim() || undefined, unusedColumns: fields.unusedColumns }, found);
+  });
   const form = h("form.card.narrow", { onsubmit },
     h("label", { for: "reference" }, "Case reference"),
     h("p.note", { id: "reference-help" }, "Optional, such as DSR-42. It is kept for good, so it must not name a patient."),
@@ -58,14 +60,25 @@ function review(page, { patients, unknown_sites, needs_approval }) {
     unknown_sites.length > 0 && callout("warn", `It is not known who has records at ${unknown_sites.map(hospitalName).join(", ")}`,
       h("p", "Anyone on this list may, even those shown as not found. The requests will stay open until that is known.")),
     missing.length > 0 && notFound(page, missing, patients.filter((patient) => patient.forecast !== "not_found")),
+    owners(page, patients),
     confirmation(page, patients, needs_approval),
-    section("Will be found", linkedFirst, ["Row", "Patient", "Held at", "Records here under this id"], (patient) => [
-      count(patient.line), [h("code", patient.patient_id), " ", linked(patient)], plural(patient.hospitals, "hospital"),
+    section("Will be found", linkedFirst, ["Row", "Patient", "Whose number", "Held at", "Records here under this id"], (patient) => [
+      count(patient.line), [h("code", patient.patient_id), " ", linked(patient)], owner(patient), plural(patient.hospitals, "hospital"),
       patient.records ? count(patient.records) : h("span.note", "none"),
     ]),
-    section("Already requested", repeated, ["Row", "Patient", "Request", "Status", "Case reference", "Asked by"], (patient) =>
-      [...rowAndId(patient), ...(patient.erasure ? requestCells(patient.erasure) : ["", "", "", ""])]),
+    section("Already requested", repeated, ["Row", "Patient", "Whose number", "Request", "Status", "Case reference", "Asked by"], (patient) =>
+      [...rowAndId(patient), owner(patient), ...(patient.erasure ? requestCells(patient.erasure) : ["", "", "", ""])]),
     placements(found.filter((patient) => patient.placements.length)));
+}
+
+/** The tables show a page at a time, so this says at a glance whose numbers the whole list was taken for. */
+function owners({ unusedColumns }, patients) {
+  const counts = new Map();
+  for (const name of patients.map(owner)) counts.set(name, (counts.get(name) ?? 0) + 1);
+  return h("section.card.stack", { "aria-label": "Whose numbers these are" },
+    h("h2", "Whose numbers these are"),
+    facts(Object.fromEntries([...counts].map(([name, number]) => [name, plural(number, "identifier")]))),
+    unusedColumns.length > 0 && h("p.note", `Columns not used: ${unusedColumns.join(", ")}.`));
 }
 
 const requestCells = (erasure) => [link(erasure.id), standing(erasure), caseOf(erasure), askedBy(erasure)];
@@ -78,7 +91,7 @@ function notFound(page, missing, others) {
   return callout("warn", "Will not be found",
     h("p", "No hospital is known to hold these identifiers. Erasing one that nobody holds removes nothing, and blocks it for good."),
     notFoundHint(),
-    paged(missing, ["Row", "Identifier"], (patient) => [count(patient.line), [h("code", patient.patient_id), " ", linked(patient)]]).element,
+    paged(missing, ["Row", "Identifier", "Whose number"], (patient) => [count(patient.line), [h("code", patient.patient_id), " ", linked(patient)], owner(patient)]).element,
     h("div.actions", others.length > 0 && h("button", { onclick: leaveOut }, "Leave these out"), h("button", { onclick: save }, "Download these")),
     message);
 }

@@ -1,47 +1,59 @@
-// A list of patients: the fields that take it, and what the network says of it.
+// A list of patients: the fields that take it, and what the network says of it. The site reads the list, as it does
+// for the command line.
 
-import { count, h } from "./dom.js";
-import { patientIds, textOf } from "./registry.js";
+import { callout, count, h, paged, plural } from "./dom.js";
 import { ask } from "./site.js";
 
 /** The most that the site takes at once. A list is never sent in parts, since each part would be a draft of its own. */
 const PATIENTS_MAX = 50_000;
 
-/** `read` resolves to the `{patient_id, line}` of what was typed or chosen. */
+/** `read` resolves to the `{patient_id, line}` of what was typed or chosen. If that is refused, the fields show why. */
 export function listFields() {
   const typed = h("textarea", { id: "ids", rows: 5, spellcheck: "false", autocomplete: "off", "aria-describedby": "ids-help" });
   const file = h("input", { id: "registry", type: "file", accept: ".csv,.tsv,.txt", "aria-describedby": "registry-help" });
+  const [faults, choices] = [h("div"), h("div")];
   const elements = [
     h("label", { for: "ids" }, "Patient ids"),
     h("p.note", { id: "ids-help" }, "One to a line. Write another hospital's number after its code, like ", h("code.whole", "site-2|B-77120"), "."),
     typed,
     h("label", { for: "registry" }, "Or a registry file"),
-    h("p.note", { id: "registry-help" }, "A plain list, or a CSV file with a column headed patient_id."),
-    file,
+    h("p.note", { id: "registry-help" }, "A plain list, or a CSV file with a column headed patient_id, and perhaps one headed hospital."),
+    file, faults, choices,
   ];
-  async function read() {
+  // A column that could be ignored in one list may matter in the next.
+  file.onchange = typed.oninput = () => choices.replaceChildren();
+  const boxes = () => [...choices.querySelectorAll("input")];
+  const fields = { elements, unusedColumns: [] };
+  fields.read = async () => {
+    faults.replaceChildren();
     if (file.files.length && typed.value.trim()) throw new Error("give either typed ids or a file, not both");
-    return patientIds(file.files.length ? await textOf(file.files[0]) : typed.value);
-  }
-  return { elements, read };
+    const ignored = boxes().filter((box) => box.checked).map((box) => box.value.replaceAll(",", ""));
+    const list = await ask(`/v1/lists/read?${new URLSearchParams({ ignore: ignored.join(",") })}`, file.files[0] ?? new Blob([typed.value]));
+    fields.unusedColumns = list.unused_columns;
+    if (!list.faults.length) return list.patients;
+    const table = paged(list.faults, ["Row", "What is wrong"], ({ line, problem }) => [count(line), problem]);
+    faults.append(callout("bad", "What to mend", table.element));
+    for (const column of new Set(list.faults.map((fault) => fault.column))) {
+      if (column && !boxes().some((box) => box.value === column)) choices.append(choice(column));
+    }
+    throw new Error(`the list has ${plural(list.faults.length, "fault")}`);
+  };
+  return fields;
 }
 
-/** Sends `list` to a route. The site counts a refused id's row in what was sent, which has no heading, blanks or repeats. */
+const choice = (column) =>
+  h("label.choice", h("input", { type: "checkbox", value: column }), ` Ignore “${column}”: it does not say whose number an id is`);
+
 export async function send(path, list, more = {}) {
   if (list.length > PATIENTS_MAX) throw new Error(`a list may have ${count(PATIENTS_MAX)} patients at most; split this one`);
-  try {
-    return await ask(path, { patient_ids: list.map((patient) => patient.patient_id), ...more });
-  } catch (error) {
-    const refused = list[error.problem?.row - 1];
-    if (!refused) throw error;
-    throw new Error(`the id “${refused.patient_id}” in row ${refused.line} is refused: ${ruleOf(error)}`);
-  }
+  return ask(path, { patient_ids: list.map((patient) => patient.patient_id), ...more });
 }
-
-export const ruleOf = (error) => error.message.replace(/^row \d+: /, "");
 
 /** What erasing `list` would find across the network. Each patient keeps its id and line. */
 export async function preview(list) {
   const found = await send("/v1/erasures/preview", list);
   return { ...found, patients: found.patients.map((patient, index) => ({ ...list[index], ...patient })) };
 }
+
+/** The hospital that gave a previewed patient's number, or else the system that it is in. */
+export const owner = ({ hospital, system }) => hospital ?? (system === "shared" ? "All hospitals (shared)" : system);

@@ -48,26 +48,26 @@ function summary({ sites, backlog, hubs, hubs_voting }) {
   const members = sites.filter((site) => site.state !== "removed");
   const sum = (field) => members.reduce((total, site) => total + site[field], 0);
   const online = members.filter((site) => site.state === "online").length;
-  const serving = members.reduce((total, site) => total + site.enrolled * site.share_serving, 0);
-  const share = sum("enrolled") ? serving / sum("enrolled") : 0;
+  const serving = members.reduce((total, site) => total + site.patients * site.share_serving, 0);
+  const share = sum("patients") ? serving / sum("patients") : 0;
   const trouble = backlog.overdue ? "bad" : backlog.blocked ? "warn" : "plain";
   return [
     tile("Hospitals online", `${online} of ${members.length}`,
       hubs_voting < hubs ? "a coordinating server is down" : online < members.length ? "requests may have to wait" : "all is well",
       online < members.length || hubs_voting < hubs ? "warn" : "plain"),
-    tile("In the model", `${Math.floor(share * 1000) / 10}%`, `${plural(sum("enrolled"), "patient")} enrolled`),
+    tile("In the model", `${Math.floor(share * 1000) / 10}%`, `of ${plural(sum("patients"), "patient")}, counted at each hospital that holds them`),
     tile("Open requests", count(backlog.open), `${count(backlog.blocked)} blocked, ${count(backlog.overdue)} overdue`, trouble),
     tile("Closed", count(backlog.complete), "erased, or held by nobody"),
   ];
 }
 
-function hospital({ site, state, silent_ms, enrolled, share_serving, erasures_owed }, caller) {
+function hospital({ site, state, silent_ms, patients, share_serving, erasures_owed }, caller) {
   const name = hospitalName(site);
   const presence = state === "away" ? `away ${duration(silent_ms)}` : state !== "online" ? state : site === caller.site && "here";
   return h(state === "online" ? "li" : "li.away",
     h("div", h("strong", name), h("span.note", presence)),
-    meter(`${Math.floor(100 * share_serving)}% in the model`, [["good", enrolled * share_serving], ["empty", enrolled * (1 - share_serving)]]),
-    h("div.note", h("span", name !== site && [h("code", site), " · "], plural(enrolled, "patient")),
+    meter(`${Math.floor(100 * share_serving)}% in the model`, [["good", patients * share_serving], ["empty", patients * (1 - share_serving)]]),
+    h("div.note", h("span", name !== site && [h("code", site), " · "], plural(patients, "patient")),
       erasures_owed > 0 && h("strong", `${count(erasures_owed)} to erase`)));
 }
 

@@ -3,27 +3,26 @@
 import { PAGE_SIZE, count, duration, h, minute, pager, show, table, tile } from "./dom.js";
 import { askedBy, caseOf, link, progress, standing } from "./erasure.js";
 import { exporter } from "./exporter.js";
-import { ruleOf } from "./list.js";
 import { ask, attempt, hospitalName, keepFresh } from "./site.js";
 
-const REQUEST_ID = /^[0-9a-f]{32,}$/;
+const SEARCH_HINT = "Patient, case or request id";
 
 export function requestsPage(signal) {
   const tiles = h("div.tiles");
   const list = h("div");
   const message = h("p.error", { role: "alert" });
-  const words = h("input", { type: "search", "aria-label": "Patient id or request id", placeholder: "Patient id or request id", autocomplete: "off", spellcheck: "false" });
+  const words = h("input", { type: "search", "aria-label": SEARCH_HINT, placeholder: SEARCH_HINT, autocomplete: "off", spellcheck: "false" });
   let offset = 0;
   let found = null;
   let latest = 0;
 
   async function refresh() {
     const turn = ++latest;
-    const page = found ? ask("/v1/erasures/lookup", { ids: found }) : ask(`/v1/erasures?offset=${offset}&limit=${PAGE_SIZE}`);
-    const [network, { erasures, total = 0 }] = await Promise.all([ask("/v1/network"), page]);
+    const page = found ? ask("/v1/erasures/lookup", { ids: found.erasures.slice(offset, offset + PAGE_SIZE) }) : ask(`/v1/erasures?offset=${offset}&limit=${PAGE_SIZE}`);
+    const [network, { erasures, total = found?.erasures.length }] = await Promise.all([ask("/v1/network"), page]);
     if (turn !== latest) return;
     const known = erasures.filter(Boolean);
-    const nothing = found ? "No erasure has been requested under that id." : "No erasure has been requested yet.";
+    const nothing = found ? nothingFound(found) : "No erasure has been requested yet.";
     show(tiles, backlogTiles(network));
     show(list, known.length ? rows(known, network) : h("p.empty-list", nothing), pager(offset, total, turnTo));
   }
@@ -33,18 +32,18 @@ export function requestsPage(signal) {
     refresh().catch(() => {}); // The next round reports it.
   }
 
-  const search = attempt(message, async () => {
+  const onsubmit = attempt(message, async () => {
     const text = words.value.trim();
-    found = text ? await requestIds(text) : null;
+    found = text ? await search(text) : null;
     turnTo(0);
   });
-  words.oninput = (event) => words.value || search(event);
+  words.oninput = (event) => words.value || onsubmit(event);
 
   keepFresh(signal, refresh);
   return [
     h("div.heading", h("h1", "Erasure requests"), h("p.note", "Across the whole network. Each is due 72 hours after it was accepted.")),
     tiles,
-    h("section.card", h("div.toolbar", h("form", { role: "search", onsubmit: search }, words, h("button", "Search")), exporter("/v1/erasures/export", "erasures", message)), message, list),
+    h("section.card", h("div.toolbar", h("form", { role: "search", onsubmit }, words, h("button", "Search")), exporter("/v1/erasures/export", "erasures", message)), message, list),
   ];
 }
 
@@ -59,17 +58,16 @@ function backlogTiles({ backlog, as_of }) {
   ];
 }
 
-/** The requests that `text` may name: as a patient's id, or as a request's own. */
-async function requestIds(text) {
-  try {
-    const { erasures: [erasure] } = await ask("/v1/erasures/find", { patient_ids: [text] });
-    return [erasure?.id ?? text];
-  } catch (error) {
-    if (!error.problem?.row) throw error;
-    if (REQUEST_ID.test(text)) return [text];
-    throw new Error(ruleOf(error));
-  }
+/** A case may have no erasure yet because its list still waits for a second person. */
+async function search(text) {
+  const [matches, { drafts }] = await Promise.all([ask("/v1/erasures/search", { text }), ask("/v1/drafts")]);
+  return { ...matches, isDrafted: drafts.some(({ reference }) => reference?.toLowerCase() === text.toLowerCase()) };
 }
+
+const nothingFound = ({ isDrafted, not_a_patient_id }) => isDrafted
+  ? ["Nothing is requested under that reference yet: its list waits under ", h("a", { href: "#drafts" }, "Drafts"), "."]
+  : ["No erasure has been requested under that id or reference. A reference is known only at the hospital that took the request.",
+    not_a_patient_id && ` It cannot be a patient's id: ${not_a_patient_id}.`];
 
 function rows(erasures, network) {
   const now = Date.parse(network.as_of);

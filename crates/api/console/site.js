@@ -18,12 +18,13 @@ export const session = {
   },
 };
 
-/** Resolves to the response, or rejects with the site's explanation. */
+/** Resolves to the response, or rejects with the site's explanation. A file is sent as it is, and any other body as JSON. */
 export async function request(path, body, token = session.token) {
+  const [type, content] = body instanceof Blob ? ["text/csv", await body.arrayBuffer()] : ["application/json", body && JSON.stringify(body)];
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
-    headers: { ...(token !== null && { Authorization: `Bearer ${token}` }), "Tamsin-Console": "1", "Content-Type": "application/json" },
-    body: body && JSON.stringify(body),
+    headers: { ...(token !== null && { Authorization: `Bearer ${token}` }), "Tamsin-Console": "1", "Content-Type": type },
+    body: content,
     cache: "no-store",
   }).catch(() => Promise.reject(new Error("the site does not answer")));
   if (response.status === 401 && token === session.token) session.end();

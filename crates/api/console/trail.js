@@ -1,9 +1,9 @@
 // This hospital's audit trail, the newest first.
 
-import { count, h, moment, show, table } from "./dom.js";
+import { callout, count, h, moment, show, table } from "./dom.js";
 import { link, person } from "./erasure.js";
 import { exporter } from "./exporter.js";
-import { ask, attempt } from "./site.js";
+import { ask, attempt, hospitalName } from "./site.js";
 
 /** Each action's words, and whether its count is of patients or of times. */
 const ACTIONS = {
@@ -28,21 +28,31 @@ const ACTIONS = {
   proposal_withdrawn: ["Withdrew a proposal"],
   decisions_accepted: ["Accepted decisions that this site contested"],
   events_dropped: ["Events were lost while the disk was full"],
+  started: ["The site started"],
+  gap: ["Gap: events are missing here"],
+  patients_erased: ["Erasure of this hospital's patients", true],
+  linked_identifiers_erased: ["Links brought further identifiers into a request", true],
+  request_recovered: ["A request was made here, and the record of who asked is lost", true],
 };
 
 /** After these, a patient's pseudonym is also the id of a request. */
-const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued"]);
+const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued", "patients_erased", "linked_identifiers_erased", "request_recovered"]);
+const OF_THE_SITE = new Set(["started", "gap", "events_dropped"]);
+const ALARMING = new Set(["refused", "events_dropped", "gap", "request_recovered"]);
 
 /** It does not refresh by itself: the lines would move under the reader's eye. */
 export function trailPage() {
-  const list = h("div");
+  const [list, warnings] = [h("div"), h("div.stack")];
   const message = h("p.error", { role: "alert" });
 
   // `marks` has where each newer page ended. The trail grows at the top, so a page is found by event and not by offset.
   async function turnTo(marks) {
-    const { events, older } = await ask(`/v1/audit-trail/latest${marks.length ? `?before=${marks.at(-1)}` : ""}`);
+    const { events, older, gaps, is_checked } = await ask(`/v1/audit-trail/latest${marks.length ? `?before=${marks.at(-1)}` : ""}`);
     const button = (label, to) =>
       h("button", { "data-key": label, "aria-disabled": String(!to), onclick: to && attempt(message, () => turnTo(to)) }, label);
+    show(warnings,
+      gaps.length > 0 && callout("bad", "This trail is not complete", gaps.map((gap) => h("p", gapWords(gap)))),
+      !is_checked && callout("warn", "The network does not answer", h("p", "Recent erasures of this hospital's patients, and the mark of a recent gap, may be missing until it does.")));
     show(list, table(["When", "Who", "What", "Patients", "Case reference", "Request"], events.map(row)),
       h("div.pager", h("span.note", `Page ${marks.length + 1}`),
         button("Newer", marks.length ? marks.slice(0, -1) : null), button("Older", older === null ? null : [...marks, older])));
@@ -51,20 +61,28 @@ export function trailPage() {
   const newest = attempt(message, () => turnTo([]));
   newest(new Event("open"));
   return [
-    h("div.heading", h("h1", "Audit trail"), h("p.note", "Who did what at this hospital. It holds no patient ids.")),
+    h("div.heading", h("h1", "Audit trail"), h("p.note", "Who did what at this hospital, and who erased its patients. It holds no patient ids.")),
+    warnings,
     h("section.card",
       h("div.toolbar", h("button", { onclick: newest }, "Show the newest"), exporter("/v1/audit-trail", "audit-trail", message)), message, list),
   ];
 }
 
-function row({ at, who, action, count: number, reference, detail, pseudonyms }) {
+const gapWords = ({ at, since, count: number }) => [
+  `${count(number)} or more events from `, Date.parse(since) ? ["between ", moment(since), " and "] : "before ", moment(at),
+  " were lost, because the site's disk was emptied, restored or damaged.",
+];
+
+function row(event) {
+  const { at, who, action, count: number, reference, detail, pseudonyms, asked_at_site, since } = event;
   const [words, countsPatients] = ACTIONS[action] ?? [action];
-  const isAlarming = action === "refused" || action === "events_dropped";
-  const notes = [detail, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean);
+  const notes = action === "gap" ? gapWords(event)
+    : since ? ["accepted ", moment(since)]
+    : [detail, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean).join(", ");
   return [
     moment(at),
-    who ? person(who) : h("span.note", "unknown"),
-    [isAlarming ? h("strong.bad", words) : words, notes.length > 0 && h("span.note", ` ${notes.join(", ")}`)],
+    who ? person(who) : asked_at_site ? hospitalName(asked_at_site) : h("span.note", OF_THE_SITE.has(action) ? "this site" : "unknown"),
+    [ALARMING.has(action) ? h("strong.bad", words) : words, notes.length > 0 && h("span.note", " ", notes)],
     countsPatients && count(number),
     reference,
     NAME_REQUESTS.has(action) && pseudonyms.map(link),

@@ -10,6 +10,7 @@ use tamsin_records::Columns;
 use tamsin_site::Site;
 use tokio::sync::watch;
 
+use crate::follower::Follower;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
 
@@ -21,6 +22,7 @@ pub struct AppState {
     pub office: Office,
     /// The links in the drafts that the ledger keeps for this site, as last heard.
     pub waiting_links: watch::Sender<Vec<WaitingLink>>,
+    pub follower: Follower,
     /// The columns that the federation's records have.
     pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.

@@ -37,7 +37,6 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("list.js", SCRIPT),
     embed!("main.js", SCRIPT),
     embed!("network.js", SCRIPT),
-    embed!("registry.js", SCRIPT),
     embed!("requests.js", SCRIPT),
     embed!("sign-in.js", SCRIPT),
     embed!("site.js", SCRIPT),

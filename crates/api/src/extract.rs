@@ -80,7 +80,8 @@ pub struct Upload {
 }
 
 impl Upload {
-    async fn read(request: Request, weight: usize) -> Result<Self> {
+    /// Takes a body of any type, that needs `weight` times its size in memory.
+    pub async fn read(request: Request, weight: usize) -> Result<Self> {
         let (parts, mut body) = request.into_parts();
         let lane = &pass(&parts.extensions)?.lane;
         if body.size_hint().lower() > BODY_BYTES_MAX as u64 {

@@ -9,8 +9,10 @@ mod app;
 mod console;
 mod error;
 mod extract;
+mod follower;
 mod hub;
 mod lane;
+mod list;
 mod metrics;
 mod openapi;
 mod outbound;
@@ -41,7 +43,7 @@ pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
 use sign_in::SignIn;
 use tamsin_fhir::Mapping;
-use tamsin_office::Office;
+use tamsin_office::{Action, Event, Office};
 use tamsin_records::Columns;
 use tamsin_site::Site;
 use tokio::net::TcpListener;
@@ -57,12 +59,14 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         config.approval,
     )
     .map_err(Error::Thread)?;
+    office.note(Event::anonymous(Action::Started));
     let sign_in =
         (config.oidc.as_ref()).map(|settings| SignIn::new(config, settings, office.clone()));
     let app = Arc::new(AppState {
         sign_in: sign_in.transpose()?.map(Arc::new),
         office,
         waiting_links: Default::default(),
+        follower: Default::default(),
         site,
         columns,
         mapping,
@@ -74,6 +78,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
     }
     tokio::spawn(routes::drafts::watch_links(app.clone()));
+    tokio::spawn(follower::run(app.clone()));
 
     let mut router = Router::from(routes::public());
     for (lane, routes) in routes::lanes() {

@@ -32,7 +32,7 @@ pub fn check(reference: &str, ids: &[PatientId]) -> Result<String> {
 }
 
 /// Control characters, and those that hide or reorder the text around them.
-fn is_invisible(c: char) -> bool {
+pub fn is_invisible(c: char) -> bool {
     c.is_control()
         || matches!(c, '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{feff}')
         || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2060}'..='\u{206f}')

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use reqwest::Method;
 use tamsin_protocol::Pseudonym;
+use reqwest::header::CONTENT_TYPE;
 use tamsin_records::PatientId;
+use tamsin_records::headings::plain;
 
 use crate::client::exposed;
 use crate::shapes::*;
@@ -33,6 +35,23 @@ impl Client {
     /// What erasing up to [`IDS_MAX`] patients would do. It requests nothing.
     pub async fn preview(&self, patients: &[PatientId]) -> Result<Preview, Error> {
         self.post("/v1/erasures/preview", &exposed(patients)).await
+    }
+
+    /// The patients that a file lists, or its faults. The columns with the `ignored` headings are
+    /// left out.
+    pub async fn read_list(&self, file: Vec<u8>, ignored: &[String]) -> Result<PatientList, Error> {
+        // The site compares only the letters and digits of a heading.
+        let ignored: Vec<_> = ignored.iter().map(|heading| plain(heading)).collect();
+        let path = format!("/v1/lists/read?ignore={}", ignored.join(","));
+        let request = self.request(Method::POST, &path);
+        self.json(request.header(CONTENT_TYPE, "text/csv").body(file))
+            .await
+    }
+
+    /// The erasures that `text` names, as a patient's id, a case reference or an erasure's own id.
+    pub async fn search(&self, text: &str) -> Result<Matches, Error> {
+        let text = text.into();
+        self.post("/v1/erasures/search", &Search { text }).await
     }
 
     /// The erasures of up to [`IDS_MAX`] patients, in order.

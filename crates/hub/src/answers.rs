@@ -95,6 +95,8 @@ impl Question {
                 let open = state.open_proposals(clock::wall_ms());
                 Ok(Some(Answer::Proposals(open.cloned().collect())))
             }
+            Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
+            &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),
             Query::Network => Ok(Some(Answer::Network(overview().network()))),
             &Query::Page { offset, limit } => {

@@ -3,8 +3,9 @@
 //!
 //! Only the trail is stored. The rest, the `register`, follows from it, so nothing can be asked for
 //! or approved that the trail does not show. A `writer` thread keeps the trail's `replicas`, each a
-//! SQLite `database`.
+//! SQLite `database`. The `chronicle` compares the trail with the ledger, and fills in what it lacks.
 
+mod chronicle;
 mod database;
 mod error;
 mod patients;
@@ -20,6 +21,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
+use chronicle::Chronicle;
 use database::Span;
 pub use error::Error;
 pub use patients::Patients;
@@ -31,6 +33,7 @@ pub use tamsin_client::shapes::{Action, Event};
 use tamsin_client::shapes::{Request, Timestamp};
 use tamsin_node::Approval;
 use tamsin_protocol::Pseudonym;
+use tamsin_protocol::trail::TrailMark;
 use throttle::Throttle;
 use tokio::sync::{oneshot, watch};
 use writer::Task;
@@ -48,6 +51,9 @@ pub struct Office {
     /// Each sender holds a place in a lane or is throttled, and the writer waits only for a disk.
     tasks: mpsc::Sender<Task>,
     trouble: watch::Receiver<Option<String>>,
+    /// Locked after the register, if both are.
+    chronicle: Arc<Mutex<Chronicle>>,
+    mark: watch::Receiver<TrailMark>,
 }
 
 /// What became of a request to erase.
@@ -64,7 +70,12 @@ impl Office {
     /// Opens the trail, of which each of `disks` has a copy. Fails only for want of a thread.
     pub fn open(disks: &[PathBuf], approval: Option<Approval>) -> std::io::Result<Self> {
         let mut register = Register::new(approval);
-        let replicas = Replicas::open(disks, |event| register.apply(&event));
+        let mut chronicle = Chronicle::default();
+        let replicas = Replicas::open(disks, |id, event| {
+            register.apply(&event);
+            chronicle.replay(id, &event);
+        });
+        let mark = replicas.mark.subscribe();
         let ((tasks, queue), (report, trouble)) = (mpsc::channel(), watch::channel(None));
         std::thread::Builder::new()
             .name("audit-trail".into())
@@ -74,6 +85,8 @@ impl Office {
             throttle: Arc::default(),
             tasks,
             trouble,
+            chronicle: Arc::new(Mutex::new(chronicle)),
+            mark,
         })
     }
 
@@ -145,6 +158,7 @@ impl Office {
 
     fn append(&self, register: &mut Register, event: Event, urgency: Urgency) {
         register.apply(&event);
+        lock(&self.chronicle).apply(&event);
         _ = self.tasks.send(Task::Append(event, urgency));
     }
 

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
+use tamsin_protocol::trail::TrailMark;
+use tokio::sync::watch;
 
+use crate::chronicle::is_original;
 use crate::database::{Database, Fault, Row, Span};
 use crate::error::Error;
 
@@ -49,6 +52,10 @@ impl Replica {
 pub(crate) struct Replicas {
     replicas: Vec<Replica>,
     last_id: i64,
+    /// The original events that some copy has, or has in its backlog.
+    queued: TrailMark,
+    /// Those that are durable in one copy.
+    pub(crate) mark: watch::Sender<TrailMark>,
     /// Events that no copy had room for, and that the trail has yet to own up to.
     dropped: u64,
     /// Whether an awaited event was among them since the last write.
@@ -59,9 +66,9 @@ pub(crate) struct Replicas {
 }
 
 impl Replicas {
-    /// Opens and mends the copies, and shows `replay` every event in order. It goes without a copy
+    /// Opens and mends the copies, and shows `replay` every id and event in order. It goes without a copy
     /// that cannot be opened, because the site must still erase.
-    pub(crate) fn open(disks: &[PathBuf], mut replay: impl FnMut(Event)) -> Self {
+    pub(crate) fn open(disks: &[PathBuf], mut replay: impl FnMut(i64, Event)) -> Self {
         let (mut databases, mut fault_at_start) = (Vec::new(), None);
         for folder in disks.iter().map(|disk| disk.join(FOLDER)) {
             match open_or_salvage(&folder) {
@@ -75,12 +82,17 @@ impl Replicas {
                 fault_at_start = Some(format!("its copies cannot be made alike: {fault}"));
             }
         }
-        let mut last_id = 0;
+        let (mut last_id, mut queued) = (0, TrailMark::default());
         let replayed = databases.first().map(|first| {
             first.scan(|rows| {
                 rows.iter().try_for_each(|row| {
                     last_id = row.id;
-                    row.event().map(&mut replay)
+                    let event = row.event()?;
+                    if is_original(&event) {
+                        queued.add(row.id);
+                    }
+                    replay(row.id, event);
+                    Ok(())
                 })
             })
         });
@@ -95,6 +107,8 @@ impl Replicas {
         Self {
             replicas: databases.into_iter().map(replica).collect(),
             last_id,
+            queued,
+            mark: watch::Sender::new(queued),
             dropped: 0,
             dropped_awaited: false,
             fault_at_start,
@@ -107,6 +121,7 @@ impl Replicas {
         // Ids follow the clock, so that a copy restored from a backup does not use one again.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.last_id = (now.as_micros() as i64).max(self.last_id + 1);
+        let is_counted = is_original(&event);
         let row = Arc::new(Row::new(self.last_id, event));
         // Routine events must leave room for the others.
         let bytes_max = match urgency {
@@ -121,6 +136,9 @@ impl Replicas {
                 is_queued = true;
             }
         }
+        if is_queued && is_counted {
+            self.queued.add(row.id);
+        }
         self.dropped += u64::from(!is_queued);
         self.dropped_awaited |= !is_queued && urgency == Urgency::Awaited;
     }
@@ -132,7 +150,11 @@ impl Replicas {
         let fault = outcomes.iter().find_map(|outcome| outcome.as_ref().err());
         self.fault_in_writing = fault.map(Fault::to_string);
         let has_room = |replica: &Replica| replica.backlog.is_empty();
-        if self.dropped > 0 && self.replicas.iter().any(has_room) {
+        let is_written = self.replicas.iter().any(has_room);
+        if is_written && *self.mark.borrow() != self.queued {
+            self.mark.send_replace(self.queued);
+        }
+        if self.dropped > 0 && is_written {
             let event = Event {
                 count: std::mem::take(&mut self.dropped),
                 ..Event::anonymous(Action::EventsDropped)

@@ -9,7 +9,7 @@ use crate::{Action, Event};
 /// Starts on `disks`, adds an event for each of `names`, and gives the names that were there.
 fn run(disks: &[PathBuf], names: &[&str]) -> Vec<String> {
     let mut found = Vec::new();
-    let mut replicas = Replicas::open(disks, |event| found.extend(event.who));
+    let mut replicas = Replicas::open(disks, |_, event| found.extend(event.who));
     for name in names {
         replicas.push(Event::new(Action::SignedIn, name), Urgency::Awaited);
     }
@@ -62,7 +62,7 @@ fn one_disk_of_two_is_enough_and_none_is_a_failure() {
     fs::write(&disks[0], "not a folder").unwrap();
     run(&disks, &["ann"]);
     assert_eq!(run(&disks[1..], &[]), ["ann"]);
-    let mut replicas = Replicas::open(&disks[..1], drop);
+    let mut replicas = Replicas::open(&disks[..1], |_, _| {});
     replicas.push(Event::new(Action::SignedIn, "bob"), Urgency::Awaited);
     assert!(replicas.write().is_err() && replicas.trouble().is_some());
 }

@@ -9,6 +9,7 @@ use tamsin_transparency::{Hash, Tree, leaf_hash};
 use crate::encoding::encode;
 use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
 use crate::systems::Declaration;
+use crate::trail::TrailMark;
 use crate::{
     Admission, Attestation, Commitment, Configuration, Coverage, Digest, LogIndex, Manifest,
     Millis, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
@@ -215,6 +216,8 @@ pub enum Event {
     Admit(Admission),
     /// A proposal has enough approvals, and takes effect.
     Enact(Box<Ballot>),
+    /// How far the audit trail of `site` has come.
+    MarkTrail { site: SiteId, mark: TrailMark },
 }
 
 /// The terms on which a federation starts.

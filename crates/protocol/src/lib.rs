@@ -28,6 +28,7 @@ mod state;
 mod statement;
 mod status;
 pub mod systems;
+pub mod trail;
 mod version;
 
 pub use admission::{Admission, Application, Denial, Invitation, Ticket};

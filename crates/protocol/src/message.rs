@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Hash;
 
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
+use crate::trail::TrailMark;
 use crate::{
     Admitted, Answer, Application, Attestation, Commitment, ConfigChange, Denial, ErasureOrder,
     ErasureStatus, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex, Millis, Provenance,
@@ -121,6 +122,8 @@ pub enum Call {
     Query(Query),
     /// Changes the federation's configuration.
     Reconfigure(ConfigChange),
+    /// Says how far the site's audit trail has come.
+    MarkTrail(TrailMark),
     /// Puts back requests and links that the ledger may have lost.
     RestoreRequests(Vec<Receipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them

@@ -1,6 +1,6 @@
 //! Questions that the leading hub answers from its state.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
 use crate::sealing::{Sample, Sampling};
+use crate::trail::{TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, Position, Preview, Pseudonym, SiteId, Stage,
     WaitingLink,
@@ -75,6 +76,10 @@ pub enum Query {
         /// Zero, or where the last page said to go on.
         start: usize,
     },
+    /// The ids of the erasures in a range of ids.
+    Within(RangeInclusive<Pseudonym>),
+    /// What the asking site's audit trail should have, from the start or from where it left off.
+    Trail(Option<TrailPlace>),
     /// Something that can be checked without trusting the hub.
     Proof(Wanted),
 }
@@ -127,6 +132,10 @@ pub enum Answer {
     Feed(Vec<ErasureStatus>, Option<Bookmark>),
     /// That page.
     Received(Received),
+    /// The first few of them.
+    Within(Vec<Pseudonym>),
+    /// The next page of that.
+    Trail(TrailPage),
     /// In the encoding of the proof crate, which the rules need not read.
     Proof(Bytes),
     /// The erasure is not complete.

@@ -10,6 +10,7 @@ mod delimited;
 mod error;
 mod files;
 mod header;
+pub mod headings;
 mod parquet;
 mod question;
 mod record;

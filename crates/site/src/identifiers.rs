@@ -137,6 +137,13 @@ impl Site {
     }
 }
 
+impl Systems {
+    /// Why `id` would be refused, in words that do not quote it.
+    pub fn objection(&self, id: &PatientId) -> Option<String> {
+        self.check(id).err().map(|refusal| refusal.to_string())
+    }
+}
+
 /// The first row whose id is refused.
 struct Refused(usize, Refusal);
 

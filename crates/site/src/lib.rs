@@ -46,6 +46,7 @@ use tamsin_learn::Model;
 use tamsin_node::SiteConfig;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{self as rules, ClientRequest, Outcome};
+use tamsin_protocol::trail::TrailMark;
 use tamsin_protocol::{
     Answer, ConfigChange, Digest, ErasureOrder, ErasureStatus, Incarnation, Pseudonym, Query,
     Reply, SiteId, Stage,
@@ -202,6 +203,11 @@ impl Site {
     /// Writes a proposal, an approval or a declaration to the ledger.
     async fn reconfigure(&self, change: ConfigChange) -> Result<(), Error> {
         self.done(ClientRequest::Reconfigure(change)).await
+    }
+
+    /// Has the ledger remember how far this site's audit trail has come.
+    pub async fn mark_trail(&self, mark: TrailMark) -> Result<(), Error> {
+        self.done(ClientRequest::MarkTrail(mark)).await
     }
 
     /// Consents to going on with a ledger that was rolled back, without the `excused` sites.

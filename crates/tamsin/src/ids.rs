@@ -1,36 +1,71 @@
-//! Patients' ids, from the command line and from a file.
+//! Patients' ids, from the command line and from a file. The site reads the file, as it does for
+//! the console.
 
+use std::fmt::Write;
 use std::fs;
-use std::path::Path;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
+use tamsin_client::shapes::ListFault;
+use tamsin_client::{Client, retry};
 use tamsin_records::PatientId;
 
-/// Those `given`, and then the lines of `file`, which is `-` for standard input.
-pub fn read(given: &[String], file: Option<&Path>) -> Result<Vec<PatientId>> {
-    let text = match file {
-        None => String::new(),
-        Some(file) if file == Path::new("-") => std::io::read_to_string(std::io::stdin())?,
-        Some(file) => {
-            fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?
+use crate::target::PATIENCE;
+
+/// The flags that name a list of patients.
+#[derive(clap::Args)]
+pub struct ListFile {
+    /// A file with one id a line, or a CSV file with the columns patient_id and perhaps hospital,
+    /// or - for standard input. This keeps ids out of your shell's history
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// A column of the file that says nothing of whose number an id is
+    #[arg(long = "ignore-column", value_name = "HEADING", requires = "file")]
+    ignored: Vec<String>,
+}
+
+impl ListFile {
+    /// Those `given`, exactly as they are spelt, and then the patients of the file.
+    pub async fn read(&self, given: &[String], site: &Client) -> Result<Vec<PatientId>> {
+        let mut ids = given.to_vec();
+        if let Some(file) = &self.file {
+            let bytes =
+                contents(file).with_context(|| format!("cannot read {}", file.display()))?;
+            let list = retry(PATIENCE, || site.read_list(bytes.clone(), &self.ignored)).await?;
+            if !list.faults.is_empty() {
+                bail!("{} is refused:{}", file.display(), account(&list.faults));
+            }
+            if !list.unused_columns.is_empty() {
+                eprintln!("Columns not used: {}.", list.unused_columns.join(", "));
+            }
+            ids.extend(list.patients.into_iter().map(|patient| patient.patient_id));
         }
-    };
-    // Ids are compared byte for byte, so a spreadsheet's byte order mark would erase nobody and
-    // call it complete.
-    let lines = text
-        .trim_start_matches('\u{feff}')
-        .lines()
-        .filter(|line| !line.is_empty());
-    let ids = given
-        .iter()
-        .map(String::as_str)
-        .chain(lines)
-        .zip(1..)
-        .map(|(id, number)| {
+        let checked = ids.into_iter().zip(1..).map(|(id, number)| {
             PatientId::new(id)
                 .with_context(|| format!("id number {number} is not 1 to 128 bytes long"))
         });
-    let ids: Vec<_> = ids.collect::<Result<_>>()?;
-    ensure!(!ids.is_empty(), "the file lists no patient");
-    Ok(ids)
+        checked.collect()
+    }
+}
+
+fn contents(file: &Path) -> io::Result<Vec<u8>> {
+    if file != Path::new("-") {
+        return fs::read(file);
+    }
+    let mut bytes = Vec::new();
+    io::stdin().read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+fn account(faults: &[ListFault]) -> String {
+    let mut text = String::new();
+    for fault in faults {
+        _ = write!(text, "\n  {fault}");
+    }
+    if faults.iter().any(|fault| fault.column.is_some()) {
+        text +=
+            "\nIf a column says nothing of whose number an id is, pass --ignore-column HEADING.";
+    }
+    text
 }

@@ -6,6 +6,7 @@ pub mod erasures;
 mod export;
 mod lineage;
 mod links;
+pub mod lists;
 mod members;
 mod model;
 mod predict;
@@ -14,6 +15,7 @@ mod proof;
 mod proposals;
 mod records;
 mod recovery;
+mod search;
 pub mod status;
 mod systems;
 mod trail;
@@ -53,6 +55,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             lineage::version, lineage::contribution, lineage::shards, lineage::chain,
             model::model, status::network
         ),
+        lane!(&[Erase, Audit], 16 => lists::read, search::search),
         lane!(&[Admin], 16 => members::invite, members::remove, systems::declare),
         lane!(&[Erase, Audit], 256 =>
             proof::certificate, proof::printable, proof::head, proof::entry, proof::keys

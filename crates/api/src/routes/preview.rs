@@ -8,7 +8,7 @@ use tamsin_client::shapes::{Erasures, Forecast, PatientIds, PatientPreview, Prev
 use tamsin_office::{Action, Event};
 
 use super::erasures::shown;
-use super::records;
+use super::{lists, records};
 use crate::app::App;
 use crate::extract::{Patients, Who};
 use crate::pools;
@@ -32,13 +32,17 @@ pub async fn preview(
     app.office.record(event).await?;
     let (persons, unknown_sites) = app.site.preview(&pseudonyms).await?;
     let erasures = app.site.lookup(pseudonyms.clone()).await?;
+    let (systems, hospitals) = (app.site.known_systems(), app.site.names().await?);
     let gather = move || {
         let (engine, names) = (app.site.engine(), Names::new(&app));
         let reviewed = Review::from_previews(pseudonyms.clone(), &persons).patients();
         let places = engine.placements(&pseudonyms);
         let patients: Vec<_> = (pseudonyms.iter().zip(persons).zip(places).zip(erasures))
-            .map(|(((&id, person), places), erasure)| PatientPreview {
+            .zip(ids.iter().map(|id| lists::owner(id, &systems, &hospitals)))
+            .map(|((((&id, person), places), erasure), (system, hospital))| PatientPreview {
                 id,
+ system,
+ hospital,
                 forecast: forecast(&person),
                 identifiers: person.identifiers,
                 linked: person

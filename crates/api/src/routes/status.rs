@@ -221,6 +221,7 @@ fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOvervi
         },
         silent_ms: standing.silent_ms,
         enrolled: standing.enrolled,
+        patients: standing.patients,
         share_serving: coverage.share(),
         shards: ShardCounts {
             serving: coverage.whole_shards,

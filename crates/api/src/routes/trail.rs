@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
-use crate::{pools, spreadsheet};
+use crate::{follower, pools, spreadsheet};
 
 const COLUMNS: &str = "at,who,action,count,reference,draft,detail,pseudonym\n";
 
@@ -44,7 +44,9 @@ enum Format {
 
 /// Export this site's audit trail
 ///
-/// Who signed in, was refused, looked up, linked, erased or approved, and when. Oldest first.
+/// Who signed in, was refused, looked up, linked, erased or approved, and when; and which
+/// hospital asked to erase this one's patients. Oldest first. Every `gap` that touches the period is
+/// among the events.
 #[utoipa::path(
     get, path = "/v1/audit-trail", tag = "operations", params(Period),
     responses((status = 200, description = "The period's events.", content((Event = "application/jsonl"), (String = "text/csv"))))
@@ -54,7 +56,11 @@ pub async fn export(
     Who(caller): Who,
     Params(Period { from, to, format }): Params<Period>,
 ) -> Result<Response> {
-    let event = Event::new(Action::Exported, &caller.name).detail("the audit trail");
+    let detail = match follower::catch_up_briefly(&app).await {
+        Some(_) => "the audit trail",
+        None => "the audit trail; no hub answered, so recent erasures and gaps may not be in it",
+    };
+    let event = Event::new(Action::Exported, &caller.name).detail(detail);
     app.office.record(event).await?;
     let (media_type, heading, write): (_, _, fn(&Event) -> String) = match format {
         Some(Format::Csv) => ("text/csv", COLUMNS, csv_lines),
@@ -63,6 +69,10 @@ pub async fn export(
     // The second of grace takes in the counts of refusals, which the first page has written.
     let to_ms = to.map_or(Timestamp::now().0 + 1000, |to| to.0);
     let period_ms = from.map_or(0, |from| from.0)..to_ms;
+    // A gap is noticed only after it ends, which may be after the period that it spoils.
+    let mut gaps = app.office.gaps();
+    gaps.retain(|gap| gap.since < Some(Timestamp(to_ms)) && gap.at.0 >= to_ms);
+    let gaps: String = gaps.iter().map(write).collect();
     let pages = stream::try_unfold(0, move |after| {
         let (app, period_ms) = (app.clone(), period_ms.clone());
         async move {
@@ -74,7 +84,11 @@ pub async fn export(
     let mut pages = Box::pin(pages.fuse());
     // Once the reply has begun, a failure can only cut it short.
     let first = heading.to_owned() + &pages.try_next().await?.unwrap_or_default();
-    let body = Body::from_stream(stream::iter([Ok(first)]).chain(pages));
+    let body = Body::from_stream(
+        stream::iter([Ok(first)])
+            .chain(pages)
+            .chain(stream::iter([Ok(gaps)])),
+    );
     Ok(([(CONTENT_TYPE, media_type)], body).into_response())
 }
 
@@ -95,6 +109,7 @@ pub async fn latest(
     State(app): State<App>,
     Params(Cursor { before }): Params<Cursor>,
 ) -> Result<Json<LatestEvents>> {
+    let witnessed = follower::catch_up_briefly(&app).await;
     let before = before.unwrap_or(i64::MAX);
     let mut page = app.office.latest(before, LATEST_EVENTS).await?;
     for event in &mut page.events {
@@ -110,6 +125,9 @@ pub async fn latest(
     Ok(Json(LatestEvents {
         events: page.events,
         older,
+        gaps: app.office.gaps(),
+        is_checked: witnessed.is_some(),
+        is_witnessed: witnessed == Some(*app.office.marks().borrow()),
     }))
 }
 

@@ -3,6 +3,7 @@
 
 mod export;
 mod links;
+mod lists;
 mod model;
 mod office;
 mod overview;
@@ -20,6 +21,7 @@ use utoipa::ToSchema;
 
 pub use self::export::*;
 pub use self::links::*;
+pub use self::lists::*;
 pub use self::model::*;
 pub use self::office::*;
 pub use self::overview::*;

@@ -162,6 +162,17 @@ pub enum Action {
     DecisionsAccepted,
     /// Events were lost while no disk took them.
     EventsDropped,
+    /// The site started.
+    Started,
+    /// At least `count` events are missing from the time between `since` and `at`, because the
+    /// trail was emptied, restored or damaged.
+    Gap,
+    /// The ledger has requests to erase these patients of this hospital, from `asked_at_site`.
+    PatientsErased,
+    /// Links brought these further identifiers into a request that this site took.
+    LinkedIdentifiersErased,
+    /// The ledger has requests that this site took, and the trail has lost who asked.
+    RequestRecovered,
 }
 
 impl fmt::Display for Action {
@@ -194,6 +205,13 @@ pub struct Event {
     /// How many of the patients, at the end of the list, were not named but brought in by links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub linked: Option<u64>,
+    /// For `patients_erased`, the site that took the request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_at_site: Option<String>,
+    /// For a gap, when it began. For an erasure that was read from the ledger, when it was
+    /// accepted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<Timestamp>,
     /// More, in words.
     pub detail: Option<String>,
     /// The patients, by the ids that their erasures have or would have.
@@ -215,6 +233,13 @@ pub struct LatestEvents {
     pub events: Vec<Event>,
     /// What to pass as `before` for older events; null if there are none.
     pub older: Option<i64>,
+    /// Every gap in the whole trail, oldest first.
+    pub gaps: Vec<Event>,
+    /// False if no hub answered. The trail may then lack recent erasures, or a gap's mark.
+    pub is_checked: bool,
+    /// Whether the ledger knows how long the trail is now, so that any loss would be marked. It
+    /// lags by about a second.
+    pub is_witnessed: bool,
 }
 
 impl Event {
@@ -238,6 +263,8 @@ impl Event {
             draft: None,
             draft_author: None,
             linked: None,
+            asked_at_site: None,
+            since: None,
             detail: None,
             pseudonyms: Vec::new(),
         }

@@ -59,6 +59,10 @@ pub struct PatientPreview {
     /// The id that the erasure has, or would have.
     #[schema(value_type = String)]
     pub id: Pseudonym,
+    /// The identifier system that the id is in.
+    pub system: String,
+    /// The hospital whose own system that is, by name and code; null for any other system.
+    pub hospital: Option<String>,
     /// Whether anybody would be found.
     pub forecast: Forecast,
     /// How many identifiers the person has, this one included.
@@ -147,6 +151,9 @@ pub struct SiteOverview {
     /// The patients that it has ever loaded, erased ones included. No hub is told a number of
     /// records.
     pub enrolled: u64,
+    /// Those of them whose erasure has not been requested. A person who was seen at two hospitals
+    /// counts at both.
+    pub patients: u64,
     /// The share of its slices that the newest version has, from 0 to 1.
     pub share_serving: f64,
     /// Its shards in the newest version.

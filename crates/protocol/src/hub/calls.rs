@@ -60,6 +60,10 @@ impl EntryBuilder<'_> {
                 Priority::Vital,
             ),
             Call::Reconfigure(change) => self.reconfigure(quotas, site, change),
+            Call::MarkTrail(mark) => {
+                let event = Event::MarkTrail { site, mark };
+                self.charge(quotas, site, event, Priority::Ordinary)
+            }
             Call::Vouch { excused } => self.vouch(quotas, site, &excused),
         };
         DeferredReply::Reply(id, outcome.err().unwrap_or(Reply::Done))
@@ -78,6 +82,8 @@ impl EntryBuilder<'_> {
                     !state.knows_roster(site)
                         && member.roster.len() + pseudonyms.len() <= quotas.patients_max()
                 }
+                // It goes on erasing its patients, so its audit trail must go on showing that.
+                Call::Query(Query::Trail(_)) => true,
                 other => matches!(other, Call::RestoreRequests(_) | Call::Vouch { .. }),
             };
             return allowed.then_some(()).ok_or(Reply::Removed);
@@ -194,7 +200,7 @@ impl Call {
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),
             Self::Vouch { excused } => excused.len(),
-            Self::Query(_) | Self::Reconfigure(_) => 0,
+            Self::Query(_) | Self::Reconfigure(_) | Self::MarkTrail(_) => 0,
         }
     }
 }

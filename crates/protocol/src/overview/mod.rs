@@ -60,6 +60,8 @@ pub struct Standing {
     pub silent_ms: Millis,
     /// How many patients it has ever enrolled.
     pub enrolled: u64,
+    /// How many of those nobody has asked to erase.
+    pub patients: u64,
     /// Its place in the newest version.
     pub slot: Slot,
     /// How many erasures wait for it.
@@ -146,6 +148,7 @@ impl<'a> Overview<'a> {
                 away,
                 silent_ms: silence_ms(site),
                 enrolled: member.roster.len() as u64,
+                patients: member.roster.len() as u64 - state.erasures().count_at(site),
                 slot: member.slot,
                 owed: owed.len() as u64,
             });

@@ -9,6 +9,7 @@ use crate::governance::{Governance, Unsound};
 #[cfg(doc)]
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::sealing::{Credentials, Identity, Members};
+use crate::trail::TrailMark;
 use crate::{
     CallId, ConfigChange, Digest, ErasureOrder, Holding, Incarnation, LinkChange, LogIndex, Millis,
     Pseudonym, Query, Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans,
@@ -69,6 +70,8 @@ pub enum ClientRequest {
     Query(Query),
     /// Changes the federation's configuration.
     Reconfigure(ConfigChange),
+    /// Says how far the site's audit trail has come.
+    MarkTrail(TrailMark),
 }
 
 /// How a client request ended.

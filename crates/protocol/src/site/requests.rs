@@ -25,6 +25,7 @@ impl Session {
                 ClientRequest::Link(change) => (id, Call::Link(change.clone())),
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
+                ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),
             });
         }
         self.requests_sent = core.last_call;
@@ -92,7 +93,8 @@ impl Session {
             (Some(ClientRequest::Confirm(_)), _) if self.ends_at.is_some() => return,
             (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
             | (Some(ClientRequest::Link(_)), Reply::Linked(_))
-            | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done) => {}
+            | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
+            | (Some(ClientRequest::MarkTrail(_)), Reply::Done) => {}
             (Some(ClientRequest::Confirm(_)) | None, Reply::Unavailable(_)) => {
                 self.ends_at.get_or_insert(now + LINGER_MS);
                 return;

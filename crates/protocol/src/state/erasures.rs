@@ -4,6 +4,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,9 @@ use crate::{
     Attestation, Claim, ErasureRequest, LogIndex, Position, Pseudonym, RosterStatus, Seal, SiteId,
     Stage,
 };
+
+/// A range is asked for by the first digits of an id, which few erasures share.
+const WITHIN_MAX: usize = 100;
 
 /// The erasure of one identifier, with the log index at which it took each step; zero for a step
 /// not yet taken.
@@ -44,6 +48,8 @@ pub struct Erasure {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct PendingErasures {
     last: LogIndex,
+    /// How many there have ever been.
+    count: u64,
     /// Those that the site's slot may still owe something to, oldest first.
     uncleared: VecDeque<(LogIndex, usize)>,
     /// The indexes in `Erasures::all` of those that the site has not attested.
@@ -218,6 +224,7 @@ impl Erasures {
     fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
+        pending.count += 1;
         pending.uncleared.push_back((log_index, index));
         pending.owed.insert(index);
         *self.tainted_slots.entry(index).or_default() += 1;
@@ -396,7 +403,7 @@ impl Erasures {
     }
 
     /// The erasures that this one waits for, itself among them.
-    pub(super) fn members(
+    pub(crate) fn members(
         &self,
         pseudonym: Pseudonym,
     ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {
@@ -503,6 +510,18 @@ impl Erasures {
     fn has_attested(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
         self.attestations(pseudonym)
             .any(|(attester, _)| attester == site)
+    }
+
+    /// How many of the patients on the roster of `site` are erased, or being erased.
+    pub(crate) fn count_at(&self, site: SiteId) -> u64 {
+        self.pending.get(&site).map_or(0, |pending| pending.count)
+    }
+
+    /// The first few erased pseudonyms in a range, in order.
+    pub fn within(&self, range: &RangeInclusive<Pseudonym>) -> Vec<Pseudonym> {
+        let from_start = self.indexes.starting_at(*range.start());
+        let inside = from_start.map_while(|(id, _)| range.contains(&id).then_some(id));
+        inside.take(WITHIN_MAX).collect()
     }
 
     /// The log index of the last erasure that named `site`.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_transparency::Roster;
 
 use super::timeline::as_of;
+use crate::trail::TrailMark;
 use crate::{Commitment, Digest, LogIndex, SiteId, Slot};
 
 /// What the ledger knows of one site.
@@ -26,6 +27,8 @@ pub struct Member {
     pub slot: Slot,
     /// Each log index at which its slot changed, and the contribution in it from then on.
     pub contributions: Vector<(LogIndex, Option<Digest>)>,
+    /// How far its audit trail had come when it last said so.
+    pub trail: TrailMark,
 }
 
 impl Member {

@@ -71,6 +71,7 @@ impl State {
             enrolled_at: 0,
             slot,
             contributions: Vector::default(),
+            trail: Default::default(),
         });
         SiteId(self.members.len() as u16)
     }

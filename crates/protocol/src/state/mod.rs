@@ -217,6 +217,7 @@ impl State {
             Event::Vouch { site } => self.vouch(log_index, *site),
             Event::Excuse { site } => self.excuse(*site),
             Event::Resume => self.resume(log_index),
+            Event::MarkTrail { site, mark } => self.member_mut(*site).trail = *mark,
         }
     }
 

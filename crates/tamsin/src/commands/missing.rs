@@ -1,13 +1,11 @@
 //! `tamsin missing`.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
 use tamsin_client::shapes::IDS_MAX;
 use tamsin_client::{Client, retry};
 use tamsin_records::PatientId;
 
-use crate::ids;
+use crate::ids::ListFile;
 use crate::target::{PATIENCE, Target};
 
 /// Say which patients' records a site has lost, so that they can be sent again
@@ -24,10 +22,8 @@ pub struct Args {
     /// The patients' ids
     #[arg(required_unless_present_any = ["file", "write_off_all"])]
     patients: Vec<String>,
-    /// A file with one id a line, or - for standard input. This keeps ids out of your shell's
-    /// history
-    #[arg(long)]
-    file: Option<PathBuf>,
+    #[command(flatten)]
+    list: ListFile,
     /// Give up what is missing of these patients, because the source has deleted or changed it
     #[arg(long)]
     write_off: bool,
@@ -38,10 +34,11 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let patients = (!args.write_off_all)
-        .then(|| ids::read(&args.patients, args.file.as_deref()))
-        .transpose()?;
     let site = args.target.site().await?;
+    let patients = match args.write_off_all {
+        true => None,
+        false => Some(args.list.read(&args.patients, &site).await?),
+    };
     let mut written_off = 0;
     match patients {
         Some(patients) if !args.write_off => return list(&site, &patients).await,

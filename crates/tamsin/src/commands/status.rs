@@ -210,14 +210,14 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
     let width = (labels.iter()).fold(10, |width, label| width.max(label.chars().count() + 2));
     println!(
         "\n{:<width$}{:<10}{:>12}{:>10}{:>15}",
-        "SITE", "STATE", "ENROLLED", "IN MODEL", "ERASURES OWED"
+        "SITE", "STATE", "PATIENTS", "IN MODEL", "ERASURES OWED"
     );
     for (
         label,
         SiteOverview {
             site,
             state,
-            enrolled,
+            patients,
             share_serving,
             erasures_owed,
             ..
@@ -231,11 +231,11 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             Presence::Away => "away",
             Presence::Removed => "removed",
         };
-        let share = match enrolled {
+        let share = match patients {
             0 => "-".into(),
             _ => format!("{}%", (100.0 * share_serving).floor()),
         };
-        println!("{label:<width$}{state:<10}{enrolled:>12}{share:>10}{erasures_owed:>15}");
+        println!("{label:<width$}{state:<10}{patients:>12}{share:>10}{erasures_owed:>15}");
     }
     print_sharing(statuses);
 }
@@ -301,6 +301,7 @@ mod tests {
                 state,
                 silent_ms,
                 enrolled: 0,
+                patients: 0,
                 share_serving: 0.0,
                 shards,
                 erasures_owed: 2,

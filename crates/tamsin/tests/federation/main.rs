@@ -28,6 +28,7 @@ mod links;
 mod membership;
 mod office;
 mod recovery;
+mod registers;
 mod resharding;
 mod scoring;
 mod sealing;

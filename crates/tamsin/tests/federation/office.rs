@@ -332,8 +332,9 @@ async fn the_trail_says_who_did_what_and_names_no_patient() -> Result<()> {
         refusal.detail.as_deref(),
         Some("403 at /v1/erasures/preview")
     );
-    assert_eq!(by(None).map(|event| event.count).sum::<u64>(), 1000);
-    assert!(by(None).count() < 70);
+    let strangers = || by(None).filter(|event| event.action == Action::Refused);
+    assert_eq!(strangers().map(|event| event.count).sum::<u64>(), 1000);
+    assert!(strangers().count() < 70);
     let is_request = |event: &&Event| event.action == Action::ErasureRequested;
     let request = trail.iter().find(is_request).unwrap();
     assert_eq!(request.pseudonyms, [id]);

@@ -210,6 +210,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::Page { .. }
             | Query::Feed { .. }
             | Query::Received { .. }
+            | Query::Trail(_)
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,
         Call::Erase(orders) => bytes(links(

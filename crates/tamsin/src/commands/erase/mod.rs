@@ -15,6 +15,7 @@ use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 
 use crate::exit::Exit;
+use crate::ids::ListFile;
 use crate::progress;
 use crate::target::{PATIENCE, Target};
 
@@ -27,18 +28,16 @@ use crate::target::{PATIENCE, Target};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin erase net/site-1 MRN-0012345 --reference DSR-42 --certificates proofs/
-  tamsin erase net/site-1 --file registry.txt --dry-run
-  tamsin erase net/site-1 --file registry.txt --wait accepted")]
+  tamsin erase net/site-1 --file registry.csv --dry-run
+  tamsin erase net/site-1 --file registry.csv --wait accepted")]
 pub struct Args {
     #[command(flatten)]
     target: Target,
     /// The patients' ids
     #[arg(required_unless_present = "file")]
     patients: Vec<String>,
-    /// A file with one id a line, or - for standard input. This keeps ids out of your shell's
-    /// history
-    #[arg(long)]
-    file: Option<PathBuf>,
+    #[command(flatten)]
+    list: ListFile,
     /// Your name for the case. It is kept for good, so it must not name a patient
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -69,13 +68,13 @@ fn state() -> impl TypedValueParser<Value = State> {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let patients =
-        crate::ids::read(&args.patients, args.file.as_deref()).context("nothing was erased")?;
     if let Some(folder) = &args.certificates {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
     }
     let site = args.target.site().await?;
+    let patients = args.list.read(&args.patients, &site).await;
+    let patients = patients.context("nothing was erased")?;
     if args.dry_run {
         let preview = preview::fetch(&site, &patients).await?;
         if args.json {

@@ -1,5 +1,6 @@
 //! What a list would do, shown before anything is requested.
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, ensure};
@@ -67,13 +68,31 @@ fn line(id: &PatientId, patient: &PatientPreview) -> String {
         Forecast::NotFound => "NOT FOUND: no hospital holds this identifier".into(),
         Forecast::AlreadyRequested => "already requested".into(),
     };
-    format!("{}  {forecast}", id.expose().escape_debug())
+    let system = &patient.system;
+    let whose = match &patient.hospital {
+        Some(hospital) => format!("a number of {hospital}"),
+        None => format!("in the system {system}"),
+    };
+    format!("{}  {forecast}  [{whose}]", id.expose().escape_debug())
 }
 
 fn totals(preview: &Preview) -> String {
     let mut text = format!(
         "{} found, {} not found, {} already requested.",
         preview.found, preview.not_found, preview.already_requested
+    );
+    // The question shows only the first lines, so the totals say whose numbers all the others are.
+    let mut owners = BTreeMap::<_, u64>::new();
+    for patient in &preview.patients {
+        let owner = patient.hospital.as_ref().unwrap_or(&patient.system);
+        *owners.entry(owner).or_default() += 1;
+    }
+    let owners = owners
+        .iter()
+        .map(|(owner, count)| format!("{count} of {owner}"));
+    text += &format!(
+        "\nWhose numbers they are: {}.",
+        Vec::from_iter(owners).join(", ")
     );
     if !preview.unknown_sites.is_empty() {
         let sites = preview.unknown_sites.join(", ");

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use tamsin_fhir::is_placeholder;
+use tamsin_records::headings::{SYSTEM, VALUE, delimiter, plain};
 
 use crate::linking::{Id, Person};
 
-/// What exports call their columns, in lower case and without punctuation.
+/// What exports call the column of enterprise ids, in lower case and without punctuation.
 const PERSON: [&str; 10] = [
     "enterpriseid",
     "eid",
@@ -23,16 +24,6 @@ const PERSON: [&str; 10] = [
     "person",
     "personid",
 ];
-const SYSTEM: [&str; 7] = [
-    "system",
-    "assigningauthority",
-    "domain",
-    "facility",
-    "site",
-    "source",
-    "sourcesystem",
-];
-const VALUE: [&str; 6] = ["value", "id", "identifier", "localid", "mrn", "patientid"];
 
 /// What a file holds.
 #[derive(Default)]
@@ -85,10 +76,6 @@ impl Shape {
         if first.iter().any(|cell| cell.contains('|')) {
             return Ok(Self::Lists);
         }
-        let plain = |cell: &str| {
-            cell.to_lowercase()
-                .replace(|c: char| !c.is_alphanumeric(), "")
-        };
         let headings: Vec<String> = first.iter().map(plain).collect();
         let find = |names: &[&str]| -> Result<Option<usize>> {
             let is_named = |index: &usize| names.contains(&headings[*index].as_str());
@@ -217,13 +204,6 @@ fn line_of(record: &StringRecord, text: &str) -> usize {
     let rest = text.as_bytes()[position.byte() as usize..].iter();
     let skipped = rest.take_while(|byte| b"\r\n".contains(byte));
     position.line() as usize + skipped.filter(|&&byte| byte == b'\n').count()
-}
-
-/// Spreadsheets write commas, semicolons or tabs, by country and habit.
-fn delimiter(text: &str) -> u8 {
-    let first_line = text.lines().next().unwrap_or_default();
-    let count = |delimiter: &u8| first_line.matches(char::from(*delimiter)).count();
-    b"\t;,".iter().copied().max_by_key(count).unwrap_or(b',')
 }
 
 #[cfg(test)]

@@ -1,0 +1,82 @@
+//! Keeps the audit trail and the ledger in step. The trail is given the erasures that concern this
+//! hospital, and the ledger is told how long the trail is, so that a later start can see a gap.
+//!
+//! No request waits for any of this. Each start goes through the ledger's erasures from the first,
+//! and the office skips those that the trail has.
+
+use std::time::Duration;
+
+use tamsin_protocol::trail::{TrailMark, TrailPlace};
+use tamsin_protocol::{Answer, Query};
+use tamsin_site::Error;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::app::App;
+use crate::problem::{Refusal, Result};
+use crate::routes::lists::label;
+
+/// How often a site whose trail is idle asks for new erasures. Reading the trail asks at once.
+const IDLE_PERIOD: Duration = Duration::from_secs(10);
+/// The least time between two marks, each of which is an entry in the ledger.
+const MARK_PERIOD: Duration = Duration::from_secs(1);
+const RETRY_PERIOD: Duration = Duration::from_millis(250);
+/// How long a reader of the trail waits for a hub.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// How far this process has read.
+#[derive(Default)]
+pub struct Follower(Mutex<Option<TrailPlace>>);
+
+/// Follows the ledger for ever.
+pub async fn run(app: App) {
+    let mut marks = app.office.marks();
+    loop {
+        marks.mark_unchanged();
+        match exchange(&app).await {
+            // A removed hospital still follows its patients, but may add nothing to the ledger.
+            Ok(()) | Err(Refusal::Site(Error::Removed)) => {
+                sleep(MARK_PERIOD).await;
+                _ = timeout(IDLE_PERIOD, marks.changed()).await;
+            }
+            // The site's status names the trouble, be it the hubs' or the disk's.
+            Err(_) => sleep(RETRY_PERIOD).await,
+        }
+    }
+}
+
+async fn exchange(app: &App) -> Result<()> {
+    let witnessed = catch_up(app).await?;
+    // A new mark replaces the evidence of a gap. Catching up has made the gap's own line durable.
+    let mark = *app.office.marks().borrow();
+    if mark != witnessed {
+        app.site.mark_trail(mark).await?;
+    }
+    Ok(())
+}
+
+/// The ledger's mark, if the trail could be brought up to date in the time that a reader will wait.
+pub async fn catch_up_briefly(app: &App) -> Option<TrailMark> {
+    timeout(PATIENCE, catch_up(app)).await.ok()?.ok()
+}
+
+/// Gives the trail all that the ledger has for it now, and returns the ledger's mark.
+async fn catch_up(app: &App) -> Result<TrailMark> {
+    let (site, office) = (&app.site, &app.office);
+    let mut place = app.follower.0.lock().await;
+    let names = site.names().await?;
+    loop {
+        let page = match site.ask(Query::Trail(*place)).await? {
+            Answer::Trail(page) => page,
+            other => return Err(other.into()),
+        };
+        office.check_for_gap(page.mark);
+        office.note_erasures(site.config().id, &page.items, |site| label(site, &names));
+        *place = Some(page.reached);
+        // Waiting for the disk keeps a long history from piling up in memory.
+        office.sync().await?;
+        if !page.has_more {
+            return Ok(page.mark);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Untidy files, as registries and spreadsheets write them.
+
+use super::*;
+
+/// Three hospitals that number their own patients, of which two have one name.
+fn local() -> Names {
+    let mut names = Names::default();
+    for system in ["site-1", "site-2", "site-3", "nhs"] {
+        names.systems.insert(system.into(), system.into());
+    }
+    names.systems.insert("STM".into(), "site-2".into());
+    for (name, system) in [("stmarys", 2), ("general", 1), ("general", 3)] {
+        let systems = names.hospitals.entry(name.into()).or_default();
+        systems.insert(format!("site-{system}"));
+    }
+    names
+}
+
+#[track_caller]
+fn check_with(names: &Names, ignored: &[&str], file: &[u8], expected: &[&str]) {
+    let Reading { ids, faults, .. } = read(file, names, ignored);
+    let found: Vec<String> = match faults.is_empty() {
+        true => ids
+            .iter()
+            .map(|(line, id)| format!("{line}: {}", id.expose()))
+            .collect(),
+        false => faults.iter().map(ToString::to_string).collect(),
+    };
+    let matches = |(found, expected): (&String, &&str)| match faults.is_empty() {
+        true => found == expected,
+        false => found.starts_with(expected) && !found.contains("101200"),
+    };
+    let is_alike = found.len() == expected.len() && found.iter().zip(expected).all(matches);
+    assert!(is_alike, "{found:#?}");
+}
+
+/// `expected` has each id with its line, or else the beginning of each fault.
+#[track_caller]
+fn check(file: impl AsRef<[u8]>, expected: &[&str]) {
+    check_with(&local(), &[], file.as_ref(), expected);
+}
+
+#[test]
+fn a_column_that_names_the_hospital_is_used() {
+    check(
+        "Facility,patient_id,Surname\nsite-2,101200,Jones\nST. MARY'S,7,\"Doe, \"\"J\"\"\"\n\
+         STM,8,x\nsite-1,nhs|943,x\n,site-3|9,x\n",
+        &[
+            "2: site-2|101200",
+            "3: site-2|7",
+            "4: site-2|8",
+            "5: nhs|943",
+            "6: site-3|9",
+        ],
+    );
+    check("St Mary's,DOB\n101200,1970\n", &["2: site-2|101200"]);
+}
+
+#[test]
+fn encodings_separators_and_padding_change_nothing() {
+    let file = "\r\nMRN \tHospital\t\r\n\t\t\r\n 101200\u{a0}\t \"site-2\" \t\r\n";
+    let expected = ["4: site-2|101200"];
+    let units = || "\u{feff}".encode_utf16().chain(file.encode_utf16());
+    check(
+        Vec::from_iter(units().flat_map(u16::to_le_bytes)),
+        &expected,
+    );
+    check(
+        Vec::from_iter(units().flat_map(u16::to_be_bytes)),
+        &expected,
+    );
+    check(format!("\u{feff}{}", file.replace('\t', ";")), &expected);
+    check(file.replace('\t', ",").replace('\n', ""), &expected);
+    check(b"sep=;\nName;MRN\nM\xfcller, A;7\n", &["3: 7"]);
+    check(
+        " 7 ,,\n\nsite-2|B-1\r\n\"8\"",
+        &["1: 7", "3: site-2|B-1", "4: 8"],
+    );
+    check("p9\np10\n", &["1: p9", "2: p10"]);
+    check(b"PK\x03\x04\0", &["line 1: the file is not plain text"]);
+    check("patient_id\n\n", &["line 1: the list names no patient"]);
+}
+
+#[test]
+fn a_column_that_might_say_whose_number_it_is_refuses_the_list_until_it_is_ignored() {
+    let file = "Trust,patient_id,Notes\nRX1,101200,\n";
+    let unknown = [
+        "line 1: the column “Trust” is not",
+        "line 1: the column “Notes” is not",
+    ];
+    check(file, &unknown);
+    check_with(
+        &local(),
+        &["trust", "NOTES"],
+        file.as_bytes(),
+        &["2: 101200"],
+    );
+    check(
+        "Name,MRN\nSt Mary's,101200",
+        &["line 2: the column “Name” names a hospital"],
+    );
+    check(
+        "MRN,\n101200,site-2",
+        &["line 2: the column “column 2” has a value"],
+    );
+    check(
+        "ID,MRN\n1,101200",
+        &["line 1: the column “ID”", "line 1: the column “MRN”"],
+    );
+    check(
+        "Source,Hospital,MRN\nsite-1,site-2,101200",
+        &[
+            "line 1: the column “Source”",
+            "line 1: the column “Hospital”",
+        ],
+    );
+}
+
+#[test]
+fn neither_a_heading_nor_a_whole_line_is_an_id() {
+    for heading in ["Patientennummer", "Column1", "NHS number", "Facility|MRN"] {
+        check(
+            format!("{heading}\n101200\n"),
+            &["line 1: this may be a heading"],
+        );
+    }
+    check("Surname\nJones\n", &["line 1: no column is headed"]);
+    check(
+        "site-2,101200\nsite-2,101201\n",
+        &["line 1: no column is headed"],
+    );
+    check("site-2,101200,Jones\n", &["line 1: no column is headed"]);
+    check("site-2,7\nsite-2,8\n", &["line 1: no column is headed"]);
+    check(
+        "101199\n101200,Jones\n101200;Jones\nsite-2 101200\nsite-2|101200|Jones\n\"101200,J\"\nMRN",
+        &[
+            "line 2",
+            "line 3",
+            "line 4",
+            "line 5",
+            "line 6",
+            "line 7: a heading",
+        ],
+    );
+}
+
+#[test]
+fn every_bad_row_is_reported_at_once() {
+    let rows = [
+        ("site-2,1.23E+11,x", "a spreadsheet has rewritten"),
+        ("site-2,1E+11,x", "a spreadsheet has rewritten"),
+        ("site-2,101200.0,x", "a spreadsheet has rewritten"),
+        ("site-2,#REF!,x", "the id is a spreadsheet's"),
+        ("site-2,UNKNOWN,x", "the id is a placeholder"),
+        ("site-2,,x", "the id is empty"),
+        ("site-2,\"101200 \",x", "the id begins or ends"),
+        ("site-2,101200\u{200b},x", "the id has a character"),
+        ("site-2,101200,\"Bob", "a quotation mark is not closed"),
+        ("site-2,101200,Doe, J", "4 cells stand under 3"),
+        (",101200,x", "the hospital or system is empty"),
+        ("101200,site-2,x", "no hospital or system has"),
+        ("General,101200,x", "several hospitals"),
+        (
+            "site-1,site-2|101200,x",
+            "the id and its row name different",
+        ),
+        (&format!("site-2,{},x", "é".repeat(65)), "the id must have"),
+    ];
+    let file = rows.map(|(row, _)| row).join("\n");
+    let faults = (3..)
+        .zip(rows)
+        .map(|(line, (_, fault))| format!("line {line}: {fault}"));
+    let faults: Vec<_> = faults.collect();
+    let faults: Vec<_> = faults.iter().map(String::as_str).collect();
+    check(
+        format!("Facility,MRN,Name\nsite-2,12E45,x\n{file}"),
+        &faults,
+    );
+}
+
+#[test]
+fn where_ids_are_shared_a_hospital_is_only_where_the_patient_was_treated() {
+    let mut names = local();
+    names.systems.insert("shared".into(), "shared".into());
+    names.unused.insert("site-2".into());
+    let check = |file: &str, expected| check_with(&names, &[], file.as_bytes(), expected);
+    check("Facility,MRN\nsite-2,7", &["2: shared|7"]);
+    check("System,MRN\nsite-2,7", &["2: site-2|7"]);
+    check(
+        "Facility,MRN\nsite-1,7",
+        &["line 2: this hospital has its own numbers"],
+    );
+    check("Facility,MRN\nsite-1,shared|7", &["2: shared|7"]);
+}

@@ -1,0 +1,56 @@
+//! Telling a patient's id from the other things that turn up in a column of ids.
+
+use tamsin_fhir::is_placeholder;
+
+use super::columns::is_id_heading;
+use crate::reference::is_invisible;
+
+/// Why `value`, which is an id without its system, cannot be trusted to be one.
+pub fn objection(value: &str) -> Option<&'static str> {
+    Some(if value.is_empty() {
+        "the id is empty"
+    } else if value.contains([',', ';', '\t', '|', '"']) {
+        "the id has a separator or a quotation mark in it, so it may be several cells"
+    } else if value.contains(|c| is_invisible(c) || c == char::REPLACEMENT_CHARACTER) {
+        "the id has a character that is invisible, or is not UTF-8"
+    } else if value.trim() != value {
+        "the id begins or ends with a space"
+    } else if is_reformatted_number(value) {
+        "a spreadsheet has rewritten the id as a number; export the column as text"
+    } else if value.starts_with(['#', '=', '\'']) {
+        "the id is a spreadsheet's formula, error or mark for text"
+    } else if is_placeholder(value) {
+        "the id is a placeholder for one that is not known"
+    } else if is_id_heading(value) {
+        "a heading stands where an id should"
+    } else {
+        return None;
+    })
+}
+
+/// Such as `1.23E+11` or `101200.0`.
+fn is_reformatted_number(value: &str) -> bool {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|b| b.is_ascii_digit());
+    let value = value.to_ascii_uppercase();
+    let (whole, fraction) = value.split_once('.').unwrap_or(("", &value));
+    let has_exponent = match fraction.split_once('E') {
+        Some((digits, power)) => {
+            let is_marked = power.starts_with('+') || is_digits(whole);
+            is_marked && is_digits(digits) && is_digits(power.trim_start_matches('+'))
+        }
+        None => false,
+    };
+    has_exponent || (is_digits(whole) && matches!(fraction, "0" | "00"))
+}
+
+/// Whether the first of a column's cells reads like a title, such as `Patientennummer` or
+/// `Column1`, where the `others` read like numbers.
+pub fn looks_like_heading<'a>(first: &str, others: impl Iterator<Item = &'a str>) -> bool {
+    let digits = |cell: &str| cell.bytes().filter(u8::is_ascii_digit).count();
+    let mut others = others.map(digits);
+    match digits(first) {
+        0 => others.any(|count| count > 0),
+        1 => first.chars().count() > 3 && others.min().is_some_and(|count| count > 2),
+        _ => false,
+    }
+}

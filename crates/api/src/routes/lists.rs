@@ -1,0 +1,124 @@
+//! Reading a registry's list, so that every client takes a file to name the same patients.
+
+use std::collections::{BTreeMap, HashSet};
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use tamsin_client::shapes::{ListFault, ListedPatient, PatientList, hospital_label};
+use tamsin_protocol::{HospitalName, SiteId};
+use tamsin_records::PatientId;
+use tamsin_records::headings::plain;
+use tamsin_site::Systems;
+use utoipa::IntoParams;
+
+use crate::app::App;
+use crate::extract::{Params, Upload};
+use crate::list::{self, Names, Reading};
+use crate::problem::Result;
+
+/// About how much more memory a list takes once it is read.
+const WEIGHT: usize = 6;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Options {
+    /// The headings of columns that say nothing of whose number an id is, separated by commas.
+    #[serde(default)]
+    ignore: String,
+}
+
+/// Read a file that lists patients, without looking for them
+///
+/// The file has one id to a line, or has headings: `patient_id`, and perhaps `hospital`, `facility`
+/// or `system`. It is UTF-8 or UTF-16, and separated by commas, semicolons or tabs. If anything in
+/// it is in doubt, the reply has every fault and no patient.
+#[utoipa::path(
+    post, path = "/v1/lists/read", tag = "erasures", params(Options),
+    request_body(content = String, content_type = "text/csv"),
+    responses((status = 200, description = "The patients, or else the faults.", body = PatientList))
+)]
+pub async fn read(
+    State(app): State<App>,
+    Params(Options { ignore }): Params<Options>,
+    request: Request,
+) -> Result<Response> {
+    let upload = Upload::read(request, WEIGHT).await?;
+    let systems = app.site.systems().await?;
+    let names = names(&systems, &app.site.names().await?);
+    let reading = upload.parse(move |bytes| {
+        let reading = list::read(bytes, &names, &Vec::from_iter(ignore.split(',')));
+        Ok(Json(checked(reading, &systems)).into_response())
+    });
+    Ok(reading.await?.0)
+}
+
+fn names(systems: &Systems, hospitals: &BTreeMap<SiteId, HospitalName>) -> Names {
+    let mut names = Names::default();
+    let declared = systems.declarations().iter().map(|(each, _)| &each.name);
+    let declared: HashSet<_> = declared.collect();
+    for name in systems.built_in().iter().chain(declared.iter().copied()) {
+        let any_id = PatientId::new(format!("{name}|1"));
+        let Some(system) = any_id.and_then(|id| systems.key(&id).0) else {
+            continue;
+        };
+        names.systems.insert(name.clone(), system.into());
+        if !declared.contains(name) {
+            names.unused.insert(name.clone());
+        }
+    }
+    for (site, name) in hospitals {
+        let (code, name) = (site.to_string(), name.to_string());
+        let Some(system) = names.systems.get(&code) else {
+            continue;
+        };
+        let spellings = [plain(&name), plain(&hospital_label(&code, Some(&name)))];
+        for spelling in spellings.into_iter().filter(|text| !text.is_empty()) {
+            let meanings = names.hospitals.entry(spelling).or_default();
+            meanings.insert(system.clone());
+        }
+    }
+    names
+}
+
+/// Checks each id against its system's form, and leaves out repeats.
+fn checked(reading: Reading, systems: &Systems) -> PatientList {
+    let (mut patients, mut faults, mut seen) = (Vec::new(), reading.faults, HashSet::new());
+    for (line, id) in reading.ids {
+        match systems.objection(&id) {
+            Some(rule) => faults.push(ListFault::new(line, &rule)),
+            None if seen.insert(systems.key(&id)) => patients.push(ListedPatient {
+                line,
+                patient_id: id.expose().into(),
+            }),
+            None => {}
+        }
+    }
+    if !faults.is_empty() {
+        faults.sort_by_key(|fault| fault.line);
+        patients.clear();
+    }
+    PatientList {
+        patients,
+        unused_columns: reading.unused_columns,
+        faults,
+    }
+}
+
+/// The system of an id that the site has accepted, and the hospital whose own system that is.
+pub fn owner(
+    id: &PatientId,
+    systems: &Systems,
+    hospitals: &BTreeMap<SiteId, HospitalName>,
+) -> (String, Option<String>) {
+    let system = systems.key(id).0.unwrap_or_default();
+    let hospital = system.parse().ok().map(|site| label(site, hospitals));
+    (system.into(), hospital)
+}
+
+/// A hospital's name and code.
+pub fn label(site: SiteId, hospitals: &BTreeMap<SiteId, HospitalName>) -> String {
+    let name = hospitals.get(&site).map(ToString::to_string);
+    hospital_label(&site.to_string(), name.as_ref())
+}

@@ -1,0 +1,187 @@
+//! Compares the audit trail with the ledger, and adds what the trail lacks: the erasures of this
+//! hospital's patients, the identifiers that links brought into its requests, and the marks of gaps.
+//!
+//! Whether an erasure has its line is itself read from the trail. So the ledger can be gone through
+//! again at any time, and a line that a crash or a restored disk has lost is simply written anew.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use tamsin_client::shapes::{Action, Event, Timestamp};
+use tamsin_protocol::trail::{TrailItem, TrailMark};
+use tamsin_protocol::{Pseudonym, SiteId};
+use tokio::sync::watch;
+
+use crate::replicas::Urgency;
+use crate::{Office, lock};
+
+/// Whether `event` would be gone for good if the trail lost it.
+pub(crate) fn is_original(event: &Event) -> bool {
+    use Action::{LinkedIdentifiersErased, PatientsErased, RequestRecovered};
+    !matches!(
+        event.action,
+        PatientsErased | LinkedIdentifiersErased | RequestRecovered
+    )
+}
+
+#[derive(Default)]
+pub(crate) struct Chronicle {
+    /// This hospital's patients whose erasure has its line.
+    patients: HashSet<Pseudonym>,
+    /// The identifiers that were erased from here, and whose line came from the ledger.
+    taken: HashSet<Pseudonym>,
+    /// What was asked for under each case reference, in lower case.
+    cases: HashMap<String, Vec<Pseudonym>>,
+    gaps: Vec<Event>,
+    /// The ids of the original events that the site started with, until they are checked.
+    ids_at_start: Vec<i64>,
+    is_checked: bool,
+}
+
+impl Chronicle {
+    pub(crate) fn replay(&mut self, id: i64, event: &Event) {
+        self.ids_at_start.extend(is_original(event).then_some(id));
+        self.apply(event);
+    }
+
+    pub(crate) fn apply(&mut self, event: &Event) {
+        match (event.action, &event.reference) {
+            (Action::PatientsErased, _) => self.patients.extend(&event.pseudonyms),
+            (Action::LinkedIdentifiersErased | Action::RequestRecovered, _) => {
+                self.taken.extend(&event.pseudonyms);
+            }
+            (Action::ErasureRequested | Action::DraftApproved, Some(reference)) => {
+                let case = self.cases.entry(reference.to_lowercase()).or_default();
+                case.extend(&event.pseudonyms);
+            }
+            (Action::Gap, _) => self.gaps.push(event.clone()),
+            _ => {}
+        }
+    }
+
+    /// The gap, if the site started with less than the ledger has `witnessed`. Only the first call
+    /// can find one, since a running site loses nothing that was durable.
+    fn find_gap(&mut self, witnessed: TrailMark) -> Option<Event> {
+        if std::mem::replace(&mut self.is_checked, true) {
+            return None;
+        }
+        let mut kept = std::mem::take(&mut self.ids_at_start);
+        kept.retain(|&id| id <= witnessed.last_id);
+        let missing = witnessed.events.saturating_sub(kept.len() as u64);
+        // Ids are times in microseconds. If the last event is there, any earlier one may be lost.
+        let last_kept = kept.last().filter(|&&id| id != witnessed.last_id);
+        let since = Timestamp(last_kept.map_or(0, |&id| id as u64 / 1000));
+        let start = last_kept.map_or("its beginning".into(), |_| since.to_string());
+        let detail = format!(
+            "the trail was emptied, restored or damaged, and lacks {missing} or more events from \
+             between {start} and this line"
+        );
+        (missing > 0).then(|| Event {
+            count: missing,
+            since: Some(since),
+            ..Event::anonymous(Action::Gap).detail(&detail)
+        })
+    }
+}
+
+/// What the erasures that share a line have in common, besides when they were accepted.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Line {
+    Recovered,
+    Linked {
+        who: Option<String>,
+        reference: Option<String>,
+    },
+    Held {
+        taken_at: SiteId,
+    },
+}
+
+/// The trail beside the ledger.
+impl Office {
+    /// How far the trail has durably come, whenever that changes.
+    pub fn marks(&self) -> watch::Receiver<TrailMark> {
+        self.mark.clone()
+    }
+
+    /// Marks a gap if the trail has lost events that the ledger has `witnessed`.
+    pub fn check_for_gap(&self, witnessed: TrailMark) {
+        let gap = lock(&self.chronicle).find_gap(witnessed);
+        if let Some(gap) = gap {
+            tracing::error!(missing = gap.count, "the audit trail has a gap");
+            self.append(&mut lock(&self.register), gap, Urgency::Awaited);
+        }
+    }
+
+    /// Every gap that was ever marked, oldest first.
+    pub fn gaps(&self) -> Vec<Event> {
+        lock(&self.chronicle).gaps.clone()
+    }
+
+    /// What this site was asked to erase under a case reference, whatever its capitals.
+    pub fn case(&self, reference: &str) -> Vec<Pseudonym> {
+        let chronicle = lock(&self.chronicle);
+        let case = chronicle.cases.get(&reference.to_lowercase());
+        case.cloned().unwrap_or_default()
+    }
+
+    /// Adds a line for those of the ledger's `items` that have none. Calls must not overlap.
+    pub fn note_erasures(
+        &self,
+        own: SiteId,
+        items: &[TrailItem],
+        label: impl Fn(SiteId) -> String,
+    ) {
+        let mut lines = BTreeMap::<_, Vec<Pseudonym>>::new();
+        for item in items {
+            let held = item.is_held && !lock(&self.chronicle).patients.contains(&item.pseudonym);
+            let taken_at = item.taken_at;
+            let taken = (taken_at == own).then(|| self.line_of_own(item)).flatten();
+            for line in [taken, held.then_some(Line::Held { taken_at })]
+                .into_iter()
+                .flatten()
+            {
+                let shared = lines.entry((item.accepted_ms, line)).or_default();
+                shared.push(item.pseudonym);
+            }
+        }
+        for ((accepted_ms, line), pseudonyms) in lines {
+            let since = Timestamp(accepted_ms);
+            let event = |action, words: &str| Event {
+                since: Some(since),
+                ..Event::anonymous(action).detail(&format!("{words} at {since}"))
+            };
+            let event = match line {
+                Line::Recovered => event(Action::RequestRecovered, "accepted"),
+                Line::Linked { who, reference } => Event {
+                    who,
+                    reference,
+                    ..event(Action::LinkedIdentifiersErased, "accepted")
+                },
+                Line::Held { taken_at } => Event {
+                    asked_at_site: Some(taken_at.to_string()),
+                    ..event(
+                        Action::PatientsErased,
+                        &format!("asked by {}", label(taken_at)),
+                    )
+                },
+            };
+            self.note(event.about(pseudonyms));
+        }
+    }
+
+    /// The line that an erasure which this site took still needs, if any.
+    fn line_of_own(&self, item: &TrailItem) -> Option<Line> {
+        let first_request = |pseudonym| self.requests(pseudonym).into_iter().next();
+        let is_noted = lock(&self.chronicle).taken.contains(&item.pseudonym);
+        if is_noted || (item.is_asked && first_request(item.pseudonym).is_some()) {
+            return None;
+        } else if item.is_asked && item.erased_with.is_none() {
+            return Some(Line::Recovered);
+        }
+        let request = item.erased_with.and_then(first_request);
+        Some(Line::Linked {
+            reference: request.as_ref().and_then(|first| first.reference.clone()),
+            who: request.map(|first| first.requested_by),
+        })
+    }
+}

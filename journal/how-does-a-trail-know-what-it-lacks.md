@@ -1,0 +1,36 @@
+# How does a trail know what it lacks?
+
+**The problem.** A site's trail had only what its own routes wrote. One hospital erased 1,000 of another's patients, and that hospital's
+trail showed nothing. The identifiers that links brought into a request were in nobody's trail. And an operator who followed the restore
+runbook got a trail that looked whole, and was not.
+
+## Erasures come from the ledger
+
+A holder could write a line when it is told to purge. But that is the erasure's critical path, and a holder that is restored after it has
+attested is not told again. So a task of its own asks the hub for the erasures that concern the site, 5,000 at a time
+(`protocol/src/trail.rs`), and reading the trail asks first. Erasures that were accepted together share a line.
+
+We planned a bookmark, saved in the trail. It is wrong in three cases: a recovery reorders the erasures, a backup that turns up makes a
+site the holder of an erasure that it has passed, and a damaged line lies before the bookmark. Each would have needed its own rule.
+Instead nothing is saved. The site goes through the ledger from the start whenever it starts or the epoch changes, and skips the
+pseudonyms that its trail has. That costs one question for each 5,000 erasures in history, and a set of pseudonyms in memory.
+
+## A gap needs a witness outside the disk
+
+| witness | why not |
+|---|---|
+| The file's inode and time of birth | A virtual disk that is rolled back keeps both, and a move to another machine changes both. |
+| The ledger's list of the site's starts | A snapshot of a running site has the last start, and lacks what followed. |
+| Requests in the ledger that the trail lacks | Look-ups and cancelled drafts never reach the ledger. We do this too, and get the request back. |
+| A mark at every start | True, but nobody reads a warning that is always there. |
+| **The trail's length and last id, in the ledger** | Chosen. |
+
+A site that starts with fewer events up to that id has lost some, whatever the cause, and knows how many at least. A mirror that mends the
+trail leaves no gap, with no rule for mirrors. Each start is an event, so a backup from before the last start is always noticed.
+
+The mark is one small entry, at most once a second and only after the trail has grown. Lines that came from the ledger are not counted,
+so a storm makes its holders write no marks. Nobody waits for a mark: putting it before each answer would stop sign-ins and look-ups
+whenever the hubs are away. So the loss of the last second alone is not seen, unless it had a request. Hubs learn when a privacy office
+is at work.
+
+A gap is found after it ends. An export of the lost days would not have had its line, so an export adds each gap that touches its period.
