@@ -82,10 +82,14 @@ export function paged(items, headings, cellsOf) {
   return view;
 }
 
-/** Returns a signal that ends when the dialog is closed. */
+let closed;
+
+/** Returns a signal that ends when the dialog is closed or replaced. */
 export function openDialog(title, ...content) {
   const dialog = document.querySelector("dialog");
-  const closed = new AbortController();
+  // One dialog may lead to another, such as from a request to its draft.
+  closed?.abort();
+  closed = new AbortController();
   const opener = document.activeElement.dataset.key;
   const close = h("button", { onclick: () => dialog.close() }, "Close");
   dialog.replaceChildren(h("div.stack", h("div.heading", h("h2", { id: "dialog-title" }, title), close), content));
@@ -94,7 +98,7 @@ export function openDialog(title, ...content) {
     // The list may have been drawn afresh meanwhile.
     document.querySelector(`[data-key="${opener}"]`)?.focus();
   };
-  dialog.showModal();
+  if (!dialog.open) dialog.showModal();
   return closed.signal;
 }
 

@@ -1,8 +1,9 @@
 // Erasing, in three steps: name the patients, review what will be found, and follow the requests.
 
 import { callout, count, downloadCsv, facts, fold, h, meter, paged, plural, show, tile } from "./dom.js";
+import { LINKED_HEADINGS, draftLink, linkedCells } from "./draft.js";
 import { draftMark } from "./drafts.js";
-import { askedBy, caseOf, link, notFoundHint, progress, standing } from "./erasure.js";
+import { askedBy, caseOf, isWhole, link, notFoundHint, progress, standing } from "./erasure.js";
 import { listFields, owner, preview, send } from "./list.js";
 import { ask, attempt, hospitalName, keepFresh } from "./site.js";
 
@@ -41,7 +42,10 @@ function name(page) {
 }
 
 const rowAndId = ({ line, patient_id }) => [count(line), h("code", patient_id)];
-const linked = ({ identifiers }) => identifiers > 1 && h("span.chip.busy", `and ${plural(identifiers - 1, "linked identifier")}`);
+const linked = (patient) => patient.linked && h("span.chip.busy", `and ${plural(patient.linked.length, "linked identifier")}`);
+
+/** Each linked identifier that erasing `patients` would take along, with the patient that it is linked to. */
+const linksOf = (patients) => patients.flatMap((patient) => (patient.linked ?? []).map((other) => ({ patient, other })));
 
 function review(page, { patients, unknown_sites, needs_approval }) {
   const [found, missing, repeated] = ["found", "not_found", "already_requested"]
@@ -61,6 +65,10 @@ function review(page, { patients, unknown_sites, needs_approval }) {
       h("p", "Anyone on this list may, even those shown as not found. The requests will stay open until that is known.")),
     missing.length > 0 && notFound(page, missing, patients.filter((patient) => patient.forecast !== "not_found")),
     owners(page, patients),
+    section("Linked identifiers, which are erased too", linksOf(patients), ["Row", "Linked to", ...LINKED_HEADINGS],
+      ({ patient, other }) => [...rowAndId(patient), ...linkedCells(other)]),
+    section("A linked identifier waits in a draft", patients.filter((patient) => patient.drafts), ["Row", "Patient", "Draft"],
+      (patient) => [...rowAndId(patient), patient.drafts.map(draftLink)]),
     confirmation(page, patients, needs_approval),
     section("Will be found", linkedFirst, ["Row", "Patient", "Whose number", "Held at", "Records here under this id"], (patient) => [
       count(patient.line), [h("code", patient.patient_id), " ", linked(patient)], owner(patient), plural(patient.hospitals, "hospital"),
@@ -77,7 +85,7 @@ function owners({ unusedColumns }, patients) {
   for (const name of patients.map(owner)) counts.set(name, (counts.get(name) ?? 0) + 1);
   return h("section.card.stack", { "aria-label": "Whose numbers these are" },
     h("h2", "Whose numbers these are"),
-    facts(Object.fromEntries([...counts].map(([name, number]) => [name, plural(number, "identifier")]))),
+    h("ul", [...counts].map(([name, number]) => h("li", h("strong", name), `: ${plural(number, "identifier")}`))),
     unusedColumns.length > 0 && h("p.note", `Columns not used: ${unusedColumns.join(", ")}.`));
 }
 
@@ -104,7 +112,9 @@ function confirmation(page, patients, needsApproval) {
   const message = h("p.error", { role: "alert" });
   const onclick = attempt(message, async () => {
     try {
-      await send("/v1/erasures", patients, { reference: page.reference });
+      // The site erases no linked identifier but these, whatever has been linked since the review.
+      const reviewed = [...new Set(linksOf(patients).map(({ other }) => other.id))];
+      await send("/v1/erasures", patients, { reference: page.reference, reviewed });
     } catch (error) {
       if (error.problem?.draft) return drafted(page, patients);
       throw error.problem?.status < 500 ? error : new Error(`${error.message}. It is safe to press again`);
@@ -135,7 +145,7 @@ function drafted(page, patients) {
 function follow(page, patients) {
   const summary = h("div", { role: "status" });
   const advice = h("div");
-  const isOpen = (patient) => patient.erasure?.state !== "complete";
+  const isOpen = (patient) => !isWhole(patient.erasure);
   const list = paged(patients, ["Row", "Patient", "Request", "Status", "Case reference", "Asked by", "Deadline"], (patient) => [
     ...rowAndId(patient),
     ...(patient.erasure
@@ -144,7 +154,7 @@ function follow(page, patients) {
   ]);
   const receipts = () => downloadCsv("erasure-receipts.csv", [
     ["patient_id", "erasure_id", "reference", "outcome"],
-    ...patients.map(({ patient_id, id, erasure }) => [patient_id, id, page.reference ?? "", erasure?.outcome ?? ""]),
+    ...patients.map(({ patient_id, id, erasure }) => [patient_id, id, page.reference ?? "", isWhole(erasure) ? erasure.outcome : ""]),
   ]);
   page.step(2,
     h("section.card", summary, h("p.note", "The requests are safely stored, and go on if you close this page."),
@@ -161,9 +171,10 @@ function follow(page, patients) {
       asked.forEach((patient, index) => (patient.erasure = erasures[index]));
     }
     queue = [...queue.slice(turn.length), ...turn].filter(isOpen);
-    const [erased, missing] = ["erased", "not_found"].map((outcome) => patients.filter((patient) => patient.erasure?.outcome === outcome).length);
+    const [erased, missing] = ["erased", "not_found"].map((outcome) => patients.filter((patient) => !isOpen(patient) && patient.erasure.outcome === outcome).length);
+    const drafted = queue.filter((patient) => patient.erasure?.drafts).length;
     const words = [`${count(erased)} of ${count(patients.length)} erased`, missing && `${count(missing)} held by nobody`,
-      queue.length && `${count(queue.length)} in progress`].filter(Boolean).join(", ");
+      queue.length - drafted && `${count(queue.length - drafted)} in progress`, drafted && `${count(drafted)} with a linked id in a draft`].filter(Boolean).join(", ");
     show(summary, h("h2", words), meter(words, [["good", erased], ["warn", missing], ["empty", queue.length]]));
     show(advice, missing > 0 && callout("warn", `Nothing was erased for ${plural(missing, "identifier")} that nobody held`, notFoundHint()));
     list.draw();

@@ -2,6 +2,7 @@
 
 import { beforeAndAfter } from "./chain.js";
 import { callout, download, duration, facts, fold, h, meter, moment, openDialog, plural, show } from "./dom.js";
+import { draftLink } from "./draft.js";
 import { ask, attempt, hospitalName, keepFresh, personName, request } from "./site.js";
 
 const AT_RISK_MS = 24 * 3_600_000;
@@ -14,10 +15,14 @@ const STANDINGS = {
   not_found: ["warn.outlined", "Nobody held this identifier"],
 };
 
-export function standing({ state, outcome }) {
+/** A person of whom a linked identifier is still held is never shown as simply erased. */
+export function standing({ state, outcome, drafts, unfinished }) {
   const [tone, name] = STANDINGS[outcome ?? state];
-  return h(`span.chip.${tone}`, name);
+  const rest = drafts?.length ? "a linked id waits in a draft" : unfinished?.length ? "a linked id is still being erased" : null;
+  return rest ? h("span.chip.warn", `${name}, but ${rest}`) : h(`span.chip.${tone}`, name);
 }
+
+export const isWhole = (erasure) => erasure?.state === "complete" && !erasure.drafts?.length && !erasure.unfinished?.length;
 
 export const link = (id) =>
   h("button.quiet", { "data-key": id, "aria-label": `Request ${id}`, onclick: () => showErasure(id) }, h("code", id.slice(0, 12)));
@@ -53,18 +58,29 @@ function showErasure(id) {
   const [summary, proof, checkpoints] = [h("div.stack"), h("div.stack"), h("div.stack")];
   const details = fold("Technical details", facts({ "Request id": h("code", id) }), checkpoints);
   const signal = openDialog(["Request ", h("code", id.slice(0, 12))], summary, proof, details);
+  let certified;
   keepFresh(signal, async () => {
-    if (proof.hasChildNodes()) return;
     const erasure = await ask(`/v1/erasures/${id}`);
-    show(summary, h("p", standing(erasure)), erasure.outcome === "not_found" ? nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
-    if (erasure.state !== "complete") return;
+    show(summary, h("p", standing(erasure)), remainder(erasure), erasure.outcome === "not_found" ? nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
+    // A certificate names the drafts that wait, so it is fetched again when they change.
+    const standsOn = JSON.stringify([erasure.state, erasure.drafts, erasure.unfinished]);
+    if (erasure.state !== "complete" || standsOn === certified) return;
     // The file is handed on byte for byte: JavaScript's numbers could not carry all that is signed.
     const file = await (await request(`/v1/erasures/${id}/certificate`)).blob();
     const { holders } = JSON.parse(await file.text()).content.evidence;
     show(proof, heldAt(holders), certificateButtons(id, file));
     show(checkpoints, holders.map(beforeAndAfter));
+    certified = standsOn;
   });
 }
+
+const remainder = ({ drafts = [], unfinished = [] }) => [
+  drafts.length > 0 && callout("warn", "A linked identifier of this patient is not erased",
+    h("p", "It waits in a draft. Any records under it are still held, and still in the model, until somebody approves that."),
+    h("div.actions", drafts.map(draftLink))),
+  unfinished.length > 0 && callout("warn", "A linked identifier of this patient is still being erased",
+    h("p", "It was requested later, and has a request of its own: ", unfinished.map(link))),
+];
 
 const nobodyHeld = () => callout("warn", "Nothing was erased",
   h("p", "No hospital had a record under this identifier, and none will be stored under it from now on. If the patient was " +

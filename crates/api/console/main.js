@@ -13,6 +13,7 @@ const main = document.querySelector("main");
 let leaving = new AbortController();
 
 async function enter(caller) {
+  session.caller = caller;
   // Names are needed before the first page. A site that does not answer is for each page to report.
   const refresh = () => learnNames().then(({ drafts }) => showDraftCount(drafts), () => {});
   await refresh();
@@ -36,6 +37,7 @@ function open(caller) {
     link.ariaCurrent = link.hash === page ? "page" : null;
     if (link.hash === page) document.title = `${link.firstChild.data.trim()} · Tamsin`;
   }
+  document.querySelector("dialog").close();
   leaving.abort();
   leaving = new AbortController();
   notify("");

@@ -5,6 +5,8 @@ const TOKEN = "tamsin.token";
 const REFRESH_MS = 1000;
 
 export const session = {
+  /** Who is signed in, and with which roles. */
+  caller: null,
   get token() { return sessionStorage.getItem(TOKEN); },
   begin(token) { sessionStorage.setItem(TOKEN, token); },
   /** Reloading also wipes any patient ids from the page. */

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("icon.svg", "image/svg+xml"),
     embed!("chain.js", SCRIPT),
     embed!("dom.js", SCRIPT),
+    embed!("draft.js", SCRIPT),
     embed!("drafts.js", SCRIPT),
     embed!("erase.js", SCRIPT),
     embed!("erasure.js", SCRIPT),

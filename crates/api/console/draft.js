@@ -1,0 +1,123 @@
+// One draft in full: every identifier that approving it would erase, and ways to check them. The approval carries the
+// fingerprint of what is on the screen, so the site refuses it if a link has changed the list since.
+
+import { callout, count, facts, fold, h, moment, openDialog, paged, plural, show, table } from "./dom.js";
+import { caseOf, link, person } from "./erasure.js";
+import { listFields, owner, preview } from "./list.js";
+import { hasRole } from "./sign-in.js";
+import { ask, attempt, hospitalName, session } from "./site.js";
+
+export const isList = (draft) => draft.kind === "list";
+export const titleOf = (draft) => (isList(draft) ? `A list of ${plural(draft.patients, "patient")}` : "Another identifier of an erased patient");
+
+export const draftLink = (id) => h("button.quiet", { "data-key": id, onclick: () => openDraft(id) }, "Open the draft");
+
+const systemName = (system) => owner({ system: system ? hospitalName(system) : "not known" });
+const heldAt = (holders) => holders.map(hospitalName).join(", ") || "no hospital";
+
+export const LINKED_HEADINGS = ["Whose number", "Linked by", "Link sent from"];
+
+/** Only the hospital that sent a link knows who sent it. */
+export const linkedCells = ({ system, linked_by, linked_at_site }) =>
+  [systemName(system), linked_by ? person(linked_by) : h("span.note", "not known here"), hospitalName(linked_at_site)];
+
+export function particulars(draft) {
+  const systems = new Set((draft.linked ?? []).map(({ system }) => systemName(system)));
+  return facts({
+    "Case reference": isList(draft) && caseOf(draft),
+    "Earlier request": draft.linked_to && link(draft.linked_to),
+    "Whose number": !isList(draft) && [...systems].join(", "),
+    [isList(draft) ? "Asked by" : "Linked by"]: draft.requested_by ? person(draft.requested_by) : h("span.note", "not known here"),
+    "Link sent from": draft.linked_at_site && hospitalName(draft.linked_at_site),
+    "Waiting since": moment(draft.created_at),
+  });
+}
+
+/** `approved` is given the news of an approval. */
+export function openDraft(id, approved) {
+  const [body, message] = [h("div.stack"), h("p.error", { role: "alert" })];
+  approved ??= (...news) => body.replaceChildren(callout(...news));
+  async function draw(earlier) {
+    const draft = await ask(`/v1/drafts/${id}`);
+    const onclick = attempt(message, async () => {
+      try {
+        const { erasures } = await ask(`/v1/drafts/${id}/approve?review=${draft.review}`, {});
+        approved("good", `Approved: ${plural(erasures.length, "request")} accepted`, h("p", "Follow them under ", h("a", { href: "#requests" }, "Requests"), "."));
+      } catch (error) {
+        if (error.kind !== "draft-changed") throw error;
+        await draw(draft);
+      }
+    });
+    const isOwnList = isList(draft) && draft.requested_by === session.caller.name && !draft.approved_by;
+    const mayApprove = hasRole(session.caller, "erase") && !isOwnList;
+    body.replaceChildren(...h("div",
+      earlier && change(earlier, draft),
+      h("h3", titleOf(draft)), particulars(draft), linkedIdentifiers(draft, earlier),
+      mayApprove && [
+        fold(isList(draft) ? "Check it against your copy of the list" : "Check it against an id that you have", comparison(draft)),
+        h("div.confirm",
+          h("p", h("strong", "This cannot be undone. "), "Every hospital deletes the records under these identifiers. If a link is wrong, they are somebody else's."),
+          h("button.danger", { onclick }, `Approve and erase ${plural(draft.patients, "identifier")}`)),
+      ]).children);
+    body.querySelector(".callout")?.scrollIntoView();
+  }
+  openDialog("Draft: not yet requested", body, message);
+  attempt(message, () => draw())(new Event("open"));
+}
+
+function without(these, those) {
+  const left = new Set(these);
+  for (const id of those) left.delete(id);
+  return [...left];
+}
+
+function change(earlier, draft) {
+  const [added, gone] = [without(draft.erasures, earlier.erasures), without(earlier.erasures, draft.erasures)];
+  return callout("bad", "Nothing was erased: the draft has changed",
+    h("p", `Since you opened it, links have added ${plural(added.length, "identifier")} and taken away ${count(gone.length)}. Check it again.`));
+}
+
+function linkedIdentifiers({ linked = [] }, earlier) {
+  const seen = new Set(earlier?.erasures);
+  const isNew = ({ id }) => Boolean(earlier) && !seen.has(id);
+  const hasHolders = linked.some(({ holders }) => holders);
+  const cells = (each) => [
+    [h("code", each.id.slice(0, 12)), " ", isNew(each) && h("span.chip.warn", "new")], ...linkedCells(each),
+    ...(hasHolders ? [heldAt(each.holders)] : []),
+  ];
+  const headings = ["Linked identifier", ...LINKED_HEADINGS, ...(hasHolders ? ["Held at"] : [])];
+  return linked.length > 0 && h("section", { "aria-label": "Linked identifiers" },
+    paged(linked.toSorted((a, b) => isNew(b) - isNew(a)), headings, cells).element);
+}
+
+/** The site keeps no patient ids, so the only way to see whom a draft names is to name them again. */
+function comparison(draft) {
+  const fields = listFields();
+  const [message, verdict] = [h("p.error", { role: "alert" }), h("div", { role: "status" })];
+  const onsubmit = attempt(message, async () => {
+    show(verdict);
+    show(verdict, (isList(draft) ? compareList : compareIds)(draft, await preview(await fields.read())));
+  });
+  return h("form.stack", { onsubmit }, h("div", fields.elements, message, h("button", "Compare")), verdict);
+}
+
+function compareList({ erasures, linked = [] }, copy) {
+  const mine = copy.patients.map(({ id }) => id);
+  const named = without(erasures, linked.map(({ id }) => id));
+  const [extra, lacking] = [without(named, mine).length, without(mine, erasures).length];
+  return extra || lacking
+    ? callout("bad", "The lists differ", h("p", `The draft has ${plural(extra, "patient")} not on your copy, and lacks ${count(lacking)} on it.`))
+    : callout("good", "The lists are the same",
+      h("p", `${count(copy.found)} will be found, ${count(copy.not_found)} will not, and ${count(copy.already_requested)} already requested.`),
+      linked.length > 0 && h("p", `Links add the ${plural(linked.length, "identifier")} above.`));
+}
+
+function compareIds({ erasures, linked_to }, { patients }) {
+  const verdict = ({ id }) => erasures.includes(id) ? h("strong.good", "This draft would erase it")
+    : id === linked_to ? "The patient who is erased already" : h("strong.bad", "Not in this draft");
+  const unchecked = without(erasures, patients.map(({ id }) => id)).length;
+  return [
+    table(["Id", "Whose number", "In this draft?"], patients.map((patient) => [h("code", patient.patient_id), owner(patient), verdict(patient)])),
+    unchecked > 0 && h("p", `The draft has ${plural(unchecked, "identifier")} that you have not named.`),
+  ];
+}
