@@ -298,7 +298,7 @@ def test_a_long_list_is_a_draft_until_a_second_person_approves_it(page, local):
         expect(dialog.get_by_role("status")).to_contain_text(verdict)
     shoot(page, "approve")
     assert local.persist("site-1", "/v1/erasures")["total"] == 0
-    press(page, "button", "Approve and erase 7 patients")
+    press(page, "button", "Approve and erase 7 identifiers")
     expect(page.get_by_text("Approved: 7 requests accepted")).to_be_visible()
     expect(drafts).to_have_accessible_name("Drafts")
 
@@ -327,10 +327,58 @@ def test_a_late_link_is_a_draft_to_approve_or_cancel(page, local):
     press(page, "button", "Cancel the draft")
     expect(wrong).to_have_count(0)
     press(page, "button", "Approve")
-    press(page, "button", "Approve and erase 1 patient")
+    press(page, "button", "Approve and erase 1 identifier")
     expect(page.get_by_text("Nothing is waiting for a decision.")).to_be_visible()
     found = local.persist("site-2", "/v1/erasures/find", json={"patient_ids": ["B-77101", "B-77102"]})
     assert [erasure is not None for erasure in found["erasures"]] == [True, False]
+
+
+def test_only_what_was_shown_is_erased_and_the_rest_can_be_checked(page, local):
+    index = {"Authorization": f"Bearer {token_of(local, 'patient-index', 'load')}"}
+    link = lambda *ids: local.persist("site-1", "/v1/links", json={"links": [ids]}, headers=index)
+    erased = lambda *ids: [
+        erasure is not None
+        for erasure in local.persist("site-1", "/v1/erasures/find", json={"patient_ids": ids})["erasures"]
+    ]
+    sign_in(page, local, token_of(local, "ann"))
+    review(page, ["100234"])
+    expect(region(page, "Linked identifiers, which are erased too").get_by_role("cell")).to_have_text(
+        ["1", "100234", "St Mary's", "admin", "Northfield General"]
+    )
+    shoot(page, "review-linked")
+    link("100234", "site-3|100234")
+    press(page, "button", "Erase 1 patient")
+    expect(page.get_by_role("status")).to_have_text("0 of 1 erased, 1 with a linked id in a draft")
+    assert erased("site-2|B-77120", "site-3|100234") == [True, False]
+
+    dialog = page.get_by_role("dialog")
+    press(page, "button", "Request ")
+    expect(dialog.get_by_text("Erased, but a linked id waits in a draft")).to_be_visible()
+    shoot(page, "request-with-draft")
+    press(page, "button", "Open the draft")
+    rows = region(page, "Linked identifiers").locator("tbody tr")
+    expect(rows).to_have_text([re.compile("Riverside Infirmarypatient-indexNorthfield GeneralRiverside Infirmary")])
+    dialog.get_by_text("Check it against an id").press("Enter")
+    dialog.get_by_label("Patient ids").fill("site-3|100234\n100235")
+    press(page, "button", "Compare")
+    expect(dialog.get_by_role("status").locator("tbody tr")).to_have_text(
+        [re.compile("would erase it"), re.compile("Not in this draft")]
+    )
+    shoot(page, "draft")
+
+    link("site-3|100234", "site-2|B-77150")
+    press(page, "button", "Approve and erase 1 identifier")
+    expect(region(page, "Nothing was erased: the draft has changed")).to_contain_text("added 1 identifier")
+    expect(rows).to_have_text([re.compile("newSt Mary's"), re.compile("Riverside")])
+    assert erased("site-3|100234", "site-2|B-77150") == [False, False]
+    shoot(page, "draft-changed")
+    local.kill("site-3")
+    press(page, "button", "Approve and erase 2 identifiers")
+    expect(dialog).to_contain_text("Approved: 1 request accepted")
+    page.keyboard.press("Escape")
+    expect(page.get_by_text("Erased, but a linked id is still being erased")).to_be_visible()
+    local.start("site-3")
+    expect(page.get_by_role("status")).to_have_text("1 of 1 erased")
 
 
 def test_the_audit_trail_is_paged_and_exported_without_patient_ids(page, net):
@@ -464,7 +512,7 @@ def test_a_registrys_columns_say_whose_patients_are_erased(page, local, tmp_path
     shoot(page, "unknown-column")
     press(page, "button", "Review")
     whose = region(page, "Whose numbers these are")
-    expect(fact(whose, "Riverside Infirmary (site-3)")).to_have_text("1 identifier")
+    expect(whose.get_by_role("listitem")).to_have_text(["Riverside Infirmary (site-3): 1 identifier"])
     expect(whose).to_contain_text("Columns not used: Surname, Ward")
     press(page, "button", "Erase 1 patient")
     expect(page.get_by_role("status")).to_have_text("1 of 1 erased")

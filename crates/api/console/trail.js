@@ -76,11 +76,11 @@ const gapWords = ({ at, since, count: number }) => [
 ];
 
 function row(event) {
-  const { at, who, action, count: number, reference, detail, pseudonyms, asked_at_site, since } = event;
+  const { at, who, action, count: number, reference, detail, pseudonyms, asked_at_site, since, linked } = event;
   const [words, countsPatients] = ACTIONS[action] ?? [action];
   const notes = action === "gap" ? gapWords(event)
     : since ? ["accepted ", moment(since)]
-    : [detail, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean).join(", ");
+    : [detail, linked && `${count(linked)} of them brought in by links`, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean).join(", ");
   return [
     moment(at),
     who ? person(who) : asked_at_site ? hospitalName(asked_at_site) : h("span.note", OF_THE_SITE.has(action) ? "this site" : "unknown"),

@@ -138,6 +138,7 @@ impl Names {
             system: self.systems.get(&identifier.system).cloned(),
             linked_at_site: author.site.to_string(),
             linked_by: self.author(author),
+            holders: None,
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use reqwest::Method;
-use tamsin_protocol::Pseudonym;
 use reqwest::header::CONTENT_TYPE;
+use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 use tamsin_records::headings::plain;
 

@@ -95,6 +95,12 @@ impl Question {
                 let open = state.open_proposals(clock::wall_ms());
                 Ok(Some(Answer::Proposals(open.cloned().collect())))
             }
+            Query::Holders(pseudonyms) => {
+                let holders = |&pseudonym| state.erasures().waiting_for(pseudonym).collect();
+                Ok(Some(Answer::Holders(
+                    pseudonyms.iter().map(holders).collect(),
+                )))
+            }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
             &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
             Query::Backlog => Ok(Some(Answer::Backlog(overview().backlog()))),

@@ -12,7 +12,7 @@ use tamsin_protocol::{Pseudonym, SiteId};
 use tokio::sync::watch;
 
 use crate::replicas::Urgency;
-use crate::{Office, lock};
+use crate::{Office, Patients, lock};
 
 /// Whether `event` would be gone for good if the trail lost it.
 pub(crate) fn is_original(event: &Event) -> bool {
@@ -51,7 +51,7 @@ impl Chronicle {
             }
             (Action::ErasureRequested | Action::DraftApproved, Some(reference)) => {
                 let case = self.cases.entry(reference.to_lowercase()).or_default();
-                case.extend(&event.pseudonyms);
+                case.extend(Patients::of(event).asked());
             }
             (Action::Gap, _) => self.gaps.push(event.clone()),
             _ => {}
@@ -92,7 +92,7 @@ enum Line {
         reference: Option<String>,
     },
     Held {
-        taken_at: SiteId,
+        asked_at: SiteId,
     },
 }
 
@@ -134,9 +134,9 @@ impl Office {
         let mut lines = BTreeMap::<_, Vec<Pseudonym>>::new();
         for item in items {
             let held = item.is_held && !lock(&self.chronicle).patients.contains(&item.pseudonym);
-            let taken_at = item.taken_at;
-            let taken = (taken_at == own).then(|| self.line_of_own(item)).flatten();
-            for line in [taken, held.then_some(Line::Held { taken_at })]
+            let asked_at = item.asked_at;
+            let taken = (asked_at == own).then(|| self.line_of_own(item)).flatten();
+            for line in [taken, held.then_some(Line::Held { asked_at })]
                 .into_iter()
                 .flatten()
             {
@@ -157,11 +157,11 @@ impl Office {
                     reference,
                     ..event(Action::LinkedIdentifiersErased, "accepted")
                 },
-                Line::Held { taken_at } => Event {
-                    asked_at_site: Some(taken_at.to_string()),
+                Line::Held { asked_at } => Event {
+                    asked_at_site: Some(asked_at.to_string()),
                     ..event(
                         Action::PatientsErased,
-                        &format!("asked by {}", label(taken_at)),
+                        &format!("asked by {}", label(asked_at)),
                     )
                 },
             };

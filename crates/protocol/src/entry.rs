@@ -267,6 +267,9 @@ pub struct ErasureRequest {
     /// Whether it was confined to a [reviewed](crate::ErasureOrder::reviewed) list, and so follows
     /// no link that a recovery brings back later.
     pub reviewed: bool,
+    /// The site that took it, which need not be the one that gives it back after a recovery. Left
+    /// out, it is the site of the event.
+    pub asked_at: Option<SiteId>,
 }
 
 impl ErasureRequest {
@@ -279,6 +282,7 @@ impl ErasureRequest {
             linked: false,
             position: Position::default(),
             reviewed: false,
+            asked_at: None,
         }
     }
 }

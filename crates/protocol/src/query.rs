@@ -76,6 +76,8 @@ pub enum Query {
         /// Zero, or where the last page said to go on.
         start: usize,
     },
+    /// The sites that hold each of the identifiers which wait in a link's draft.
+    Holders(Vec<Pseudonym>),
     /// The ids of the erasures in a range of ids.
     Within(RangeInclusive<Pseudonym>),
     /// What the asking site's audit trail should have, from the start or from where it left off.
@@ -132,6 +134,8 @@ pub enum Answer {
     Feed(Vec<ErasureStatus>, Option<Bookmark>),
     /// That page.
     Received(Received),
+    /// In the order asked.
+    Holders(Vec<Vec<SiteId>>),
     /// The first few of them.
     Within(Vec<Pseudonym>),
     /// The next page of that.

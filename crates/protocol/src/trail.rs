@@ -37,7 +37,7 @@ pub struct TrailItem {
     /// The identifier that is erased.
     pub pseudonym: Pseudonym,
     /// The site that took the request.
-    pub taken_at: SiteId,
+    pub asked_at: SiteId,
     /// When it was accepted.
     pub accepted_ms: u64,
     /// Whether the asking site has the identifier on its roster.
@@ -76,11 +76,11 @@ impl State {
             let (pseudonym, erasure): (Pseudonym, Erasure) = all[index];
             let (is_held, is_own) = (
                 member.roster.contains(&pseudonym.0),
-                erasure.taken_at == site,
+                erasure.asked_at == site,
             );
             (is_held || is_own).then(|| TrailItem {
                 pseudonym,
-                taken_at: erasure.taken_at,
+                asked_at: erasure.asked_at,
                 accepted_ms: erasure.accepted_ms,
                 is_held,
                 is_asked: erasure.asked,

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use serde::Deserialize;
 use tamsin_client::shapes::{Draft, DraftKind, Drafts, Receipts, Timestamp};
 use tamsin_office::{Action, Error, Event, List, ListStage, Patients};
-use tamsin_protocol::{ErasureOrder, LinkRefusal, Position, Pseudonym, WaitingLink};
+use tamsin_protocol::{Answer, ErasureOrder, LinkRefusal, Position, Pseudonym, Query, WaitingLink};
 use utoipa::IntoParams;
 
 use super::erasures::{Options, acknowledge};
@@ -47,7 +47,11 @@ pub async fn list(State(app): State<App>) -> Result<Json<Drafts>> {
         (status = 404, description = "No such draft is waiting."),
     )
 )]
-pub async fn draft(State(app): State<App>, Named(id): Named<String>) -> Result<Json<Draft>> {
+pub async fn draft(
+    State(app): State<App>,
+    Who(caller): Who,
+    Named(id): Named<String>,
+) -> Result<Json<Draft>> {
     let names = Names::new(&app);
     let (mut draft, review) = match link_position(&id) {
         Some(position) => {
@@ -65,10 +69,28 @@ pub async fn draft(State(app): State<App>, Named(id): Named<String>) -> Result<J
     draft
         .linked
         .extend(linked.iter().map(|each| names.describe(each)));
+    if draft.kind == DraftKind::LateLink {
+        name_holders(&app, &caller.name, &mut draft).await?;
+    }
     draft.erasures = review.patients().all().to_vec();
     draft.patients = draft.erasures.len() as u64;
     draft.review = Some(fingerprint(&draft.erasures));
     Ok(Json(draft))
+}
+
+/// Which hospitals hold somebody says something of them, so the audit trail records who was told.
+async fn name_holders(app: &App, who: &str, draft: &mut Draft) -> Result<()> {
+    let ids: Vec<_> = draft.linked.iter().map(|linked| linked.id).collect();
+    let event = Event::new(Action::LookedUp, who).about(ids.clone());
+    app.office.note(event.of_draft(&draft.id).detail("holders"));
+    let holders = match app.site.ask(Query::Holders(ids)).await? {
+        Answer::Holders(holders) => holders,
+        other => return Err(other.into()),
+    };
+    for (linked, sites) in draft.linked.iter_mut().zip(holders) {
+        linked.holders = Some(sites.iter().map(ToString::to_string).collect());
+    }
+    Ok(())
 }
 
 #[derive(Deserialize, IntoParams)]

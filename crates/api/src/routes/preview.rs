@@ -39,23 +39,25 @@ pub async fn preview(
         let places = engine.placements(&pseudonyms);
         let patients: Vec<_> = (pseudonyms.iter().zip(persons).zip(places).zip(erasures))
             .zip(ids.iter().map(|id| lists::owner(id, &systems, &hospitals)))
-            .map(|((((&id, person), places), erasure), (system, hospital))| PatientPreview {
-                id,
- system,
- hospital,
-                forecast: forecast(&person),
-                identifiers: person.identifiers,
-                linked: person
-                    .linked
-                    .iter()
-                    .map(|each| names.describe(each))
-                    .collect(),
-                drafts: person.drafts.into_iter().map(link_draft_id).collect(),
-                hospitals: person.holders,
-                records: engine.holding(id).map_or(0, |holding| holding.rows()),
-                placements: places.iter().map(records::shown).collect(),
-                erasure: erasure.map(|status| shown(&app.office, &status)),
-            })
+            .map(
+                |((((&id, person), places), erasure), (system, hospital))| PatientPreview {
+                    id,
+                    system,
+                    hospital,
+                    forecast: forecast(&person),
+                    identifiers: person.identifiers,
+                    linked: person
+                        .linked
+                        .iter()
+                        .map(|each| names.describe(each))
+                        .collect(),
+                    drafts: person.drafts.into_iter().map(link_draft_id).collect(),
+                    hospitals: person.holders,
+                    records: engine.holding(id).map_or(0, |holding| holding.rows()),
+                    placements: places.iter().map(records::shown).collect(),
+                    erasure: erasure.map(|status| shown(&app.office, &status)),
+                },
+            )
             .collect();
         let count = |kind| patients.iter().filter(|one| one.forecast == kind).count() as u64;
         Json(Preview {

@@ -44,6 +44,9 @@ pub struct LinkedIdentifier {
     pub linked_at_site: String,
     /// The token or person that sent it. Only that site knows the name.
     pub linked_by: Option<String>,
+    /// The sites that hold it. Only when one late link's draft is asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holders: Option<Vec<String>>,
 }
 
 /// One request for an erasure, as the site that took it remembers it.

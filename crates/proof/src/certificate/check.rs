@@ -111,6 +111,7 @@ impl Evidence {
                 linked: shown.linked,
                 position: shown.position,
                 reviewed: shown.reviewed,
+                asked_at: shown.asked_at,
             };
             let fact = Fact::ErasureRequest {
                 site: shown.taken_by,

@@ -34,7 +34,10 @@ impl Certificate {
             format!(
                 "The request was taken by {} and accepted at {accepted_at}, in entry {} of the \
                  ledger.",
-                evidence.request.taken_by,
+                evidence
+                    .request
+                    .asked_at
+                    .unwrap_or(evidence.request.taken_by),
                 evidence.request.place.log_index()
             ),
             format!(

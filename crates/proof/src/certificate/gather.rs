@@ -195,6 +195,7 @@ impl Accepted {
             linked: request.linked,
             position: request.position,
             reviewed: request.reviewed,
+            asked_at: request.asked_at,
             place,
         })
     }

@@ -119,6 +119,8 @@ pub struct Place {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ErasureRequest {
     taken_by: SiteId,
+    /// Who first took it, if the request itself says so, as one that was restored does.
+    asked_at: Option<SiteId>,
     accepted_ms: u64,
     /// Whether a site put it back after the ledger had lost it.
     restored: bool,

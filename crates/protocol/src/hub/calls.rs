@@ -193,9 +193,8 @@ impl Call {
             Self::Erase(orders) => orders.iter().map(ErasureOrder::identifiers).sum(),
             Self::Enrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }
-            | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms)) => {
-                pseudonyms.len()
-            }
+            | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms))
+            | Self::Query(Query::Holders(pseudonyms)) => pseudonyms.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) => seals.len(),
             Self::RestoreRequests(requests) => requests.len(),

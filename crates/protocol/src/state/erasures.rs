@@ -23,8 +23,10 @@ const WITHIN_MAX: usize = 100;
 /// not yet taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Erasure {
-    /// The site that took the request.
+    /// The site that took the request, or that gave it back after a recovery.
     pub taken_at: SiteId,
+    /// The site that first took it.
+    pub asked_at: SiteId,
     /// When it was first accepted, since 1970.
     pub accepted_ms: u64,
     /// Whether somebody asked for this identifier. Lists and counts leave out the others.
@@ -178,6 +180,7 @@ impl Erasures {
         );
         let erasure = Erasure {
             taken_at,
+            asked_at: request.asked_at.unwrap_or(taken_at),
             accepted_ms: request.accepted_ms,
             asked: request.asked,
             position: request.position,
@@ -433,6 +436,7 @@ impl Erasures {
             linked: self.persons.is_linked(index),
             position: erasure.position,
             reviewed: erasure.reviewed,
+            asked_at: Some(erasure.asked_at),
         }
     }
 

@@ -104,10 +104,11 @@ fn show(draft: &Draft) {
         match linked.get(id) {
             None => println!("  {id}  on the list"),
             Some(linked) => println!(
-                "  {id}  a number of {}, linked by {} at {}",
+                "  {id}  a number of {}, linked by {} at {}{}",
                 linked.system.as_deref().unwrap_or("an unknown system"),
                 linked.linked_by.as_deref().unwrap_or("somebody"),
-                linked.linked_at_site
+                linked.linked_at_site,
+                linked.holders.as_deref().map(held_at).unwrap_or_default()
             ),
         }
     }
@@ -116,6 +117,13 @@ fn show(draft: &Draft) {
     );
     if let Some(review) = &draft.review {
         println!("To erase exactly these, approve the draft with `--review {review}`.");
+    }
+}
+
+fn held_at(sites: &[String]) -> String {
+    match sites {
+        [] => ", held nowhere".into(),
+        _ => format!(", held at {}", sites.join(" and ")),
     }
 }
 

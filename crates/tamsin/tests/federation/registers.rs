@@ -89,7 +89,7 @@ async fn a_search_finds_a_case_a_patient_or_the_id_that_the_console_shows() -> R
     let cluster = two_hospitals().await?;
     let (site, patients) = (cluster.site(1), ids(&["101200", "101201"]));
     let receipts = site
-        .erase_under(Some("DSR-42"), &patients, State::Accepted)
+        .erase_under(Some("DSR-42"), &patients, None, State::Accepted)
         .await?;
     let erased = Vec::from_iter(receipts.iter().map(|receipt| receipt.id));
     cluster.kill("site-1");
@@ -118,7 +118,7 @@ async fn the_trails_of_holder_and_asker_get_every_erasure_from_the_ledger_once()
     cluster.kill("site-2");
     let strangers = (0..6000).map(|number| PatientId::new(format!("x{number}")).unwrap());
     erase(asker, &Vec::from_iter(strangers)).await?;
-    let request = asker.erase_under(Some("DSR-1"), &person[..1], State::Accepted);
+    let request = asker.erase_under(Some("DSR-1"), &person[..1], None, State::Accepted);
     let asked = request.await?[0].id;
     let linked = asker.find(&person[1..]).await?.remove(0).unwrap().id;
     start(&cluster, "site-2").await?;
@@ -153,6 +153,52 @@ async fn the_trails_of_holder_and_asker_get_every_erasure_from_the_ledger_once()
         Ok(())
     })
     .await
+}
+
+#[tokio::test]
+async fn a_recovery_keeps_which_hospital_asked() -> Result<()> {
+    let cluster = two_hospitals().await?;
+    let erased = erase(cluster.site(1), &ids(&["site-2|101200"])).await?;
+    complete(cluster.site(1), &erased).await?;
+    // Only the holder is left to give the request back, and its trail has lost the line.
+    cluster.kill_all();
+    cluster.wipe("hub-1")?;
+    fs::remove_dir_all(cluster.data("site-2").join("office"))?;
+    cluster.start("hub-1")?;
+    cluster.start("site-2")?;
+    cluster.operate("recover site-2 --without site-1").await?;
+    let holder = cluster.site(2);
+    eventually("the holder's line", PATIENCE, || async {
+        ensure!(named(holder, Action::PatientsErased).await? == erased);
+        Ok(())
+    })
+    .await?;
+    let line = events(holder, Action::PatientsErased).await?.remove(0);
+    assert_eq!(line.asked_at_site.as_deref(), Some("site-1"));
+    assert_eq!(named(holder, Action::RequestRecovered).await?, []);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_command_line_shows_linked_identifiers_and_those_that_wait() -> Result<()> {
+    let cluster = two_hospitals().await?;
+    let run = |line: &str| tamsin(cluster.dir(), line);
+    let site = cluster.site(1);
+    site.link(&[ids(&["101200", "site-2|101201"])]).await?;
+    let review = run("erase site-1 101200 --dry-run").succeeds();
+    assert!(
+        review.contains("and a number of site-2, linked by admin at site-1"),
+        "{review}"
+    );
+    let patient = ids(&["101200"]);
+    let receipts = site
+        .erase_under(None, &patient, Some(&[]), State::Accepted)
+        .await?;
+    let draft = &receipts[0].drafts[0];
+    run("erase site-1 101200").fails(4, &format!("waits in draft {draft}"));
+    let shown = run(&format!("drafts show site-1 {draft}")).succeeds();
+    assert!(shown.contains("held at site-2"), "{shown}");
+    Ok(())
 }
 
 #[tokio::test]

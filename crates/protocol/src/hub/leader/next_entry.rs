@@ -219,6 +219,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         Call::Query(Query::Erasures {
             pseudonyms: named, ..
         }) => bytes(links(named)),
+        Call::Query(Query::Holders(named)) => bytes(named.len()),
         Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
         Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),
         _ => 0,

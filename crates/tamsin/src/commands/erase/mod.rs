@@ -24,7 +24,7 @@ use crate::target::{PATIENCE, Target};
 /// At a terminal, it first shows who would be found, and asks. It then prints each erasure's id and
 /// state, in the order asked. Asking again for the same patient is harmless, and is the way to see
 /// how far an erasure has come. Exits with 3 if the wait ends first; the erasures go on. Exits with
-/// 4 if the list needs a second person, and is only a draft.
+/// 4 if the list needs a second person, and is only a draft, or if a linked identifier waits in one.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin erase net/site-1 MRN-0012345 --reference DSR-42 --certificates proofs/
@@ -85,11 +85,14 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let is_interactive = preview::is_interactive();
+    let mut shown = None;
     if is_interactive && !args.yes {
         let preview = preview::fetch(&site, &patients).await;
-        preview::confirm(&patients, &preview.context("nothing was erased")?)?;
+        let preview = shown.insert(preview.context("nothing was erased")?);
+        preview::confirm(&patients, preview)?;
     }
-    let ids = request(&site, &patients, &args).await?;
+    let reviewed = shown.as_ref().map(preview::linked_ids);
+    let ids = request(&site, &patients, reviewed.as_deref(), &args).await?;
     let erasures = watch(&site, &ids, args.wait, args.timeout)
         .await
         .context("all were accepted, and go on")?;
@@ -118,16 +121,38 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(folder) = &args.certificates {
         save_certificates(&site, &erasures, folder).await?;
     }
+    require_no_drafts(&erasures)?;
     require_reached(&erasures, &names, args.wait)
 }
 
-/// The ids of the erasures, once all are accepted.
-async fn request(site: &Client, patients: &[PatientId], args: &Args) -> Result<Vec<Pseudonym>> {
+/// Fails if a linked identifier of anybody waits in a draft, and so is not being erased.
+fn require_no_drafts(erasures: &[Erasure]) -> Result<()> {
+    let drafts = erasures.iter().flat_map(|erasure| &erasure.drafts);
+    let drafts: BTreeSet<&str> = drafts.map(String::as_str).collect();
+    if drafts.is_empty() {
+        return Ok(());
+    }
+    Err(Exit::NeedsAttention(format!(
+        "linked identifiers of these patients are NOT erased. They wait as draft {}; see `tamsin \
+         drafts show`",
+        Vec::from_iter(drafts).join(" and draft ")
+    ))
+    .into())
+}
+
+/// The ids of the erasures, once all are accepted. If the caller has `reviewed` the linked
+/// identifiers, no others are erased.
+async fn request(
+    site: &Client,
+    patients: &[PatientId],
+    reviewed: Option<&[Pseudonym]>,
+    args: &Args,
+) -> Result<Vec<Pseudonym>> {
     let (mut ids, mut drafts) = (Vec::new(), Vec::new());
     let reference = args.reference.as_deref();
     for some in patients.chunks(IDS_MAX) {
         match retry(PATIENCE, || {
-            site.erase_under(reference, some, None, State::Accepted)
+            site.erase_under(reference, some, reviewed, State::Accepted)
         })
         .await
         {
@@ -167,6 +192,12 @@ fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool
     if erasure.outcome == Some(Outcome::NotFound) {
         line += ", but NOT FOUND: nobody held this identifier";
     }
+    for draft in &erasure.drafts {
+        line += &format!(", but a linked identifier waits in draft {draft}");
+    }
+    for other in &erasure.unfinished {
+        line += &format!(", but a linked identifier is still being erased as {other}");
+    }
     if !erasure.waiting_for.is_empty() {
         line += &format!(", waiting for {}", hospitals(&erasure.waiting_for, names));
     }
@@ -179,6 +210,11 @@ fn line(erasure: &Erasure, names: &BTreeMap<String, String>, is_for_person: bool
     }
 }
 
+/// A person is not complete while a linked identifier is still being erased.
+fn has_reached(erasure: &Erasure, wanted: State) -> bool {
+    erasure.state >= wanted && (wanted < State::Complete || erasure.unfinished.is_empty())
+}
+
 fn require_reached(
     erasures: &[Erasure],
     names: &BTreeMap<String, String>,
@@ -186,7 +222,7 @@ fn require_reached(
 ) -> Result<()> {
     let behind: Vec<_> = erasures
         .iter()
-        .filter(|erasure| erasure.state < wait)
+        .filter(|erasure| !has_reached(erasure, wait))
         .collect();
     if behind.is_empty() {
         return Ok(());
@@ -226,7 +262,7 @@ async fn watch(
         }
         let there = erasures
             .iter()
-            .filter(|erasure| erasure.state >= wanted)
+            .filter(|erasure| has_reached(erasure, wanted))
             .count();
         bar.set_position(there as u64);
         if there == ids.len() || started.elapsed() >= timeout {

@@ -1,11 +1,12 @@
 //! What a list would do, shown before anything is requested.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, ensure};
 use tamsin_client::shapes::{Forecast, IDS_MAX, PatientPreview, Preview};
 use tamsin_client::{Client, retry};
+use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 
 use crate::target::PATIENCE;
@@ -28,6 +29,13 @@ pub async fn fetch(site: &Client, patients: &[PatientId]) -> Result<Preview> {
     Ok(whole)
 }
 
+/// The identifiers that links bring in, each once.
+pub fn linked_ids(preview: &Preview) -> Vec<Pseudonym> {
+    let linked = preview.patients.iter().flat_map(|patient| &patient.linked);
+    let ids: BTreeSet<_> = linked.map(|linked| linked.id).collect();
+    ids.into_iter().collect()
+}
+
 pub fn print(patients: &[PatientId], preview: &Preview) {
     for (id, patient) in patients.iter().zip(&preview.patients) {
         println!("{}", line(id, patient));
@@ -43,7 +51,8 @@ pub fn is_interactive() -> bool {
 /// Fails unless the person says yes.
 pub fn confirm(patients: &[PatientId], preview: &Preview) -> Result<()> {
     let mut rows: Vec<_> = patients.iter().zip(&preview.patients).collect();
-    rows.sort_by_key(|(_, patient)| patient.forecast != Forecast::NotFound);
+    // A wrong link would erase somebody else, so those with links come next after those not found.
+    rows.sort_by_key(|(_, one)| (one.forecast != Forecast::NotFound, one.linked.is_empty()));
     for (id, patient) in rows.iter().take(LINES_BEFORE_ASKING) {
         println!("{}", line(id, patient));
     }
@@ -73,7 +82,19 @@ fn line(id: &PatientId, patient: &PatientPreview) -> String {
         Some(hospital) => format!("a number of {hospital}"),
         None => format!("in the system {system}"),
     };
-    format!("{}  {forecast}  [{whose}]", id.expose().escape_debug())
+    let mut text = format!("{}  {forecast}  [{whose}]", id.expose().escape_debug());
+    for linked in &patient.linked {
+        text += &format!(
+            "\n  and a number of {}, linked by {} at {}",
+            linked.system.as_deref().unwrap_or("an unknown system"),
+            linked.linked_by.as_deref().unwrap_or("somebody"),
+            linked.linked_at_site
+        );
+    }
+    for draft in &patient.drafts {
+        text += &format!("\n  but NOT a linked identifier that waits in draft {draft}");
+    }
+    text
 }
 
 fn totals(preview: &Preview) -> String {
@@ -94,6 +115,9 @@ fn totals(preview: &Preview) -> String {
         "\nWhose numbers they are: {}.",
         Vec::from_iter(owners).join(", ")
     );
+    if let linked @ 1.. = linked_ids(preview).len() {
+        text += &format!("\nLinked identifiers that are erased too: {linked}.");
+    }
     if !preview.unknown_sites.is_empty() {
         let sites = preview.unknown_sites.join(", ");
         text += &format!("\nThose not found may be held by {sites}, whose patients are not known.");
