@@ -8,12 +8,16 @@ runbook got a trail that looked whole, and was not.
 
 A holder could write a line when it is told to purge. But that is the erasure's critical path, and a holder that is restored after it has
 attested is not told again. So a task of its own asks the hub for the erasures that concern the site, 5,000 at a time
-(`protocol/src/trail.rs`), and reading the trail asks first. Erasures that were accepted together share a line.
+(`protocol/src/state/trail.rs`), and reading the trail asks first. Erasures that were accepted together share a line.
 
 We planned a bookmark, saved in the trail. It is wrong in three cases: a recovery reorders the erasures, a backup that turns up makes a
 site the holder of an erasure that it has passed, and a damaged line lies before the bookmark. Each would have needed its own rule.
 Instead nothing is saved. The site goes through the ledger from the start whenever it starts or the epoch changes, and skips the
 pseudonyms that its trail has. That costs one question for each 5,000 erasures in history, and a set of pseudonyms in memory.
+
+**What we first got wrong.** The ledger's word for who took a request was the site that had sent it. After a recovery that is whichever
+site gave it back first, often the holder, whose trail would have said that it had asked for the erasure itself. A request's receipt now
+names the site that first took it.
 
 ## A gap needs a witness outside the disk
 

@@ -6,11 +6,11 @@ use std::sync::atomic::AtomicBool;
 use tamsin_fhir::Mapping;
 use tamsin_office::Office;
 use tamsin_protocol::WaitingLink;
+use tamsin_protocol::trail::TrailPlace;
 use tamsin_records::Columns;
 use tamsin_site::Site;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
-use crate::follower::Follower;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
 
@@ -22,7 +22,8 @@ pub struct AppState {
     pub office: Office,
     /// The links in the drafts that the ledger keeps for this site, as last heard.
     pub waiting_links: watch::Sender<Vec<WaitingLink>>,
-    pub follower: Follower,
+    /// How far this process has copied the ledger's erasures into the audit trail.
+    pub trail_place: Mutex<Option<TrailPlace>>,
     /// The columns that the federation's records have.
     pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.

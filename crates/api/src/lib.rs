@@ -9,7 +9,6 @@ mod app;
 mod console;
 mod error;
 mod extract;
-mod follower;
 mod hub;
 mod lane;
 mod list;
@@ -66,7 +65,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         sign_in: sign_in.transpose()?.map(Arc::new),
         office,
         waiting_links: Default::default(),
-        follower: Default::default(),
+        trail_place: Default::default(),
         site,
         columns,
         mapping,
@@ -78,7 +77,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
     }
     tokio::spawn(routes::drafts::watch_links(app.clone()));
-    tokio::spawn(follower::run(app.clone()));
+    tokio::spawn(routes::follower::run(app.clone()));
 
     let mut router = Router::from(routes::public());
     for (lane, routes) in routes::lanes() {

@@ -11,17 +11,8 @@ use tamsin_protocol::trail::{TrailItem, TrailMark};
 use tamsin_protocol::{Pseudonym, SiteId};
 use tokio::sync::watch;
 
-use crate::replicas::Urgency;
+use crate::replicas::{Urgency, is_original};
 use crate::{Office, Patients, lock};
-
-/// Whether `event` would be gone for good if the trail lost it.
-pub(crate) fn is_original(event: &Event) -> bool {
-    use Action::{LinkedIdentifiersErased, PatientsErased, RequestRecovered};
-    !matches!(
-        event.action,
-        PatientsErased | LinkedIdentifiersErased | RequestRecovered
-    )
-}
 
 #[derive(Default)]
 pub(crate) struct Chronicle {

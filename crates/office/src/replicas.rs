@@ -9,7 +9,6 @@ use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_protocol::trail::TrailMark;
 use tokio::sync::watch;
 
-use crate::chronicle::is_original;
 use crate::database::{Database, Fault, Row, Span};
 use crate::error::Error;
 
@@ -26,6 +25,15 @@ pub(crate) enum Urgency {
     Awaited,
     /// It stays in memory while the disk is full.
     Routine,
+}
+
+/// Whether `event` would be gone for good if the trail lost it.
+pub(crate) fn is_original(event: &Event) -> bool {
+    use Action::{LinkedIdentifiersErased, PatientsErased, RequestRecovered};
+    !matches!(
+        event.action,
+        PatientsErased | LinkedIdentifiersErased | RequestRecovered
+    )
 }
 
 struct Replica {

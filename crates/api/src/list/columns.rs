@@ -27,7 +27,7 @@ fn is_among(words: &str, heading: &str) -> bool {
     words.split(' ').any(|word| word == heading)
 }
 
-pub fn is_id_heading(cell: &str) -> bool {
+fn is_id_heading(cell: &str) -> bool {
     let heading = plain(cell);
     VALUE.contains(&heading.as_str()) || is_among(MORE_VALUES, &heading)
 }
@@ -201,6 +201,8 @@ fn identifier(
     };
     if let Some(problem) = value::objection(value) {
         return Err(problem);
+    } else if is_id_heading(value) {
+        return Err("a heading stands where an id should");
     }
     let spelt = match (written, named) {
         (_, None) | (Some(_), Some(("", _))) => cell.to_owned(),

@@ -2,7 +2,6 @@
 
 use tamsin_fhir::is_placeholder;
 
-use super::columns::is_id_heading;
 use crate::reference::is_invisible;
 
 /// Why `value`, which is an id without its system, cannot be trusted to be one.
@@ -21,8 +20,6 @@ pub fn objection(value: &str) -> Option<&'static str> {
         "the id is a spreadsheet's formula, error or mark for text"
     } else if is_placeholder(value) {
         "the id is a placeholder for one that is not known"
-    } else if is_id_heading(value) {
-        "a heading stands where an id should"
     } else {
         return None;
     })

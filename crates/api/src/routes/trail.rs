@@ -11,10 +11,11 @@ use tamsin_client::shapes::{LatestEvents, People, Timestamp};
 use tamsin_office::{Action, Error, Event};
 use utoipa::{IntoParams, ToSchema};
 
+use super::follower;
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
-use crate::{follower, pools, spreadsheet};
+use crate::{pools, spreadsheet};
 
 const COLUMNS: &str = "at,who,action,count,reference,draft,detail,pseudonym\n";
 

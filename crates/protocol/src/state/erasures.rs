@@ -406,7 +406,7 @@ impl Erasures {
     }
 
     /// The erasures that this one waits for, itself among them.
-    pub(crate) fn members(
+    pub(super) fn members(
         &self,
         pseudonym: Pseudonym,
     ) -> impl Iterator<Item = &(Pseudonym, Erasure)> + Clone {

@@ -13,6 +13,7 @@ mod receipts;
 mod recovery;
 mod reports;
 mod timeline;
+mod trail;
 
 use std::collections::{BTreeMap, BTreeSet};
 

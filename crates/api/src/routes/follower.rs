@@ -6,15 +6,14 @@
 
 use std::time::Duration;
 
-use tamsin_protocol::trail::{TrailMark, TrailPlace};
+use tamsin_protocol::trail::TrailMark;
 use tamsin_protocol::{Answer, Query};
 use tamsin_site::Error;
-use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::lists::label;
 use crate::app::App;
 use crate::problem::{Refusal, Result};
-use crate::routes::lists::label;
 
 /// How often a site whose trail is idle asks for new erasures. Reading the trail asks at once.
 const IDLE_PERIOD: Duration = Duration::from_secs(10);
@@ -23,10 +22,6 @@ const MARK_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// How long a reader of the trail waits for a hub.
 const PATIENCE: Duration = Duration::from_secs(3);
-
-/// How far this process has read.
-#[derive(Default)]
-pub struct Follower(Mutex<Option<TrailPlace>>);
 
 /// Follows the ledger for ever.
 pub async fn run(app: App) {
@@ -63,7 +58,7 @@ pub async fn catch_up_briefly(app: &App) -> Option<TrailMark> {
 /// Gives the trail all that the ledger has for it now, and returns the ledger's mark.
 async fn catch_up(app: &App) -> Result<TrailMark> {
     let (site, office) = (&app.site, &app.office);
-    let mut place = app.follower.0.lock().await;
+    let mut place = app.trail_place.lock().await;
     let names = site.names().await?;
     loop {
         let page = match site.ask(Query::Trail(*place)).await? {
