@@ -15,6 +15,9 @@ site the holder of an erasure that it has passed, and a damaged line lies before
 Instead nothing is saved. The site goes through the ledger from the start whenever it starts or the epoch changes, and skips the
 pseudonyms that its trail has. That costs one question for each 5,000 erasures in history, and a set of pseudonyms in memory.
 
+After one hospital had erased 50,000 of another's patients, the holder's first reading of its trail took 0.13, 0.19 and 0.13 s, and found
+them in ten lines. That was two sites and one hub on loopback, a development build, and a 32-core machine at a load near 100.
+
 **What we first got wrong.** The ledger's word for who took a request was the site that had sent it. After a recovery that is whichever
 site gave it back first, often the holder, whose trail would have said that it had asked for the erasure itself. A request's receipt now
 names the site that first took it.

@@ -268,7 +268,14 @@ async fn no_log_metric_or_error_quotes_an_id_or_a_measurement() -> Result<()> {
         for query in [String::new(), format!("?wait={PATIENT}&offset={value}")] {
             for (media_type, body) in &bodies {
                 let url = fill(&path, PATIENT) + &query;
-                let (status, reply) = call(site, method.clone(), &url, media_type, body).await?;
+                let (status, mut reply) =
+                    call(site, method.clone(), &url, media_type, body).await?;
+                // This route's purpose is to hand a list's ids back. Its faults must still quote none.
+                if path == "/v1/lists/read" && status == 200 {
+                    let mut list: serde_json::Value = reply.parse()?;
+                    list["patients"].take();
+                    reply = list.to_string();
+                }
                 assert_eq!(
                     leaks(reply.as_bytes()),
                     [""; 0],
