@@ -159,7 +159,7 @@ impl Office {
     fn append(&self, register: &mut Register, event: Event, urgency: Urgency) {
         register.apply(&event);
         lock(&self.chronicle).apply(&event);
-        _ = self.tasks.send(Task::Append(event, urgency));
+        _ = self.tasks.send(Task::Append(event.into(), urgency));
     }
 
     async fn ask<T>(

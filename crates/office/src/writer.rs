@@ -16,7 +16,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 
 /// Tasks are taken in order.
 pub(crate) enum Task {
-    Append(Event, Urgency),
+    Append(Box<Event>, Urgency),
     /// Answers once every awaited event before it is durable.
     Sync(oneshot::Sender<Result<(), Error>>),
     Read(Span, oneshot::Sender<Result<Page, Error>>),
@@ -36,7 +36,7 @@ pub(crate) fn run(
         let (mut syncs, mut reads) = (Vec::new(), Vec::new());
         for task in first.into_iter().chain(tasks.try_iter()) {
             match task {
-                Task::Append(event, urgency) => replicas.push(event, urgency),
+                Task::Append(event, urgency) => replicas.push(*event, urgency),
                 Task::Sync(reply) => syncs.push(reply),
                 Task::Read(span, reply) => reads.push((span, reply)),
             }
