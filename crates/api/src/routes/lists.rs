@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 use crate::app::App;
 use crate::extract::{Params, Upload};
 use crate::list::{self, Names, Reading};
-use crate::problem::Result;
+use crate::problem::{Refusal, Result};
 
 /// About how much more memory a list takes once it is read.
 const WEIGHT: usize = 6;
@@ -48,6 +48,9 @@ pub async fn read(
     let systems = app.site.systems().await?;
     let names = names(&systems, &app.site.names().await?);
     let reading = upload.parse(move |bytes| {
+        if bytes.is_empty() {
+            return Err(Refusal::Malformed("the list is empty".into()));
+        }
         let reading = list::read(bytes, &names, &Vec::from_iter(ignore.split(',')));
         Ok(Json(checked(reading, &systems)).into_response())
     });
