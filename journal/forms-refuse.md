@@ -7,6 +7,8 @@ that number at another, with a valid certificate, and `P000016` typed for `p0000
 so no golden digest moved. In any other it is the hash of `0xFF`, the system, `|` and the value; no text has the byte `0xFF`. Whether a
 bare id is shared or local is a founding term, because two nodes that differed on it would erase different people.
 
+*Overturned in part: for a hospital that joined later, the system that is hashed is [made from its key](whose-ids-a-newcomer-has.md).*
+
 **What a form does.** There were two ways to stop a misspelt id.
 
 | | fold: `P000016` becomes `p000016` | refuse |

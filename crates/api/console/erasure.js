@@ -43,10 +43,11 @@ export const notFoundHint = () => h("p", "An unknown identifier may be mistyped,
   "Write such a number after that hospital's code, like ", h("code.whole", "site-2|B-77120"), ". The Network page lists the codes.");
 
 /** How long it took, or how much of the 72 hours is left. */
-export function progress({ accepted_at, completed_at, due_at }, now) {
+export function progress({ accepted_at, completed_at, earlier_completed_at, due_at }, now) {
   const [accepted, completed, due] = [accepted_at, completed_at, due_at].map(Date.parse);
   if (completed > due) return h("strong.bad", `took ${duration(completed - accepted)}, which was late`);
   if (completed_at) return h("span.note", completed > accepted ? `took ${duration(completed - accepted)}` : "closed at once");
+  if (earlier_completed_at) return h("span.note", "was complete, and is being confirmed after a recovery");
   if (now >= due) return h("strong.bad", `overdue by ${duration(now - due)}`);
   const left = Math.min(due - now, due - accepted);
   const hoursLeft = Math.ceil(left / 3_600_000);

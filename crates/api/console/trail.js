@@ -29,6 +29,8 @@ const ACTIONS = {
   proposal_approved: ["Approved another hospital's proposal"],
   proposal_withdrawn: ["Withdrew a proposal"],
   decisions_accepted: ["Accepted decisions that this site contested"],
+  recovery_consented: ["Consented to a recovery of the ledger"],
+  system_declared: ["Declared an identifier system"],
   events_dropped: ["Events were lost while the disk was full"],
   started: ["The site started"],
   gap: ["Gap: events are missing here"],

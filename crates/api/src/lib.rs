@@ -6,6 +6,7 @@
 
 mod admission;
 mod app;
+mod authors;
 mod console;
 mod error;
 mod extract;

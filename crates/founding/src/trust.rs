@@ -54,6 +54,10 @@ pub struct Terms {
     pub features: Digest,
     /// Of `learner.toml`.
     pub learner_settings: Digest,
+    /// Only in a twin, whose founders may be newcomers in its original: for the `site-N` of each
+    /// of those, the name of its system there. Pseudonyms hash that name, so they are the same.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub twin_systems: BTreeMap<String, String>,
 }
 
 /// Where a patient id that names no system is the same person.
@@ -86,6 +90,7 @@ impl Terms {
             founding: plan.name(),
             features: digest(&plan.spec.features),
             learner_settings: digest(&plan.spec.settings),
+            twin_systems: BTreeMap::new(),
         }
     }
 }

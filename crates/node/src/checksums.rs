@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::Digest;
+use tamsin_protocol::{Digest, SiteId};
 
 use crate::error::require_match;
 use crate::files::{self, NewFolder};
@@ -42,23 +42,31 @@ impl Checksums {
     }
 
     /// Requires that `folder` was made for the federation of `trust` and for the `node` that its
-    /// `settings` file names, and that each of `names` is the file that it was made with.
+    /// `settings` file names, and that each of `names` is the file that it was made with. Returns the
+    /// name that the node had then.
     pub fn verify<'a>(
         folder: &Path,
         trust: &Trust,
         (settings, node): (&str, &str),
         names: impl IntoIterator<Item = &'a str>,
-    ) -> Result<(), Error> {
+    ) -> Result<String, Error> {
         let made: Self = files::read_json(&folder.join(files::CHECKSUMS))?;
         let check = |name, matches| require_match(matches, &folder.join(name), files::CHECKSUMS);
         check(files::TRUST, made.federation == trust.origin)?;
-        check(settings, made.node == node)?;
+        // A newcomer's number is the ledger's to give, and a recovery can change it.
+        let is_newcomer = |name: &str| {
+            name.parse()
+                .is_ok_and(|site: SiteId| usize::from(site.0) > trust.sites.len())
+        };
+        let is_renumbered = is_newcomer(&made.node) && is_newcomer(node);
+        check(settings, made.node == node || is_renumbered)?;
         names.into_iter().try_for_each(|name| {
             check(
                 name,
                 made.files.get(name) == Some(&digest(&files::read(&folder.join(name))?)),
             )
-        })
+        })?;
+        Ok(made.node)
     }
 }
 

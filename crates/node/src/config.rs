@@ -148,7 +148,7 @@ impl SiteConfig {
         ]
         .into_iter();
         let pinned = pinned.chain(https_files(&settings.https));
-        Checksums::verify(
+        let first_name = Checksums::verify(
             &folder,
             &trust,
             (files::SITE_SETTINGS, &id.to_string()),
@@ -191,7 +191,7 @@ impl SiteConfig {
                 .map_or_else(default_threads, |threads| threads.get().into()),
             listen: settings.https.listen,
             url: settings.https.host.url(settings.https.listen.port()),
-            tls: tls::server_config(&folder, &id.to_string(), &settings.https)?,
+            tls: tls::server_config(&folder, &first_name, &settings.https)?,
             access: Arc::new(Gate::open(&folder, signing_key.verifying_key())?),
             signing_key,
             hubs: settings.hubs,
@@ -281,7 +281,7 @@ impl HubConfig {
             layout,
             budget: settings.founding.budget,
         };
-        let own = Terms::new(
+        let mut own = Terms::new(
             trust.terms.pseudonym_key,
             trust.terms.ids,
             trust.terms.columns.clone(),
@@ -289,6 +289,7 @@ impl HubConfig {
             trust.terms.approvals,
             &plan,
         );
+        own.twin_systems.clone_from(&trust.terms.twin_systems);
         let founded = |name, matches| require_match(matches, &folder.join(name), files::TRUST);
         let listed = trust.hubs.get(usize::from(index) - 1);
         founded(

@@ -42,7 +42,7 @@ pub enum Error {
     #[error("no hub answered at {0}; check the network, then run the same command again")]
     Unreachable(String),
     /// The federation did not admit a newcomer.
-    #[error("{0}; ask for a new one")]
+    #[error("{0}")]
     Denied(tamsin_protocol::Denial),
     /// A certificate could not be made.
     #[error("cannot make a certificate: {0}")]

@@ -56,6 +56,8 @@ pub struct InitOptions {
     /// A federation whose pseudonym key and sites' secrets to use, so that the same records give
     /// the same model.
     pub twin_of: Option<PathBuf>,
+    /// See [`Terms::twin_systems`].
+    pub twin_systems: BTreeMap<String, String>,
 }
 
 impl InitOptions {
@@ -78,6 +80,7 @@ impl InitOptions {
             names: Vec::new(),
             etcd,
             twin_of: None,
+            twin_systems: BTreeMap::new(),
         }
     }
 
@@ -259,7 +262,7 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
             .collect()
     };
     let pseudonym_key = PseudonymKey(options.model_key(&sites[0], files::PSEUDONYM_KEY)?);
-    let terms = Terms::new(
+    let mut terms = Terms::new(
         pseudonym_key.check_value(),
         options.ids,
         options.columns.clone(),
@@ -271,6 +274,7 @@ pub fn init(dir: &Path, options: &InitOptions) -> Result<Directory, Error> {
             budget: options.budget,
         },
     );
+    terms.twin_systems.clone_from(&options.twin_systems);
     let template = SiteTemplate {
         trust: Trust::new(
             public_keys(hubs),

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::governance::{Attachment, Change};
-use tamsin_protocol::{Admitted, Denial, Digest, HospitalName, Ticket, ToHub, ToSite};
+use tamsin_protocol::{Admitted, Denial, Digest, HospitalName, Succession, Ticket, ToHub, ToSite};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -41,6 +41,8 @@ pub struct InvitationFile {
     pub expires_at: SystemTime,
     /// The name under which the hospital joins. It may choose another.
     pub name: Option<HospitalName>,
+    /// The removed hospital whose ids it takes over, for people to read. The proposal decides.
+    pub succeeds: Option<String>,
     #[serde(with = "hex")]
     ticket: [u8; 32],
     hubs: Vec<String>,
@@ -52,11 +54,15 @@ impl InvitationFile {
     pub fn issue(
         site: &SiteConfig,
         name: Option<HospitalName>,
+        succession: Succession,
         valid_for: Duration,
     ) -> (Self, Change, Attachment) {
         let ticket = keys::random();
-        let (change, attachment) =
-            Ticket(SigningKey::from_bytes(&ticket)).invitation(name.clone(), site.pseudonym_key.0);
+        let (change, attachment) = Ticket(SigningKey::from_bytes(&ticket)).invitation(
+            name.clone(),
+            succession,
+            site.pseudonym_key.0,
+        );
         let file = Self {
             format: files::FORMAT,
             issued_by: site.id.to_string(),
@@ -65,6 +71,10 @@ impl InvitationFile {
                 + Duration::from_millis(clock::wall_ms())
                 + valid_for,
             name,
+            succeeds: match succession {
+                Succession::Succeeds(removed) => Some(removed.to_string()),
+                Succession::New | Succession::Unstated => None,
+            },
             ticket,
             hubs: site.hubs.clone(),
             trust: site.trust.clone(),

@@ -18,10 +18,13 @@ const PREFIX: &str = "written-by-";
 
 /// Refuses `folder` if a node with another identity wrote it, and otherwise marks it as this one's.
 pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), Error> {
-    let mark = format!("{PREFIX}{node}-{}", hex::encode(&identity.as_bytes()[..8]));
+    let key = hex::encode(&identity.as_bytes()[..8]);
+    let mark = format!("{PREFIX}{node}-{key}");
     for entry in folder.read_dir().into_iter().flatten().flatten() {
         let name = entry.file_name();
-        let is_foreign = name.to_string_lossy().starts_with(PREFIX) && name != *mark;
+        let name = name.to_string_lossy();
+        // Only the key is compared, because a recovery can give a newcomer another number.
+        let is_foreign = name.starts_with(PREFIX) && !name.ends_with(&key);
         require_match(!is_foreign, &entry.path(), IDENTITY_KEY)?;
     }
     let write = || {

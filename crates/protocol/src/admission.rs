@@ -8,7 +8,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::{Digest, HospitalName};
+use crate::{Digest, HospitalName, SiteId};
 
 /// The private half of a ticket. Once it is approved, whoever holds it may join, once.
 pub struct Ticket(pub SigningKey);
@@ -45,6 +45,20 @@ pub struct Invitation {
     pub ticket: [u8; 32],
     /// Whom the proposer says that it is for.
     pub name: Option<HospitalName>,
+    /// Whether the newcomer takes the place of a removed hospital.
+    pub succession: Succession,
+}
+
+/// Whose ids a newcomer's patients have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Succession {
+    /// As [`Self::New`], but good only while every removed hospital has a successor.
+    Unstated,
+    /// The newcomer numbers its patients apart from every other hospital.
+    New,
+    /// The newcomer takes over the identifier system of this removed hospital.
+    Succeeds(SiteId),
 }
 
 /// A newcomer's only message, about the key with which it made the link.
@@ -94,20 +108,27 @@ impl Admission {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Denial {
-    #[error("the federation has issued no such invitation")]
+    #[error("the federation has issued no such invitation; ask for a new one")]
     Unknown,
     #[error("the invitation still waits for the approval of other hospitals")]
     Unapproved,
-    #[error("the invitation has been used")]
+    #[error("the invitation has been used; ask for a new one")]
     Used,
-    #[error("the invitation has expired")]
+    #[error("the invitation has expired; ask for a new one")]
     Expired,
-    #[error("the hospital that issued the invitation has been removed")]
+    #[error("the hospital that issued the invitation has been removed; ask for a new one")]
     InviterRemoved,
     #[error("the federation has no number left for another site")]
     Full,
-    #[error("a hospital has yet to run `tamsin recover`; have it do so, or remove it")]
-    Recovering,
+    #[error(
+        "nobody is admitted until {0} has told the hubs what it remembers; have it start, and run \
+         `tamsin recover` if its status says so, or remove it"
+    )]
+    RosterInDoubt(SiteId),
+    #[error(
+        "a hospital has been removed or succeeded since the invitation was made; ask for a new one"
+    )]
+    SuccessionChanged,
 }
 
 fn statement(origin: &str, key: &[u8; 32], name: &Option<HospitalName>) -> Vec<u8> {

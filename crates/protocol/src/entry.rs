@@ -11,8 +11,9 @@ use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, 
 use crate::systems::Declaration;
 use crate::trail::TrailMark;
 use crate::{
-    Admission, Attestation, Commitment, Configuration, Coverage, Digest, LogIndex, Manifest,
-    Millis, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId, Slot, TrainingPlan,
+    Admission, Attestation, Commitment, Completion, Configuration, Coverage, Digest, LogIndex,
+    Manifest, Millis, PatientLink, Position, Pseudonym, Seal, SignedHead, SiteId, Slot,
+    TrainingPlan,
 };
 
 /// The first byte of every entry.
@@ -182,6 +183,8 @@ pub enum Event {
         site: SiteId,
         links: Vec<[Pseudonym; 2]>,
     },
+    /// A site has given back receipts for erasures that were complete in lost entries.
+    WereComplete(Vec<Completion>),
     /// What the next version will have of `site`. A version's manifests may be too large for one
     /// entry.
     Describe { site: SiteId, manifest: Manifest },

@@ -31,7 +31,7 @@ pub mod systems;
 pub mod trail;
 mod version;
 
-pub use admission::{Admission, Application, Denial, Invitation, Ticket};
+pub use admission::{Admission, Application, Denial, Invitation, Succession, Ticket};
 pub use budget::{Budget, Overrun};
 pub use configuration::{Configuration, SignedConfiguration};
 pub use encoding::encoded_bytes;
@@ -62,5 +62,5 @@ pub use state::{Erasure, Erasures, Member, State};
 pub use statement::{
     Attestation, Attested, Claim, Commitment, RosterSignature, SignedHead, Signer, Work,
 };
-pub use status::{ErasureStatus, Finding, RosterStatus, Stage};
+pub use status::{Completion, CompletionTimes, ErasureStatus, Finding, RosterStatus, Stage};
 pub use version::{Provenance, Version};

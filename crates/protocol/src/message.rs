@@ -170,6 +170,8 @@ pub enum ToSite {
     Welcome(Box<Welcome>),
     /// The ledger lacks the site's head, and no operator has told the site to accept that.
     Diverged,
+    /// The ledger has the site's key under this number, and not under the one in its hello.
+    Renumbered(SiteId),
     /// The ledger has grown; `proof` shows that it extends the head last sent.
     Head { head: SignedHead, proof: Vec<Hash> },
     /// Versions from `watermark` on may be served for one lease, counted from the asking.

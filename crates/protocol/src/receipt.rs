@@ -11,7 +11,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::{ErasureRequest, PatientLink};
+use crate::{Completion, ErasureRequest, PatientLink};
 
 /// What a receipt is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +20,14 @@ pub enum Subject {
     Request(ErasureRequest),
     /// A link, or its withdrawal.
     Link(PatientLink),
+    /// That an erasure was complete.
+    Completion(Completion),
 }
 
 /// Tells receipts apart.
 pub type ReceiptTag = [u8; 12];
 
-/// A request or a link, as a site keeps it.
+/// A request, a link or a completion, as a site keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// What was accepted.
@@ -38,7 +40,7 @@ impl Receipt {
     pub fn request(&self) -> Option<ErasureRequest> {
         match self.subject {
             Subject::Request(request) => Some(request),
-            Subject::Link(_) => None,
+            Subject::Link(_) | Subject::Completion(_) => None,
         }
     }
 
@@ -49,7 +51,7 @@ impl Receipt {
 
     fn link(&self) -> Option<PatientLink> {
         match self.subject {
-            Subject::Request(_) => None,
+            Subject::Request(_) | Subject::Completion(_) => None,
             Subject::Link(link) => Some(link),
         }
     }

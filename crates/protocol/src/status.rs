@@ -54,6 +54,8 @@ pub struct ErasureStatus {
     pub purged_ms: Option<u64>,
     /// When it was complete.
     pub completed_ms: Option<u64>,
+    /// While it only takes its steps again after a recovery, when it was complete before.
+    pub earlier_completed_ms: Option<u64>,
 }
 
 /// Where one pseudonym of a roster stands.
@@ -78,4 +80,26 @@ impl RosterStatus {
             (Self::Owed, _) | (Self::Purged, Claim::Retrained)
         )
     }
+}
+
+/// That the erasure of one identifier was complete, with one of its holders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Completion {
+    /// The identifier.
+    pub pseudonym: Pseudonym,
+    /// A site that had attested, unless nobody held the identifier.
+    pub holder: Option<SiteId>,
+    /// When the whole person had taken each step.
+    pub times: CompletionTimes,
+}
+
+/// The times of a complete erasure, since 1970. The later completion is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CompletionTimes {
+    /// When it was complete.
+    pub completed_ms: u64,
+    /// When the last holder had purged.
+    pub purged_ms: u64,
+    /// When it was fenced.
+    pub fenced_ms: u64,
 }

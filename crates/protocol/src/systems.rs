@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::SiteId;
+use crate::governance::Governance;
 
 /// The system that bare ids are in, where the hospitals share one numbering.
 pub const SHARED: &str = "shared";
@@ -55,16 +56,10 @@ pub enum Case {
     Lower,
 }
 
-/// The hospital whose own system has this name.
-fn owner(name: &str) -> Option<SiteId> {
-    // Only one spelling, since the name is hashed: `site-02` is nobody's.
-    name.parse()
-        .ok()
-        .filter(|site: &SiteId| site.0 > 0 && site.to_string() == name)
-}
-
+/// Whether `name` is `shared`, begins with `site-`, or differs from such a name only in case.
 fn is_built_in(name: &str) -> bool {
-    name == SHARED || owner(name).is_some()
+    let lower = name.to_ascii_lowercase();
+    lower == SHARED || lower.starts_with("site-")
 }
 
 impl Declaration {
@@ -84,11 +79,7 @@ impl Declaration {
     fn is_well_named(&self) -> bool {
         let name = &self.name;
         let is_allowed = |byte: u8| byte.is_ascii_graphic() && byte != b'|';
-        let lower = name.to_ascii_lowercase();
-        let imitates_a_built_in = lower == SHARED || lower.starts_with("site-");
-        (1..=NAME_BYTES_MAX).contains(&name.len())
-            && name.bytes().all(is_allowed)
-            && (is_built_in(name) || !imitates_a_built_in)
+        (1..=NAME_BYTES_MAX).contains(&name.len()) && name.bytes().all(is_allowed)
     }
 }
 
@@ -119,31 +110,39 @@ impl Declarations {
         named.map(|known| &known.meaning)
     }
 
-    /// Why `by` may not add `new`, in a federation that has ever had this many `sites`.
+    /// Why `by` may not add `new`. Hospitals' systems go by their permanent names here.
     pub(crate) fn objection(
         &self,
         new: &Declaration,
         by: SiteId,
-        sites: usize,
+        governance: &Governance,
     ) -> Option<&'static str> {
-        let is_anothers = |name| owner(name).is_some_and(|site| site != by);
+        let is_system_of = |site, name: &str| governance.own_system(site).as_deref() == Some(name);
+        let is_a_hospitals = |name| {
+            let mut sites = governance.membership().all();
+            sites.any(|(site, _)| is_system_of(site, name))
+        };
+        let is_anothers = |name| is_a_hospitals(name) && !is_system_of(by, name);
         let is_system = |name| {
             let has_form = |meaning: &Meaning| matches!(meaning, Meaning::System(_));
-            is_built_in(name) || self.meanings(name).any(has_form)
+            name == SHARED || is_a_hospitals(name) || self.meanings(name).any(has_form)
         };
         let added = self
             .iter()
             .filter(|&(known, site)| site == by && !is_built_in(&known.name));
         Some(match &new.meaning {
             _ if !new.is_well_named() => {
-                "a system's name is 1 to 128 ASCII characters without spaces or `|`, and does not \
-                 look like `shared` or `site-N`"
+                "a system's name is 1 to 128 ASCII characters without spaces or `|`"
             }
             _ if self.meanings(&new.name).next().is_some() => {
                 "that system has been declared otherwise, or has been used, and never changes"
             }
-            _ if owner(&new.name).is_some_and(|site| usize::from(site.0) > sites) => {
-                "there is no such site"
+            Meaning::SameAs(_) if is_built_in(&new.name) => {
+                "a built-in system cannot be another name for a system; a hospital takes over \
+                 another's ids through `tamsin invite --succeeds`"
+            }
+            _ if is_built_in(&new.name) && !is_system(&new.name) => {
+                "there is no such site, and a new name may not look like `shared` or `site-N`"
             }
             // Anyone may name a patient of a hospital that has declared nothing.
             _ if new.is_by_use() => return None,
@@ -156,9 +155,6 @@ impl Declarations {
             {
                 "a pattern has at most 256 bytes"
             }
-            Meaning::SameAs(_) if is_built_in(&new.name) => {
-                "a built-in system cannot be another name for a system"
-            }
             Meaning::SameAs(system) if is_anothers(system) => {
                 "another name for a hospital's own system is declared at that hospital"
             }
@@ -170,7 +166,10 @@ impl Declarations {
 
 #[cfg(test)]
 mod tests {
+    use ed25519_dalek::SigningKey;
+
     use super::*;
+    use crate::Digest;
 
     fn upper(name: &str) -> Declaration {
         let form = Form {
@@ -193,7 +192,9 @@ mod tests {
     /// What site-1, of three, is told.
     #[track_caller]
     fn check(known: &Declarations, new: Declaration, expected: Option<&str>) {
-        match (known.objection(&new, SiteId(1), 3), expected) {
+        let founders = [1, 2, 3].map(|seed| SigningKey::from_bytes(&[seed; 32]).verifying_key());
+        let governance = Governance::new("test", &founders, None, Digest([0; 32]));
+        match (known.objection(&new, SiteId(1), &governance), expected) {
             (None, None) => {}
             (Some(said), Some(part)) if said.contains(part) => {}
             (said, _) => panic!("{new:?}: {said:?}"),
@@ -208,8 +209,11 @@ mod tests {
         for name in ["site-1", SHARED, "http://example.org/mrn"] {
             check(&known, upper(name), None);
         }
-        for name in ["", "a|b", "a b", "Shared", "site-01", "site-0", "SITE-1"] {
+        for name in ["", "a|b", "a b"] {
             check(&known, upper(name), Some("name is"));
+        }
+        for name in ["Shared", "site-01", "site-0", "SITE-1"] {
+            check(&known, upper(name), Some("may not look like"));
         }
         check(&known, upper("site-2"), Some("at that hospital"));
         check(&known, Declaration::by_use("site-2"), None);

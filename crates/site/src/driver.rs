@@ -219,7 +219,8 @@ impl Driver {
                     .for_each(|&(link, _)| _ = self.log_tasks.send(LogTask::Recall(link))),
                 Output::Remember(signed) => {
                     self.remember(recovery_log::CONFIGURATION, &signed);
-                    let systems = Systems::of(&self.config, Some(&signed.configuration));
+                    let declarations = signed.configuration.systems.clone();
+                    let systems = Systems::of(&self.config, self.rules.governance(), declarations);
                     self.systems.store(Arc::new(systems));
                     // A hospital's share of the budget depends on how many there are.
                     if self.plans.as_ref() == Some(&signed.configuration.plans) {

@@ -75,9 +75,9 @@ impl Site {
     /// The names of the identifier systems that this site knows.
     pub fn system_names(&self) -> Names {
         let systems = self.known_systems();
-        let declared = systems.declarations().iter();
-        let declared = declared.map(|(declaration, _)| declaration.name.clone());
-        self.tag_names(declared.chain(systems.built_in().iter().cloned()))
+        let tagged =
+            |(system, label): (&str, &str)| (self.config.pseudonym_key.tag(system), label.into());
+        systems.labels().map(tagged).collect()
     }
 
     /// The identifier systems, as this site has last heard of them.
@@ -93,19 +93,23 @@ impl Site {
     }
 
     /// Puts a declaration in the ledger. The same one again changes nothing.
-    pub async fn declare(&self, declaration: Declaration) -> Result<(), Error> {
-        let system = match &declaration.meaning {
+    pub async fn declare(&self, mut declaration: Declaration) -> Result<(), Error> {
+        let system = match &mut declaration.meaning {
             Meaning::System(form) => {
                 form::validate(form).map_err(Error::Invalid)?;
-                &declaration.name
+                &mut declaration.name
             }
             Meaning::SameAs(system) => system,
         };
-        if self.known_systems().rules_out(system) {
+        let systems = self.systems().await?;
+        if systems.rules_out(system) {
             return Err(Error::Invalid(
                 "this federation was founded with `--ids local`, and has no system `shared`".into(),
             ));
         }
+        *system = systems
+            .permanent_name(system)
+            .map_err(|refusal| Error::Invalid(refusal.to_string()))?;
         self.reconfigure(ConfigChange::Declare(declaration)).await
     }
 
@@ -128,7 +132,9 @@ impl Site {
                 identified.undeclared.insert(identifier.system.into());
             }
             let key = &self.config.pseudonym_key;
-            let pseudonym = key.pseudonym(identifier.system, identifier.value);
+            let in_original = self.config.trust.terms.twin_systems.get(identifier.system);
+            let system = in_original.map_or(identifier.system, String::as_str);
+            let pseudonym = key.pseudonym(system, identifier.value);
             identified.pseudonyms.push(pseudonym);
             // This runs on the threads that serve predictions.
             consume_budget().await;

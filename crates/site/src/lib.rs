@@ -35,9 +35,10 @@ use driver::Driver;
 pub use error::{Error, StartError};
 pub use identifiers::Names;
 use input::Input;
-pub use proposals::{PROPOSAL_LIFETIME, Standing};
+pub use proposals::{PROPOSAL_LIFETIME, Standing, Unsigned};
 pub use records::LoadCounts;
 use recovery_log::RecoveryLog;
+pub use recovery_log::saved_governance;
 use serving::Serving;
 pub use serving::{MustGiveWay, Served};
 pub use status::Status;
@@ -94,8 +95,8 @@ impl Site {
         let (recovery_log, memory) = RecoveryLog::open(&config.data_dir)?;
         let settings = rules_settings(&config, getrandom::u64().map_err(StartError::Random)?);
         let serving = Arc::new(Serving::new());
-        let remembered = memory.configuration.as_deref();
-        let systems = Systems::of(&config, remembered.map(|signed| &signed.configuration));
+        let rules = rules::Site::new(settings, memory);
+        let systems = Systems::of(&config, rules.governance(), rules.declarations());
         let site = Self {
             systems: Arc::new(ArcSwap::from_pointee(systems)),
             config: Arc::new(config),
@@ -105,12 +106,7 @@ impl Site {
             loads: Arc::default(),
             inputs,
         };
-        Driver::start(
-            &site,
-            rules::Site::new(settings, memory),
-            recovery_log,
-            inbox,
-        )?;
+        Driver::start(&site, rules, recovery_log, inbox)?;
         links::start(&site.config, &site.inputs);
         layout::watch(&site.config, &site.inputs);
         tokio::spawn(changeover::report_progress(site.clone()));

@@ -28,6 +28,25 @@ pub struct Standing {
     pub joined: Option<SiteId>,
 }
 
+/// A proposal that this site is about to sign. Signing is a step of its own, so that the caller can
+/// first save who asked for it.
+#[derive(Clone, Debug)]
+pub struct Unsigned {
+    /// The proposal, with the approvals that it has so far.
+    pub standing: Standing,
+    /// What goes to the hubs with it, if they do not have the proposal yet.
+    attachment: Option<Attachment>,
+}
+
+impl From<Standing> for Unsigned {
+    fn from(standing: Standing) -> Self {
+        Self {
+            standing,
+            attachment: None,
+        }
+    }
+}
+
 impl Site {
     /// The proposals that have been carried out, oldest first, and then those that are open.
     pub async fn proposals(&self) -> Result<Vec<Standing>, Error> {
@@ -83,45 +102,61 @@ impl Site {
         all.find(|it| it.id == id).ok_or(Error::NotFound)
     }
 
-    /// Proposes `change`, or approves it if it is proposed already.
-    pub async fn propose(
+    /// A proposal of `change` for this site to sign: the open one, if it is proposed already.
+    /// Nothing is signed or sent yet.
+    pub async fn prepare_proposal(
         &self,
         change: Change,
         attachment: Attachment,
         lifetime: Duration,
-    ) -> Result<Standing, Error> {
-        let is_same = |it: &Standing| it.missing.is_some() && it.ballot.proposal.change == change;
+    ) -> Result<Unsigned, Error> {
+        let is_same =
+            |open: &Standing| open.missing.is_some() && open.ballot.proposal.change == change;
         if let Some(open) = self.proposals().await?.into_iter().find(is_same) {
-            return self.sign(open).await;
+            return Ok(open.into());
         }
-        let (site, origin) = (self.config.id, &self.config.trust.origin);
-        let expires_ms = clock::wall_ms() + lifetime.as_millis() as u64;
-        let proposal = self
-            .with_rules(move |it| (it.governance()).propose(site, change, it.epoch(), expires_ms))
+        let now_ms = clock::wall_ms();
+        let (site, expires_ms) = (self.config.id, now_ms + lifetime.as_millis() as u64);
+        let (proposal, objection, plans) = self
+            .with_rules(move |rules| {
+                let (governance, epoch) = (rules.governance(), rules.epoch());
+                let proposal = governance.propose(site, change, epoch, expires_ms);
+                let objection = governance.objection(&proposal, epoch, now_ms);
+                (proposal, objection, rules.plans().cloned())
+            })
             .await?;
-        let id = proposal.id(origin);
-        let opening = ConfigChange::propose(proposal, attachment, origin, &self.config.signing_key);
-        self.reconfigure(opening).await?;
-        self.proposal_after_signing(id).await
-    }
-
-    /// Adds this hospital's agreement to an open proposal.
-    pub async fn approve(&self, id: Digest) -> Result<Standing, Error> {
-        self.sign(self.proposal(id).await?).await
-    }
-
-    async fn sign(&self, standing: Standing) -> Result<Standing, Error> {
-        let Standing { id, missing, .. } = standing;
-        if missing.is_none() {
-            return Ok(standing);
+        if let Some(objection) = objection {
+            return Err(Error::Invalid(objection.into()));
         }
-        let approval = Approval::sign(id, self.config.id, &self.config.signing_key);
-        self.reconfigure(ConfigChange::Approve(id, approval))
-            .await?;
-        self.proposal_after_signing(id).await
+        let plan = match &attachment {
+            Attachment::Plan(plan) => Some(plan.clone()),
+            _ => plans.and_then(|plans| plans.candidate),
+        };
+        let standing = Standing {
+            id: proposal.id(&self.config.trust.origin),
+            ballot: Ballot {
+                proposal,
+                approvals: Vec::new(),
+            },
+            plan,
+            missing: Some(1),
+            joined: None,
+        };
+        Ok(Unsigned {
+            standing,
+            attachment: Some(attachment),
+        })
     }
 
-    async fn proposal_after_signing(&self, id: Digest) -> Result<Standing, Error> {
+    /// Gives this hospital's agreement, and opens the proposal if it is new.
+    pub async fn sign(&self, unsigned: Unsigned) -> Result<Standing, Error> {
+        let Standing { id, ballot, .. } = unsigned.standing;
+        let (origin, key) = (&self.config.trust.origin, &self.config.signing_key);
+        let change = match unsigned.attachment {
+            Some(attachment) => ConfigChange::propose(ballot.proposal, attachment, origin, key),
+            None => ConfigChange::Approve(id, Approval::sign(id, self.config.id, key)),
+        };
+        self.reconfigure(change).await?;
         self.proposal(id).await.map_err(|error| match error {
             Error::NotFound => Error::unavailable("the proposal has lapsed meanwhile"),
             other => other,
@@ -133,15 +168,12 @@ impl Site {
         self.reconfigure(ConfigChange::Withdraw(id)).await
     }
 
-    /// Drops the candidate, which takes nobody else's approval.
-    pub async fn abandon(&self) -> Result<Option<Standing>, Error> {
-        let candidate = self.with_rules(|it| it.governance().candidate()).await?;
-        let Some((training, _)) = candidate else {
-            return Ok(None);
-        };
-        let change = Change::Abandon(training);
-        let abandoned = self.propose(change, Attachment::None, PROPOSAL_LIFETIME);
-        abandoned.await.map(Some)
+    /// The change that would drop the candidate, if there is one.
+    pub async fn abandonment(&self) -> Result<Option<Change>, Error> {
+        let candidate = self
+            .with_rules(|rules| rules.governance().candidate())
+            .await?;
+        Ok(candidate.map(|(training, _)| Change::Abandon(training)))
     }
 
     /// The training plans that the hospitals have approved, as last heard.

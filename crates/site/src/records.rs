@@ -7,7 +7,7 @@ use std::time::Duration;
 use tamsin_protocol::Pseudonym;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
-use tamsin_records::{Batch, PatientId, Stay};
+use tamsin_records::{Batch, Stay};
 use tamsin_unlearn::{Engine, LoadMode, Patient, Scrub, StoredLoad};
 use tokio::task::spawn_blocking;
 
@@ -86,18 +86,9 @@ impl Site {
             .ok_or_else(|| Error::unavailable("this site needs the ledger to tell what it lacks"))
     }
 
-    /// Gives up for good what is missing of these patients, or else of all. Says how many lacked
+    /// Gives up for good what is missing of these patients. Says how many lacked
     /// something.
-    pub async fn write_off(&self, ids: Option<&[PatientId]>) -> Result<usize, Error> {
-        let mut pseudonyms = self.missing().await?;
-        if let Some(ids) = ids {
-            pseudonyms = self
-                .identify_for_lookup(ids)
-                .await?
-                .into_iter()
-                .filter(|pseudonym| pseudonyms.contains(pseudonym))
-                .collect();
-        }
+    pub async fn write_off(&self, pseudonyms: BTreeSet<Pseudonym>) -> Result<usize, Error> {
         let patients = pseudonyms
             .into_iter()
             .map(|pseudonym| (pseudonym, Vec::new()))

@@ -14,8 +14,10 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tamsin_node::SiteConfig;
+use tamsin_protocol::governance::Governance;
 use tamsin_protocol::site::{Memory, Note};
-use tamsin_protocol::{Pseudonym, Receipt, SignedHead, encoded_bytes};
+use tamsin_protocol::{Pseudonym, Receipt, SignedConfiguration, SignedHead, encoded_bytes};
 
 use crate::error::StartError;
 
@@ -36,8 +38,8 @@ const SLOT_BYTES: usize = 4_096;
 /// Durable heads alternate between slots 0 and 1. Heads that are not waited for go here.
 const LAZY_SLOT: u64 = 2;
 /// Room that is set aside for requests, so that a full disk refuses none: a month's worth at 2,000
-/// a day.
-const RESERVE_BYTES: u64 = 60_000 * NOTE_BYTES as u64;
+/// a day, each with the receipt for its completion.
+const RESERVE_BYTES: u64 = 2 * 60_000 * NOTE_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
 struct Slot {
@@ -242,6 +244,17 @@ fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         record => decode(&record?),
     }
+}
+
+/// The hospitals' decisions, as the site in this folder last saved them. The site may be running.
+pub fn saved_governance(config: &SiteConfig) -> Option<Governance> {
+    let saved: SignedConfiguration =
+        read_whole(&config.data_dir.join(FOLDER), CONFIGURATION).ok()??;
+    config
+        .trust
+        .governance()
+        .replay(&saved.configuration.records)
+        .ok()
 }
 
 /// Durably replaces [`CONFIGURATION`] or [`LOSSES`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tamsin_client::Client;
-use tamsin_node::SiteConfig;
+use tamsin_node::{IdScope, SiteConfig, Trust};
 
 /// How long a command keeps trying while a site is away or says to try again.
 pub const PATIENCE: Duration = Duration::from_secs(15);
@@ -69,9 +69,30 @@ impl Target {
         sites.into_iter().map(as_caller).collect()
     }
 
-    /// The site that was named, or the first of the federation's that is serving, or else its
-    /// first.
+    /// The site that was named, or the federation's first, whether it answers or not. Bare ids,
+    /// drafts, the trail and a hospital's signature all differ from site to site.
     pub async fn site(&self) -> Result<Client> {
+        Ok(self.sites()?.swap_remove(0))
+    }
+
+    /// A site to send patients' ids to. Where hospitals number their own patients, a bare id goes
+    /// only to a site that was named.
+    pub async fn site_for_ids(&self, has_bare_id: bool) -> Result<Client> {
+        if has_bare_id && self.sites()?.len() > 1 {
+            let trust = Trust::read(&self.folder().join("trust.json"))?;
+            ensure!(
+                trust.terms.ids == IdScope::Shared,
+                "each hospital numbers its own patients, so say whose ids these are: name its \
+                 folder, such as {}, or write each id as site-1|ID; nothing was sent",
+                self.folder().join("site-1").display()
+            );
+        }
+        self.any_site().await
+    }
+
+    /// For a question that every site answers alike: the site that was named, or the first of the
+    /// federation's that is serving, or else its first.
+    pub async fn any_site(&self) -> Result<Client> {
         let sites = self.sites()?;
         if sites.len() > 1 {
             for site in &sites {

@@ -6,7 +6,7 @@ use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{
     Attestation, Attested, Call, Claim, ConfigChange, ErasureRequest, Hello, Incarnation, Millis,
-    Pseudonym, ReceiptKey, SiteId, State, Ticket, ToHub, Work,
+    Pseudonym, ReceiptKey, SiteId, State, Succession, Ticket, ToHub, Work,
 };
 
 use crate::env::{Event, Node};
@@ -98,7 +98,7 @@ impl World<'_> {
                 &[(100 + 10 * newcomer + inviter) as u8; 32],
             ))
         };
-        let (change, attachment) = ticket(inviter).invitation(None, [0; 32]);
+        let (change, attachment) = ticket(inviter).invitation(None, Succession::New, [0; 32]);
         self.propose(inviter, change, attachment);
         let application =
             ticket(self.env.dice.index(newcomer)).application(ORIGIN, &site_key(newcomer), None);

@@ -246,6 +246,6 @@ fn saved_links(disk: &Disk) -> impl Iterator<Item = PatientLink> {
     let receipts = disk.recovery_log.requests.iter();
     receipts.filter_map(|receipt| match receipt.subject {
         Subject::Link(link) => Some(link),
-        Subject::Request(_) => None,
+        Subject::Request(_) | Subject::Completion(_) => None,
     })
 }

@@ -244,6 +244,7 @@ pub fn shown(office: &Office, status: &ErasureStatus) -> Erasure {
         accepted_at: Timestamp(status.accepted_ms),
         fenced_at: status.fenced_ms.map(Timestamp),
         completed_at: status.completed_ms.map(Timestamp),
+        earlier_completed_at: status.earlier_completed_ms.map(Timestamp),
         due_at: Timestamp(status.accepted_ms + DEADLINE_MS),
         purged_at: status.purged_ms.map(Timestamp),
         outcome: status.outcome.map(Into::into),

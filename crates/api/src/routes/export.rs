@@ -62,7 +62,7 @@ pub async fn export(
 ) -> Result<Response> {
     let detail = format!("the requests from {from} to {to}");
     let event = Event::new(Action::Exported, &caller.name).detail(&detail);
-    app.office.note(event);
+    app.office.record_if_room(event).await?;
     let mut pages = Box::pin(pages(app, from.0..to.0));
     // Once the reply has begun, a failure can only cut it short. One at the start should be a
     // proper refusal.
@@ -161,7 +161,11 @@ impl Tally {
             self.received += 1;
             self.not_found += u64::from(erasure.outcome == Some(Outcome::NotFound));
             self.waits_ms.extend(erasure.wait_ms());
-            let late = if erasure.completed_at.is_some() {
+            let late = if erasure
+                .completed_at
+                .or(erasure.earlier_completed_at)
+                .is_some()
+            {
                 &mut self.completed_late
             } else {
                 &mut self.overdue
@@ -213,6 +217,7 @@ mod tests {
             accepted_at: Timestamp(accepted_ms),
             fenced_at: Some(Timestamp(accepted_ms)),
             completed_at: wait_ms.map(|wait_ms| Timestamp(accepted_ms + wait_ms)),
+            earlier_completed_at: None,
             due_at: Timestamp(accepted_ms + DEADLINE_MS),
             purged_at: None,
             outcome: None,

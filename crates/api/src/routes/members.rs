@@ -7,12 +7,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tamsin_client::shapes::{InvitationRequest, Proposal};
-use tamsin_node::InvitationFile;
-use tamsin_protocol::SiteId;
+use tamsin_node::{IdScope, InvitationFile};
 use tamsin_protocol::governance::{Attachment, Change};
+use tamsin_protocol::{SiteId, Succession};
 use tamsin_site::{PROPOSAL_LIFETIME, Standing};
 
-use super::proposals::{noted, pending};
+use super::proposals::{pending, propose};
 use crate::app::App;
 use crate::extract::{Named, Object, Who};
 use crate::problem::{Refusal, Result};
@@ -26,6 +26,7 @@ use crate::problem::{Refusal, Result};
     responses(
         (status = 201, description = "The invitation is approved.", body = Object),
         (status = 202, description = "The invitation waits for approvals.", body = Object),
+        (status = 422, description = "It must say whom it succeeds, or that hospital cannot be succeeded."),
     )
 )]
 pub async fn invite(
@@ -39,16 +40,31 @@ pub async fn invite(
         ));
     }
     let valid_for = Duration::from_secs(request.valid_for_seconds);
+    let config = app.site.config();
+    let succession = succession(&request, config.trust.terms.ids)?;
     let (mut file, change, attachment) =
-        InvitationFile::issue(app.site.config(), request.name, valid_for);
-    let standing = app.site.propose(change, attachment, valid_for).await?;
-    let proposal = noted(&app, &caller.name, standing).await?;
+        InvitationFile::issue(config, request.name, succession, valid_for);
+    let proposal = propose(&app, &caller.name, (change, attachment), valid_for).await?;
     file.proposal = Some(proposal.id);
     let status = match proposal.decided {
         true => StatusCode::CREATED,
         false => StatusCode::ACCEPTED,
     };
     Ok((status, Json(file)))
+}
+
+fn succession(request: &InvitationRequest, ids: IdScope) -> Result<Succession> {
+    let invalid = |reason: &str| Refusal::Invalid(reason.into());
+    match (&request.succeeds, request.new) {
+        (Some(_), true) => Err(invalid("give either `succeeds` or `new`")),
+        (Some(removed), false) => removed
+            .parse()
+            .map(Succession::Succeeds)
+            .map_err(|_| invalid("`succeeds` must be a name such as site-3")),
+        (None, false) if ids == IdScope::Local => Ok(Succession::Unstated),
+        // Shared ids are the same at every hospital, so a newcomer has nothing to take over.
+        (None, _) => Ok(Succession::New),
+    }
 }
 
 /// Remove a hospital from the federation, for good
@@ -72,10 +88,8 @@ pub async fn remove(
     let change = Change::Remove(site);
     let is_done = |it: &Standing| it.missing.is_none() && it.ballot.proposal.change == change;
     if !app.site.proposals().await?.iter().any(is_done) {
-        let standing = app
-            .site
-            .propose(change, Attachment::None, PROPOSAL_LIFETIME);
-        let proposal = noted(&app, &caller.name, standing.await?).await?;
+        let removal = (change, Attachment::None);
+        let proposal = propose(&app, &caller.name, removal, PROPOSAL_LIFETIME).await?;
         if !proposal.decided {
             return Ok(pending(proposal));
         }

@@ -10,7 +10,7 @@ use tamsin_protocol::governance::{Attachment, Change};
 use tamsin_protocol::{Answer, Progress, Query, SiteId};
 use tamsin_site::PROPOSAL_LIFETIME;
 
-use super::proposals::{noted, pending};
+use super::proposals::{self, pending};
 use crate::app::App;
 use crate::extract::{Object, Who};
 use crate::pools;
@@ -84,8 +84,7 @@ pub async fn propose(
 
 /// Proposes a change of model, and replies with the model if that was enough.
 async fn request(app: &App, who: &str, change: Change, attachment: Attachment) -> Result<Response> {
-    let standing = app.site.propose(change, attachment, PROPOSAL_LIFETIME);
-    let proposal = noted(app, who, standing.await?).await?;
+    let proposal = proposals::propose(app, who, (change, attachment), PROPOSAL_LIFETIME).await?;
     Ok(match proposal.decided {
         true => Json(current(app).await?).into_response(),
         false => pending(proposal),
@@ -99,9 +98,10 @@ async fn request(app: &App, who: &str, change: Change, attachment: Attachment) -
 )]
 pub async fn abandon(State(app): State<App>, Who(caller): Who) -> Result<Json<Model>> {
     if current(&app).await?.candidate.is_some()
-        && let Some(standing) = app.site.abandon().await?
+        && let Some(change) = app.site.abandonment().await?
     {
-        noted(&app, &caller.name, standing).await?;
+        let abandonment = (change, Attachment::None);
+        proposals::propose(&app, &caller.name, abandonment, PROPOSAL_LIFETIME).await?;
     }
     model(State(app)).await
 }

@@ -1,5 +1,7 @@
 //! Changes that several hospitals must agree to, in words that an approver can judge.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -7,12 +9,13 @@ use axum::response::{IntoResponse, Response};
 use similar::TextDiff;
 use tamsin_client::shapes::{Proposal, ProposalKind, Proposals, Timestamp, hospital_label};
 use tamsin_office::{Action, Event};
-use tamsin_protocol::governance::Change;
-use tamsin_protocol::{Digest, ModelSpec, SiteId, TrainingPlan};
-use tamsin_site::Standing;
+use tamsin_protocol::governance::{Attachment, Change};
+use tamsin_protocol::{Digest, ModelSpec, SiteId, Succession, TrainingPlan};
+use tamsin_site::{Standing, Unsigned};
 use tamsin_worker::Identity;
 
 use crate::app::App;
+use crate::authors::on_record;
 use crate::extract::{Named, Who};
 use crate::pools;
 use crate::problem::{Refusal, Result};
@@ -39,7 +42,7 @@ pub async fn list(State(app): State<App>) -> Result<Json<Proposals>> {
 )]
 pub async fn proposal(State(app): State<App>, Named(id): Named<Digest>) -> Result<Json<Proposal>> {
     let standing = app.site.proposal(id).await.map_err(or_unknown)?;
-    Ok(Json(shown(&app, vec![standing]).await?.remove(0)))
+    shown_alone(&app, standing).await.map(Json)
 }
 
 /// Add this hospital's agreement to a proposal
@@ -60,8 +63,11 @@ pub async fn approve(
     Who(caller): Who,
     Named(id): Named<Digest>,
 ) -> Result<Json<Proposal>> {
-    let standing = app.site.approve(id).await.map_err(or_unknown)?;
-    noted(&app, &caller.name, standing).await.map(Json)
+    let standing = app.site.proposal(id).await.map_err(or_unknown)?;
+    Ok(Json(match standing.missing {
+        Some(_) => sign(&app, &caller.name, standing.into()).await?,
+        None => shown_alone(&app, standing).await?,
+    }))
 }
 
 /// Take back one of this hospital's proposals
@@ -79,9 +85,8 @@ pub async fn withdraw(
     Who(caller): Who,
     Named(id): Named<Digest>,
 ) -> Result<StatusCode> {
-    app.site.withdraw_proposal(id).await?;
-    let event = Event::new(Action::ProposalWithdrawn, &caller.name);
-    app.office.note(event.detail(&id.to_string()));
+    let event = Event::new(Action::ProposalWithdrawn, &caller.name).detail(&id.to_string());
+    on_record(&app, event, || app.site.withdraw_proposal(id)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -92,17 +97,32 @@ fn or_unknown(error: tamsin_site::Error) -> Refusal {
     }
 }
 
-/// Writes in the audit trail that `who` has had this site sign a proposal.
-pub async fn noted(app: &App, who: &str, standing: Standing) -> Result<Proposal> {
-    let action = match standing.ballot.proposal.by == app.site.config().id {
+/// Has this site propose `change` for `who`, or approve it if it is proposed already.
+pub async fn propose(
+    app: &App,
+    who: &str,
+    (change, attachment): (Change, Attachment),
+    lifetime: Duration,
+) -> Result<Proposal> {
+    let unsigned = app.site.prepare_proposal(change, attachment, lifetime);
+    sign(app, who, unsigned.await?).await
+}
+
+async fn sign(app: &App, who: &str, unsigned: Unsigned) -> Result<Proposal> {
+    let action = match unsigned.standing.ballot.proposal.by == app.site.config().id {
         true => Action::Proposed,
         false => Action::ProposalApproved,
     };
-    let proposal = shown(app, vec![standing]).await?.remove(0);
-    let detail = format!("{} ({})", proposal.summary, proposal.id);
-    tracing::info!(who, decided = proposal.decided, "signed: {detail}");
-    app.office.note(Event::new(action, who).detail(&detail));
+    let Proposal { summary, id, .. } = shown_alone(app, unsigned.standing.clone()).await?;
+    let event = Event::new(action, who).detail(&format!("{summary} ({id})"));
+    let standing = on_record(app, event, || app.site.sign(unsigned)).await?;
+    let proposal = shown_alone(app, standing).await?;
+    tracing::info!(who, decided = proposal.decided, "signed: {summary} ({id})");
     Ok(proposal)
+}
+
+async fn shown_alone(app: &App, standing: Standing) -> Result<Proposal> {
+    Ok(shown(app, vec![standing]).await?.remove(0))
 }
 
 /// The reply to a request for a change that still lacks approvals.
@@ -152,7 +172,14 @@ fn summary(standing: &Standing, label: impl Fn(SiteId) -> String) -> (ProposalKi
         Change::Invite(invitation) => {
             let named = invitation.name.as_ref().map(|name| format!("“{name}”"));
             let whom = named.unwrap_or_else(|| "a hospital".into());
-            (ProposalKind::Invite, format!("Let {whom} join"))
+            let role = match invitation.succession {
+                Succession::Unstated => String::new(),
+                Succession::New => ", succeeding no removed hospital".into(),
+                Succession::Succeeds(removed) => {
+                    format!(", and take over the patients' ids of {}", label(removed))
+                }
+            };
+            (ProposalKind::Invite, format!("Let {whom} join{role}"))
         }
         &Change::Remove(site) => (
             ProposalKind::Remove,

@@ -14,6 +14,7 @@ use tamsin_unlearn::LoadMode;
 use utoipa::IntoParams;
 
 use crate::app::App;
+use crate::authors::on_record;
 use crate::extract::{Object, Params, Patients, Who, check_ids, table};
 use crate::pools;
 use crate::problem::{Refusal, Result};
@@ -157,16 +158,21 @@ pub async fn write_off(
         ));
     }
     let ids = check_ids(patient_ids)?;
-    let written_off = app.site.write_off((!all).then_some(&ids)).await? as u64;
+    let mut missing = app.site.missing().await?;
+    if !all {
+        let named = app.site.identify_for_lookup(&ids).await?;
+        missing = &missing & &named.into_iter().collect();
+    }
+    let event = Event {
+        count: missing.len() as u64,
+        ..Event::new(Action::WrittenOff, &caller.name)
+    };
+    let written_off = on_record(&app, event, || app.site.write_off(missing)).await? as u64;
     tracing::warn!(
         who = caller.name,
         patients = written_off,
         "missing records written off"
     );
-    app.office.note(Event {
-        count: written_off,
-        ..Event::new(Action::WrittenOff, &caller.name)
-    });
     Ok(Json(WrittenOff { written_off }))
 }
 

@@ -1,11 +1,15 @@
 //! Going on after the ledger was rolled back.
 
+use std::collections::BTreeSet;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use tamsin_client::shapes::Recovery;
 use tamsin_office::{Action, Event};
+use tamsin_protocol::SiteId;
 
 use crate::app::App;
+use crate::authors::on_record;
 use crate::extract::{Object, Who};
 use crate::problem::{Refusal, Result};
 
@@ -28,9 +32,14 @@ pub async fn consent(
     tracing::warn!(who = caller.name, ?excused, "recovery consented to");
     if let Some(fingerprint) = accept {
         let event = Event::new(Action::DecisionsAccepted, &caller.name);
-        app.office.note(event.detail(&fingerprint.to_string()));
-        app.site.accept(fingerprint).await?;
+        let event = event.detail(&fingerprint.to_string());
+        on_record(&app, event, || app.site.accept(fingerprint)).await?;
     }
-    app.site.recover(excused).await?;
+    let mut event = Event::new(Action::RecoveryConsented, &caller.name);
+    if !excused.is_empty() {
+        let names: BTreeSet<String> = excused.iter().map(SiteId::to_string).collect();
+        event = event.detail(&format!("without {}", Vec::from_iter(names).join(", ")));
+    }
+    on_record(&app, event, || app.site.recover(excused)).await?;
     Ok(StatusCode::ACCEPTED)
 }

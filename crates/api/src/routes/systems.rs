@@ -3,8 +3,10 @@
 use axum::Json;
 use axum::extract::State;
 use tamsin_client::shapes::{SystemDeclaration, Systems};
+use tamsin_office::{Action, Event};
 
 use crate::app::App;
+use crate::authors::on_record;
 use crate::extract::{Object, Who};
 use crate::problem::{Refusal, Result};
 
@@ -16,7 +18,7 @@ use crate::problem::{Refusal, Result};
     responses((status = 200, description = "Every system that an id may name.", body = Systems))
 )]
 pub async fn list(State(app): State<App>) -> Result<Json<Systems>> {
-    Ok(Json(shown(&*app.site.systems().await?)))
+    shown(&*app.site.systems().await?)
 }
 
 /// Declare an identifier system, or the form of its ids, for good
@@ -39,21 +41,20 @@ pub async fn declare(
         Refusal::Invalid("another name for a system has that system's form, not its own".into())
     })?;
     let system = declaration.name.clone();
-    app.site.declare(declaration).await?;
+    let detail = format!("{:.128}", system.escape_debug().to_string());
+    let event = Event::new(Action::SystemDeclared, &caller.name).detail(&detail);
+    on_record(&app, event, || app.site.declare(declaration)).await?;
     tracing::info!(who = caller.name, system, "identifier system declared");
-    Ok(Json(shown(&app.site.known_systems())))
+    shown(&app.site.known_systems())
 }
 
-fn shown(systems: &tamsin_site::Systems) -> Systems {
-    let declarations = systems.declarations().iter();
-    let declared: Vec<SystemDeclaration> = declarations
-        .map(|(declaration, _)| declaration.clone().into())
-        .collect();
-    let mut undeclared = systems.built_in().to_vec();
-    undeclared.retain(|name| declared.iter().all(|system| system.name != *name));
-    Systems {
-        bare: systems.bare().into(),
-        declared,
-        undeclared,
-    }
+fn shown(systems: &tamsin_site::Systems) -> Result<Json<Systems>> {
+    let bare = systems.bare().ok_or_else(|| {
+        tamsin_site::Error::unavailable("this site has yet to hear of its own admission")
+    })?;
+    Ok(Json(Systems {
+        bare: bare.into(),
+        declared: systems.declared().into_iter().map(Into::into).collect(),
+        undeclared: systems.undeclared(),
+    }))
 }

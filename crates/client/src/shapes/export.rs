@@ -63,6 +63,7 @@ impl Erasure {
     /// Whether it was complete only after it was due, or is due by `now` and still open.
     pub fn is_late(&self, now: Timestamp) -> bool {
         self.completed_at
+            .or(self.earlier_completed_at)
             .map_or(now >= self.due_at, |completed| completed > self.due_at)
     }
 }

@@ -237,6 +237,10 @@ pub struct Erasure {
     pub fenced_at: Option<Timestamp>,
     /// When it became complete.
     pub completed_at: Option<Timestamp>,
+    /// Present while it only takes its steps again after a loss of the ledger: when it was complete
+    /// before. `completed_at` will then have this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_completed_at: Option<Timestamp>,
     /// 72 hours after `accepted_at`.
     pub due_at: Timestamp,
     /// When every holder had signed that the records and tainted checkpoints were gone.
@@ -298,6 +302,14 @@ pub struct InvitationRequest {
     #[serde(default)]
     #[schema(value_type = Option<String>, min_length = 1, max_length = 80)]
     pub name: Option<HospitalName>,
+    /// The removed hospital, such as `site-2`, whose patients' ids the newcomer takes over, with
+    /// their suppressions, links and form.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succeeds: Option<String>,
+    /// The newcomer succeeds nobody. Where ids are local and a removed hospital has no successor,
+    /// either this or `succeeds` must be given.
+    #[serde(default)]
+    pub new: bool,
     /// How long there is to approve it and use it.
     #[schema(minimum = 1, maximum = 2_592_000)]
     pub valid_for_seconds: u64,

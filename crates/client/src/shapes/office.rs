@@ -163,6 +163,10 @@ pub enum Action {
     ProposalWithdrawn,
     /// Decisions that this site contested were accepted.
     DecisionsAccepted,
+    /// Someone consented to going on with a ledger that was rolled back.
+    RecoveryConsented,
+    /// Someone declared an identifier system, or the form of its ids.
+    SystemDeclared,
     /// Events were lost while no disk took them.
     EventsDropped,
     /// The site started.

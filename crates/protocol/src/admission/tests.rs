@@ -56,8 +56,13 @@ fn invited() -> (State, Ticket) {
         lease_ms: 5000,
         approvals: None,
     });
+    apply(&mut state, Event::Vouch { site: SiteId(1) });
     let ticket = Ticket(key(100));
-    decide(&mut state, 1, ticket.invitation(None, PSEUDONYM_KEY));
+    decide(
+        &mut state,
+        1,
+        ticket.invitation(None, Succession::New, PSEUDONYM_KEY),
+    );
     (state, ticket)
 }
 
@@ -88,7 +93,11 @@ fn an_invitation_ends_with_its_time_or_its_issuer() {
     let (mut state, ticket) = invited();
     assert_eq!(judge(&state, &ticket, 2, EXPIRES_MS), Err(Denial::Expired));
     let other = Ticket(key(101));
-    decide(&mut state, 1, other.invitation(None, PSEUDONYM_KEY));
+    decide(
+        &mut state,
+        1,
+        other.invitation(None, Succession::New, PSEUDONYM_KEY),
+    );
     let admission = judge(&state, &other, 3, 0).unwrap();
     apply(&mut state, Event::Admit(admission));
     let removal = state
@@ -128,4 +137,17 @@ fn a_hub_can_neither_invent_a_site_nor_swap_its_key_nor_read_the_pseudonym_key()
     let masked = state.admitted(&admission).unwrap().masked_pseudonym_key;
     assert_ne!(masked, PSEUDONYM_KEY);
     assert_eq!(ticket.mask(masked), PSEUDONYM_KEY);
+}
+
+#[test]
+fn nobody_is_admitted_while_a_members_roster_is_in_doubt() {
+    let (mut state, ticket) = invited();
+    let site = SiteId(1);
+    apply(&mut state, Event::Doubt { site });
+    assert_eq!(
+        judge(&state, &ticket, 2, 0),
+        Err(Denial::RosterInDoubt(site))
+    );
+    apply(&mut state, Event::Vouch { site });
+    assert!(judge(&state, &ticket, 2, 0).is_ok());
 }

@@ -11,6 +11,7 @@
 
 mod membership;
 mod proposal;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,9 @@ use serde::{Deserialize, Serialize};
 pub use self::membership::{Electorate, Membership};
 pub use self::proposal::{Approval, Attachment, Ballot, Change, OpenProposal, Proposal};
 use crate::encoding::encode;
-use crate::{Admission, Digest, HospitalName, Revision, SiteId, TrainingPlan, TrainingPlans};
+use crate::{
+    Admission, Digest, HospitalName, Revision, SiteId, Succession, TrainingPlan, TrainingPlans,
+};
 
 /// One step in a federation's government.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +95,8 @@ pub struct Governance {
     membership: Membership,
     /// The tickets of approved invitations, and who proposed each.
     tickets: BTreeMap<[u8; 32], SiteId>,
+    /// Each successor, and the removed hospital whose ids it took over.
+    predecessors: BTreeMap<SiteId, SiteId>,
     last_switch: Option<Choice>,
     last_training: Option<Choice>,
     abandoned: BTreeSet<Digest>,
@@ -118,6 +123,7 @@ impl Governance {
                 removed: BTreeSet::new(),
             },
             tickets: BTreeMap::new(),
+            predecessors: BTreeMap::new(),
             last_switch: None,
             last_training: None,
             abandoned: BTreeSet::new(),
@@ -180,6 +186,11 @@ impl Governance {
         match record {
             Record::Admission(admission) => {
                 let key = self.admissible(admission).ok_or(Unsound::Uninvited)?;
+                // Two histories may each have approved a successor. Both then have the same ids.
+                if let Some(Succession::Succeeds(removed)) = self.succession(&admission.ticket) {
+                    let newcomer = SiteId(self.membership.keys.len() as u16 + 1);
+                    self.predecessors.insert(newcomer, removed);
+                }
                 self.membership.keys.push(key);
             }
             Record::Decision(ballot) => {
@@ -208,7 +219,8 @@ impl Governance {
     }
 
     fn check(&self, id: Digest, ballot: &Ballot) -> Result<(), Unsound> {
-        if !self.could_have_been(&ballot.proposal.electorate) {
+        if !self.could_have_been(&ballot.proposal.electorate) || ballot.proposal.succeeds_a_member()
+        {
             return Err(Unsound::UnknownElectorate);
         }
         if !self.is_genuine(id, ballot) {
@@ -293,6 +305,12 @@ impl Governance {
             }
             _ if !self.could_have_been(&proposal.electorate) => {
                 "the proposal was made among other members"
+            }
+            _ if proposal.succeeds_a_member() => {
+                "only a hospital that has been removed can be succeeded"
+            }
+            Change::Invite(ref invitation) => {
+                return self.objection_to_succession(invitation.succession);
             }
             Change::Remove(site) if self.membership.key(site).is_none() => "there is no such site",
             Change::Remove(site) if self.membership.is_removed(site) => "that site was removed",

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Electorate;
 use crate::encoding::encode;
-use crate::{Digest, HospitalName, Invitation, Revision, SiteId, Ticket, TrainingPlan};
+use crate::{Digest, HospitalName, Invitation, Revision, SiteId, Succession, Ticket, TrainingPlan};
 
 /// A change to the federation. Training plans go by [their names](TrainingPlan::name).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,15 @@ impl Proposal {
     pub fn id(&self, origin: &str) -> Digest {
         Digest::of("tamsin proposal 1", &[&encode(&(origin, self))])
     }
+
+    /// Whether it invites a successor to a hospital that its approvers did not know as removed.
+    pub(super) fn succeeds_a_member(&self) -> bool {
+        matches!(
+            self.change,
+            Change::Invite(Invitation { succession: Succession::Succeeds(site), .. })
+                if !self.electorate.removed.contains(&site)
+        )
+    }
 }
 
 /// What a change needs besides, and what would be too large or too secret to keep in every record.
@@ -79,11 +88,16 @@ impl Ticket {
     pub fn invitation(
         &self,
         name: Option<HospitalName>,
+        succession: Succession,
         pseudonym_key: [u8; 32],
     ) -> (Change, Attachment) {
         let ticket = self.0.verifying_key().to_bytes();
         (
-            Change::Invite(Invitation { ticket, name }),
+            Change::Invite(Invitation {
+                ticket,
+                name,
+                succession,
+            }),
             Attachment::MaskedPseudonymKey(self.mask(pseudonym_key)),
         )
     }

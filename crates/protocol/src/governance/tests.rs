@@ -40,7 +40,11 @@ fn decide(governance: &mut Governance, change: Change, approvers: &[u16]) -> Rec
 #[track_caller]
 fn admit(governance: &mut Governance, site: u16, approvers: &[u16]) {
     let (ticket, key) = (Ticket(key(100 + site)), key(site).verifying_key());
-    decide(governance, ticket.invitation(None, [0; 32]).0, approvers);
+    decide(
+        governance,
+        ticket.invitation(None, Succession::New, [0; 32]).0,
+        approvers,
+    );
     let admission = ticket.application(ORIGIN, &key, None).admission(key);
     governance.add(&Record::Admission(admission)).unwrap();
 }

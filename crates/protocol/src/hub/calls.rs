@@ -101,13 +101,19 @@ impl EntryBuilder<'_> {
     }
 
     fn restore(&mut self, quotas: &mut Quotas, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
-        let (mut requests, mut links) = (Vec::new(), Vec::new());
+        let (mut requests, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
         for receipt in receipts {
             match self.receipt_key.redeem(receipt) {
                 Some(Subject::Request(request)) => requests.push(request),
                 Some(Subject::Link(link)) => links.push(link),
+                Some(Subject::Completion(completion)) => completions.push(completion),
                 None => {}
             }
+        }
+        // These cost no quota: hubs issued them, and the ledger takes each only once.
+        completions.retain(|completion| self.state.lacks_completion(completion));
+        if !completions.is_empty() {
+            self.events.push(Event::WereComplete(completions));
         }
         self.restore_links(quotas, site, links)?;
         self.restore_requests(quotas, site, requests)

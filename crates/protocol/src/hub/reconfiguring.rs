@@ -135,7 +135,7 @@ impl EntryBuilder<'_> {
                           is back or removed";
             return Err(Reply::Unavailable(reason.into()));
         }
-        match (state.systems()).objection(&new, site, state.members().count()) {
+        match state.systems().objection(&new, site, state.governance()) {
             Some(objection) => forbid(objection),
             None => self.write(quotas, site, ConfigChange::Declare(new)),
         }

@@ -170,10 +170,10 @@ impl<'a> Overview<'a> {
             open: erasures.open_indexes().len() as u64,
             overdue: self.open_for(DEADLINE_MS, 0).count() as u64,
             complete: erasures.completed_indexes().len() as u64,
-            oldest_accepted_ms: erasures
-                .open()
+            oldest_accepted_ms: self
+                .open_for(0, 0)
                 .next()
-                .map(|(_, erasure)| erasure.accepted_ms),
+                .map(|index| self.at(index).1.accepted_ms),
         }
     }
 
@@ -286,12 +286,14 @@ impl<'a> Overview<'a> {
         }
     }
 
-    /// The open erasures, from the index `start` on, that are at least `age_ms` old.
+    /// The open erasures, from the index `start` on, that are at least `age_ms` old. Those that were
+    /// complete before a recovery do not age while they take their steps again.
     fn open_for(&self, age_ms: Millis, start: usize) -> impl Iterator<Item = usize> {
         let open = self.state.erasures().open_indexes().range(start..).copied();
         open.take_while(move |&index| {
             self.wall_ms.saturating_sub(self.at(index).1.accepted_ms) >= age_ms
         })
+        .filter(|&index| self.state.earlier_completion(self.at(index).0).is_none())
     }
 
     fn blocked(&self, start: usize) -> impl Iterator<Item = usize> {
@@ -311,17 +313,19 @@ impl<'a> Overview<'a> {
             .take(RECENT_MAX);
         let recent: Vec<(u64, Millis)> = latest
             .map(|&index| {
-                let (_, erasure) = self.at(index as usize);
-                let completed_ms = self.state.time_ms(erasure.completed).unwrap_or(0);
+                let (pseudonym, erasure) = self.at(index as usize);
+                let completed_ms = match self.state.earlier_completion(pseudonym) {
+                    Some(times) => times.completed_ms,
+                    None => self.state.time_ms(erasure.completed).unwrap_or(0),
+                };
                 (
                     completed_ms,
                     completed_ms.saturating_sub(erasure.accepted_ms),
                 )
             })
             .collect();
-        let span_ms = recent
-            .last()
-            .map_or(0, |&(oldest_ms, _)| self.wall_ms.saturating_sub(oldest_ms));
+        let oldest_ms = recent.iter().map(|&(completed_ms, _)| completed_ms).min();
+        let span_ms = oldest_ms.map_or(0, |oldest_ms| self.wall_ms.saturating_sub(oldest_ms));
         let lengths_ms = PERIOD_SECONDS.map(|seconds| 1000 * seconds);
         let fitting = lengths_ms
             .into_iter()

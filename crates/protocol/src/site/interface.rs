@@ -12,8 +12,8 @@ use crate::sealing::{Credentials, Identity, Members};
 use crate::trail::TrailMark;
 use crate::{
     CallId, ConfigChange, Digest, ErasureOrder, Holding, Incarnation, LinkChange, LogIndex, Millis,
-    Pseudonym, Query, Reply, Seal, SignedConfiguration, SignedHead, Signer, ToHub, TrainingPlans,
-    Version,
+    Pseudonym, Query, Reply, Seal, SignedConfiguration, SignedHead, Signer, SiteId, ToHub,
+    TrainingPlans, Version,
 };
 
 /// What a site is told when it starts.
@@ -154,6 +154,14 @@ pub enum Trouble {
          to them, run `tamsin recover --accept {1}`"
     )]
     Contested(Unsound, Digest),
+    /// Two histories of the ledger gave this newcomer's number to two hospitals, and the other has
+    /// kept it.
+    #[error(
+        "the ledger now knows this hospital as {0}; ask the other hospitals whether that is so, set \
+         `site = {number}` in site.toml, restart, and run `tamsin recover`",
+        number = .0.0
+    )]
+    Renumbered(SiteId),
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,

@@ -31,6 +31,7 @@ use self::recovery::Recovery;
 use self::serving::Serving;
 use self::session::Session;
 use crate::governance::{Governance, Membership};
+use crate::systems::Declarations;
 use crate::{
     CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge, Receipt,
     SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Welcome,
@@ -135,6 +136,7 @@ impl Site {
                 return (core.serving).renew(&mut core.outputs, now, asked_at, watermark);
             }
             (Link::Greeted(_), ToSite::Diverged) => Err(Some(Trouble::Diverged)),
+            (Link::Greeted(_), ToSite::Renumbered(site)) => Err(Some(Trouble::Renumbered(site))),
             (Link::Greeted(_), _) => Err(None),
             (Link::Recovering(recovery), message) => recovery.receive(&mut self.core, message),
             (Link::Open(session), message) => session.receive(&mut self.core, now, message),
@@ -295,6 +297,13 @@ impl Site {
     pub fn plans(&self) -> Option<&TrainingPlans> {
         let signed = self.core.memory.configuration.as_ref()?;
         Some(&signed.configuration.plans)
+    }
+
+    /// What hospitals have declared of identifier systems, as last heard.
+    pub fn declarations(&self) -> Declarations {
+        let signed = self.core.memory.configuration.as_ref();
+        let declarations = signed.map(|signed| signed.configuration.systems.clone());
+        declarations.unwrap_or_default()
     }
 
     /// The epoch of the newest head that the site has accepted.

@@ -192,6 +192,7 @@ impl Session {
             | ToSite::Renewal { .. }
             | ToSite::Welcome(_)
             | ToSite::Diverged
+            | ToSite::Renumbered(_)
             | ToSite::Decision(_) => {
                 return Err(None);
             }

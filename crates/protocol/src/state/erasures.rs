@@ -73,6 +73,8 @@ pub struct Erasures {
     open_linked: BTreeSet<usize>,
     /// The indexes of those that were asked for and are complete, in order of completion.
     completed: Vector<u32>,
+    /// Each log index at which an erasure, asked for or not, became complete, and its index.
+    completions: Vector<(LogIndex, u32)>,
     persons: Persons,
     /// Those that a restored link has reached after they were fenced. That stays true of the
     /// identifiers that they had, so only their completion waits for the new ones.
@@ -300,6 +302,7 @@ impl Erasures {
             if is_done && self.all[index].1.completed == 0 {
                 self.open_set(index).remove(&index);
                 self.all[index].1.completed = log_index;
+                self.completions.push_back((log_index, index as u32));
                 self.completed
                     .extend(self.all[index].1.asked.then_some(index as u32));
             }
@@ -329,6 +332,17 @@ impl Erasures {
     /// The indexes of those complete, in order of completion.
     pub(crate) fn completed_indexes(&self) -> &Vector<u32> {
         &self.completed
+    }
+
+    /// The identifiers whose erasures became complete at `log_index` or later, and where.
+    pub(crate) fn completed_since(
+        &self,
+        log_index: LogIndex,
+    ) -> impl Iterator<Item = (Pseudonym, LogIndex)> {
+        let newest_first = self.completions.iter().rev();
+        newest_first
+            .take_while(move |&&(completed, _)| completed >= log_index)
+            .map(|&(completed, index)| (self.all[index as usize].0, completed))
     }
 
     /// Those of [`Self::open_indexes`] that wait for `site`.

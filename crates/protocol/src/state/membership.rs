@@ -105,6 +105,9 @@ impl Application {
             });
         };
         let is_newcomer = |site| governance.newcomers().any(|(it, _)| it == site);
+        let succession_has_changed = governance
+            .succession(&self.ticket)
+            .is_some_and(|succession| governance.objection_to_succession(succession).is_some());
         let site = state.site_of(key.as_bytes());
         match site {
             _ if (governance.user_of(&self.ticket)).is_some_and(|user| Some(user) != site) => {
@@ -115,10 +118,12 @@ impl Application {
             None if wall_ms >= invited.expires_ms => Err(Denial::Expired),
             None if !state.belongs(invited.by) => Err(Denial::InviterRemoved),
             None if governance.membership().is_full() => Err(Denial::Full),
-            // A site that a recovery left out may know of a newcomer who has the next number
-            // already.
-            None if state.lacks_a_member() => Err(Denial::Recovering),
-            None => Ok(admission),
+            None if succession_has_changed => Err(Denial::SuccessionChanged),
+            // A member whose roster is in doubt may know of a newcomer who has the next number.
+            None => match state.member_in_doubt() {
+                Some(member) => Err(Denial::RosterInDoubt(member)),
+                None => Ok(admission),
+            },
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the ledger adds up to. Every hub computes the same state from the same entries.
 
+mod completions;
 mod drafts;
 mod erasures;
 mod links;
@@ -31,8 +32,9 @@ use timeline::as_of;
 use crate::governance::{Governance, OpenProposal, Record};
 use crate::systems::Declarations;
 use crate::{
-    Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation, LogIndex, Millis,
-    PatientLink, Position, Provenance, Pseudonym, Publication, SiteId, SlotChange, TrainingPlans,
+    CompletionTimes, Digest, Entry, ErasureRequest, Event, Fact, Genesis, Header, Incarnation,
+    LogIndex, Millis, PatientLink, Position, Provenance, Pseudonym, Publication, SiteId,
+    SlotChange, TrainingPlans,
 };
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -53,6 +55,8 @@ pub struct State {
     invitations: BTreeMap<[u8; 32], Invited>,
     incarnations: BTreeSet<Incarnation>,
     erasures: Erasures,
+    /// The earliest [`Completion`](crate::Completion) given back for each identifier and holder.
+    earlier_completions: Map<(Pseudonym, Option<SiteId>), CompletionTimes>,
     links: Links,
     /// The links that wait in drafts, by site, position and ends.
     drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
@@ -91,6 +95,7 @@ impl State {
             invitations: BTreeMap::new(),
             incarnations: BTreeSet::new(),
             erasures: Erasures::default(),
+            earlier_completions: Map::default(),
             links: Links::default(),
             drafts: Map::default(),
             last_position: Position::default(),
@@ -199,6 +204,11 @@ impl State {
                 for &ends in links {
                     let link = self.links.get(ends).expect("only known links are drafts");
                     self.file_draft(*site, link);
+                }
+            }
+            Event::WereComplete(completions) => {
+                for &completion in completions {
+                    self.restore_completion(completion);
                 }
             }
             Event::Publish(publication) => self.publish(log_index, publication),

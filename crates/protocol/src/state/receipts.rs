@@ -43,12 +43,16 @@ impl State {
         let links = links.chain(self.links_of(enrolled));
         let mut subjects = self.subjects_for(requests);
         subjects.extend(links.unique_by(|link| link.ends).map(Subject::Link));
+        let completions = self.completions_for(site, log_index);
+        subjects.extend(completions.into_iter().map(Subject::Completion));
         subjects
     }
 
     /// How many requests and links [`Self::subjects_since`] has to look through.
     pub(crate) fn news_since(&self, log_index: LogIndex) -> usize {
-        self.erasures_since(log_index).count() + self.links_since(log_index).count()
+        self.erasures_since(log_index).count()
+            + self.links_since(log_index).count()
+            + self.erasures.completed_since(log_index).count()
     }
 
     fn erasures_since(&self, log_index: LogIndex) -> impl Iterator<Item = (Pseudonym, Erasure)> {
@@ -63,7 +67,7 @@ impl State {
     }
 
     /// Whether a hospital may have been removed since `log_index`.
-    fn may_inherit(&self, log_index: LogIndex) -> bool {
+    pub(super) fn may_inherit(&self, log_index: LogIndex) -> bool {
         self.configured_at() >= log_index && self.members.iter().any(|member| member.removed)
     }
 
@@ -71,7 +75,9 @@ impl State {
     pub(crate) fn subjects_from(&self, site: SiteId) -> Vec<Subject> {
         let all = self.erasures.all().iter();
         let taken = all.filter(|(_, erasure)| erasure.taken_at == site);
-        let mut subjects = self.subjects_for(taken.map(|&(pseudonym, _)| pseudonym));
+        let taken: Vec<Pseudonym> = taken.map(|&(pseudonym, _)| pseudonym).collect();
+        let mut subjects = self.subjects_for(taken.iter().copied());
+        subjects.extend(self.completions(taken).into_iter().map(Subject::Completion));
         let links = self.links.since(0).filter(|link| link.author.site == site);
         subjects.extend(links.map(Subject::Link));
         subjects

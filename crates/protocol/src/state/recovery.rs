@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use super::State;
 use super::timeline::as_of;
 use crate::governance::{Governance, Record};
+use crate::systems::{Declaration, Meaning};
 use crate::{ConfigChange, Configuration, Event, LogIndex, SiteId, TrainingPlans};
 
 impl State {
@@ -64,6 +65,20 @@ impl State {
         for (declaration, by) in shown.systems.iter() {
             self.systems.add(declaration, by);
         }
+        for (declaration, by) in self.other_meanings_in(shown) {
+            self.systems.add(&declaration, by);
+        }
+    }
+
+    /// Declares what each `site-N` meant in `shown`, where it means something else here. Sites
+    /// refuse ids under a name with two meanings.
+    fn other_meanings_in(&self, shown: &Configuration) -> Vec<(Declaration, SiteId)> {
+        let declare = |(site, system): (SiteId, String)| {
+            let (name, meaning) = (site.to_string(), Meaning::SameAs(system));
+            (Declaration { name, meaning }, site)
+        };
+        let numbers = self.governance.numbers_that_differ_in(&shown.records);
+        numbers.into_iter().map(declare).collect()
     }
 
     /// What this ledger's records and the sound ones of `shown` add up to.
@@ -84,9 +99,21 @@ impl State {
     /// Whether [`Event::Reinstate`] would bring anything back.
     pub(crate) fn has_lost_part_of(&self, shown: &Configuration) -> bool {
         let kept = self.governance.records().len();
-        (shown.systems.iter()).any(|(declaration, _)| !self.systems.contains(declaration))
-            || (!shown.records.iter().all(|it| self.governance.has(it))
-                && self.joined_with(shown).0.records().len() > kept)
+        let is_new = |declaration: &Declaration| !self.systems.contains(declaration);
+        let brings_records_or_numbers = || {
+            let numbers = || self.other_meanings_in(shown);
+            self.joined_with(shown).0.records().len() > kept
+                || numbers().iter().any(|(declaration, _)| is_new(declaration))
+        };
+        let has_every_record = shown
+            .records
+            .iter()
+            .all(|record| self.governance.has(record));
+        shown
+            .systems
+            .iter()
+            .any(|(declaration, _)| is_new(declaration))
+            || (!has_every_record && brings_records_or_numbers())
     }
 
     pub(super) fn is_reconfigured_by(&self, event: &Event) -> bool {
@@ -119,14 +146,16 @@ impl State {
         !self.erasures.unknown_rosters().contains(&site)
     }
 
+    /// A member that has yet to vouch for its roster. A removed hospital does not count, because it
+    /// may be gone for good.
+    pub(crate) fn member_in_doubt(&self) -> Option<SiteId> {
+        let mut doubted = self.erasures.unknown_rosters().iter().copied();
+        doubted.find(|&site| self.belongs(site))
+    }
+
     /// Whether a member that a recovery went on without is still away.
     pub(crate) fn lacks_a_member(&self) -> bool {
-        self.epoch() > 0
-            && self
-                .erasures
-                .unknown_rosters()
-                .iter()
-                .any(|&site| self.belongs(site))
+        self.epoch() > 0 && self.member_in_doubt().is_some()
     }
 
     /// Zero, until the ledger is first found to have lost entries.

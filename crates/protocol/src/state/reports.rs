@@ -49,10 +49,14 @@ impl State {
         let completed_ms =
             time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
         let remainder = remainders.of(person.clone().map(|&(member, _)| member));
-        let finding = match remainder.found || last_purge.flatten().is_some() {
+        let was_held = person
+            .clone()
+            .any(|&(member, _)| self.was_held_earlier(member));
+        let finding = match remainder.found || was_held || last_purge.flatten().is_some() {
             true => Finding::Erased,
             false => Finding::NotFound,
         };
+        let earlier = self.earlier_completion(pseudonym);
         let removed = waiting_for.iter().filter(|&&site| !self.belongs(site));
         Some(ErasureStatus {
             pseudonym,
@@ -69,9 +73,10 @@ impl State {
             unknown,
             waiting_for,
             accepted_ms: erasure.accepted_ms,
-            fenced_ms,
-            purged_ms,
-            completed_ms,
+            fenced_ms: fenced_ms.map(|ms| earlier.map_or(ms, |times| times.fenced_ms)),
+            purged_ms: purged_ms.map(|ms| earlier.map_or(ms, |times| times.purged_ms)),
+            completed_ms: completed_ms.map(|ms| earlier.map_or(ms, |times| times.completed_ms)),
+            earlier_completed_ms: earlier.filter(|_| is_open).map(|times| times.completed_ms),
         })
     }
 

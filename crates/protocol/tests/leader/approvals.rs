@@ -11,7 +11,7 @@ fn open(script: &Script) -> usize {
 }
 
 fn invitation(number: u16) -> (Change, Attachment) {
-    Ticket(key(number)).invitation(None, [0; 32])
+    Ticket(key(number)).invitation(None, Succession::New, [0; 32])
 }
 
 #[track_caller]

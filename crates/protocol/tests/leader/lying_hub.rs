@@ -131,7 +131,11 @@ fn a_site_takes_no_member_on_the_word_of_hubs_and_one_hospital() {
     assert_refused(&script, lie, Unsound::Uninvited);
 
     let joining = |signers| {
-        let mut shown = asserting(&script, ticket.invitation(None, [0; 32]).0, signers);
+        let mut shown = asserting(
+            &script,
+            ticket.invitation(None, Succession::New, [0; 32]).0,
+            signers,
+        );
         shown.records.push(admission.clone());
         shown
     };

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "a test")]
 
 mod approvals;
+mod completions;
 mod drafts;
 mod erasure;
 mod grants;

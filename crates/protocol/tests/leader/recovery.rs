@@ -217,7 +217,7 @@ fn requests_in_welcome(script: &mut Script, site: u16) -> Vec<Pseudonym> {
         _ => &[],
     });
     receipts
-        .map(|receipt| receipt.request().unwrap().pseudonym)
+        .filter_map(|receipt| Some(receipt.request()?.pseudonym))
         .collect()
 }
 

@@ -5,9 +5,9 @@ pub(crate) mod form;
 use std::collections::{BTreeSet, HashMap};
 
 use tamsin_node::{IdScope, SiteConfig};
-use tamsin_protocol::governance::Record;
-use tamsin_protocol::systems::{Declarations, Meaning, SHARED};
-use tamsin_protocol::{Configuration, SiteId};
+use tamsin_protocol::SiteId;
+use tamsin_protocol::governance::Governance;
+use tamsin_protocol::systems::{Declaration, Declarations, Meaning, SHARED};
 use tamsin_records::PatientId;
 
 use self::form::Checker;
@@ -25,13 +25,13 @@ pub(crate) enum Refusal {
     #[error("an id of the system {system} must {rule}")]
     Form { system: String, rule: String },
     #[error(
-        "the name {0} was given two meanings while the ledger was lost; use another name for the \
-         system that you mean"
+        "the name {0} was given two meanings while the ledger was lost; `tamsin systems list` \
+         shows the other names of the system that you mean"
     )]
     Ambiguous(String),
 }
 
-/// An id, with its system under the one name that is hashed.
+/// An id, with its system under the permanent name, which is the one that is hashed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Identifier<'a> {
     pub(crate) system: &'a str,
@@ -39,10 +39,15 @@ pub(crate) struct Identifier<'a> {
 }
 
 /// The identifier systems of a federation, as one site sees them.
+///
+/// The ledger and pseudonyms know a newcomer's system by a permanent name, and people know it as
+/// `site-N`. Public methods give the names that people know.
 pub struct Systems {
     scope: IdScope,
-    bare: String,
-    built_in: Vec<String>,
+    /// Unknown to a newcomer with local ids, until it has verified its own admission.
+    bare: Option<String>,
+    /// The system of each hospital that was ever admitted, by its `site-N`, in order.
+    hospitals: Vec<(String, String)>,
     declarations: Declarations,
     /// The systems that each name may mean: one, unless two histories disagree.
     names: HashMap<String, BTreeSet<String>>,
@@ -51,62 +56,125 @@ pub struct Systems {
 }
 
 impl Systems {
-    pub(crate) fn of(config: &SiteConfig, configuration: Option<&Configuration>) -> Self {
-        let records = configuration.iter().flat_map(|known| &known.records);
-        let joined = records
-            .filter(|it| matches!(it, Record::Admission(_)))
-            .count();
-        // A newcomer knows its own number before it has heard of any admission.
-        let sites = ((config.trust.sites.len() + joined) as u16).max(config.id.0);
-        let declarations = configuration.map(|known| known.systems.clone());
-        let scope = config.trust.terms.ids;
-        Self::new(scope, config.id, sites, declarations.unwrap_or_default())
+    /// As they follow from what the site has verified, and from the declarations that came with it.
+    pub(crate) fn of(
+        config: &SiteConfig,
+        governance: &Governance,
+        declarations: Declarations,
+    ) -> Self {
+        let key = config.signing_key.verifying_key();
+        let site = governance.membership().site_of(key.as_bytes());
+        Self::new(config.trust.terms.ids, site, governance, declarations)
     }
 
-    fn new(scope: IdScope, site: SiteId, sites: u16, declarations: Declarations) -> Self {
-        let shared = (scope == IdScope::Shared).then(|| SHARED.to_owned());
-        let own = (1..=sites).map(|number| SiteId(number).to_string());
-        let built_in: Vec<String> = shared.iter().cloned().chain(own).collect();
-        let itself = |name: &String| (name.clone(), BTreeSet::from([name.clone()]));
+    fn new(
+        scope: IdScope,
+        site: Option<SiteId>,
+        governance: &Governance,
+        declarations: Declarations,
+    ) -> Self {
+        let sites = governance.membership().all();
+        let hospitals: Vec<(String, String)> = sites
+            .filter_map(|(site, _)| Some((site.to_string(), governance.own_system(site)?)))
+            .collect();
         let mut systems = Self {
             scope,
-            bare: shared.unwrap_or_else(|| site.to_string()),
-            names: built_in.iter().map(itself).collect(),
-            forms: HashMap::new(),
-            built_in,
+            bare: match scope {
+                IdScope::Shared => Some(SHARED.into()),
+                IdScope::Local => site.and_then(|site| governance.own_system(site)),
+            },
+            hospitals: hospitals.clone(),
             declarations: declarations.clone(),
+            names: HashMap::new(),
+            forms: HashMap::new(),
         };
+        systems.add_name(SHARED, SHARED);
+        for (number, system) in &hospitals {
+            systems.add_name(number, system);
+            systems.add_name(system, system);
+        }
         for (declaration, _) in declarations.iter() {
             let name = &declaration.name;
-            let system = match &declaration.meaning {
-                Meaning::SameAs(system) => system,
+            match &declaration.meaning {
+                Meaning::SameAs(system) => systems.add_name(name, system),
                 Meaning::System(form) => {
                     let forms = systems.forms.entry(name.clone()).or_default();
                     forms.push(Checker::new(form.clone()));
-                    name
+                    systems.add_name(name, name);
                 }
-            };
-            if !systems.rules_out(system) {
-                let meanings = systems.names.entry(name.clone()).or_default();
-                meanings.insert(system.clone());
             }
         }
         systems
     }
 
-    /// The system that a bare id is in, at this site.
-    pub fn bare(&self) -> &str {
-        &self.bare
+    fn add_name(&mut self, name: &str, system: &str) {
+        if !self.rules_out(system) {
+            let meanings = self.names.entry(name.into()).or_default();
+            meanings.insert(system.into());
+        }
     }
 
-    /// The systems that exist without being declared.
-    pub fn built_in(&self) -> &[String] {
-        &self.built_in
+    /// The system that a bare id is in, at this site, once it knows.
+    pub fn bare(&self) -> Option<&str> {
+        self.bare.as_deref().map(|system| self.label(system))
     }
 
-    /// What has been declared.
-    pub fn declarations(&self) -> &Declarations {
-        &self.declarations
+    /// The built-in systems that have been neither declared nor used.
+    pub fn undeclared(&self) -> Vec<String> {
+        let own = self.hospitals.iter().map(|(_, system)| system.as_str());
+        let mut seen = BTreeSet::new();
+        let built_in = [SHARED].into_iter().chain(own);
+        built_in
+            .filter(|system| !self.rules_out(system) && !self.forms.contains_key(*system))
+            .filter(|system| seen.insert(*system))
+            .map(|system| self.label(system).into())
+            .collect()
+    }
+
+    /// What has been declared, in order of name. A successor's `site-N` is listed as another name
+    /// for its predecessor's system, and a number that two hospitals have had is listed twice.
+    pub fn declared(&self) -> BTreeSet<Declaration> {
+        let alias = |name: &str, system: &str| Declaration {
+            name: name.into(),
+            meaning: Meaning::SameAs(self.label(system).into()),
+        };
+        let declared =
+            self.declarations
+                .iter()
+                .map(|(declaration, _)| match &declaration.meaning {
+                    Meaning::SameAs(system) => alias(&declaration.name, system),
+                    Meaning::System(_) => Declaration {
+                        name: self.label(&declaration.name).into(),
+                        ..declaration.clone()
+                    },
+                });
+        let numbers = self.hospitals.iter();
+        let numbers = numbers.filter(|(number, system)| self.label(system) != number);
+        declared
+            .chain(numbers.map(|(number, system)| alias(number, system)))
+            .collect()
+    }
+
+    /// The permanent name of each system, with the name that people know it by.
+    pub(crate) fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
+        let systems = self.names.values().flatten();
+        systems.map(|system| (system.as_str(), self.label(system)))
+    }
+
+    /// The `site-N` of the first hospital to have `system`, unless that number has two meanings.
+    fn label<'a>(&'a self, system: &'a str) -> &'a str {
+        let first = self.hospitals.iter().find(|(_, own)| own == system);
+        let number = first.map(|(number, _)| number.as_str());
+        let is_clear = |number: &&str| self.meaning_of(number).is_ok();
+        number.filter(is_clear).unwrap_or(system)
+    }
+
+    /// The name that the ledger has for `name`. That is `name` itself, unless it is a `site-N`.
+    pub(crate) fn permanent_name(&self, name: &str) -> Result<String, Refusal> {
+        match self.hospitals.iter().any(|(number, _)| number == name) {
+            true => self.meaning_of(name).map(String::from),
+            false => Ok(name.into()),
+        }
     }
 
     /// A key that is equal for two spellings of one identifier. It refuses nothing.
@@ -137,16 +205,20 @@ impl Systems {
         match broken.filter(|rules| !rules.is_empty()) {
             None => Ok((Identifier { system, value }, !forms.is_empty())),
             Some(rules) => Err(Refusal::Form {
-                system: system.into(),
+                system: self.label(system).into(),
                 rule: rules.join(", or "),
             }),
         }
     }
 
     fn system_of(&self, id: &PatientId) -> Result<&str, Refusal> {
-        let Some(name) = id.split().0 else {
-            return Ok(&self.bare);
-        };
+        match id.split().0 {
+            Some(name) => self.meaning_of(name),
+            None => self.bare.as_deref().ok_or(Refusal::UnknownSystem),
+        }
+    }
+
+    fn meaning_of(&self, name: &str) -> Result<&str, Refusal> {
         let mut meanings = self.names.get(name).into_iter().flatten();
         match (meanings.next(), meanings.next()) {
             (None, _) => Err(Refusal::UnknownSystem),
@@ -158,7 +230,9 @@ impl Systems {
 
 #[cfg(test)]
 mod tests {
-    use tamsin_protocol::systems::{Case, Declaration, Form};
+    use ed25519_dalek::SigningKey;
+    use tamsin_protocol::Digest;
+    use tamsin_protocol::systems::{Case, Form};
 
     use super::*;
 
@@ -169,7 +243,9 @@ mod tests {
             let name = name.into();
             declarations.add(&Declaration { name, meaning }, SiteId(1));
         }
-        Systems::new(scope, SiteId(2), 3, declarations)
+        let founders = [1, 2, 3].map(|seed| SigningKey::from_bytes(&[seed; 32]).verifying_key());
+        let governance = Governance::new("test", &founders, None, Digest([0; 32]));
+        Systems::new(scope, Some(SiteId(2)), &governance, declarations)
     }
 
     fn meaning(systems: &Systems, id: &str) -> Result<String, Refusal> {

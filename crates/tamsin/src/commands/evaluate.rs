@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         (0.0..=1.0).contains(&threshold),
         "the threshold is a risk, from 0 to 1"
     );
-    let (sites, site) = (target.sites()?, target.site().await?);
+    let (sites, site) = (target.sites()?, target.any_site().await?);
     let usual = retry(PATIENCE, || site.with_further_columns()).await?;
     let cohort = read_cohort(&usual, &args.held_out)?;
     let mut scorers = Vec::new();

@@ -1,7 +1,8 @@
 //! `tamsin init`.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU16;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -115,6 +116,10 @@ pub fn run(args: Args) -> Result<()> {
         hosts,
         names,
         etcd,
+        twin_systems: twin_of
+            .as_deref()
+            .map(|original| newcomers_systems(original, sites))
+            .unwrap_or_default(),
         twin_of,
     };
     let directory = tamsin_node::init(&dir, &options)?;
@@ -171,4 +176,19 @@ fn site_and_name(text: &str) -> Result<(SiteId, HospitalName)> {
         .split_once('=')
         .context("expected something like site-1=\"St Mary's\"")?;
     Ok((site.parse()?, name.parse()?))
+}
+
+/// The identifier system of each hospital that joined the federation in `original`, by its `site-N`.
+fn newcomers_systems(original: &Path, sites: u16) -> BTreeMap<String, String> {
+    let folders = (1..=sites).map(|site| original.join(SiteId(site).to_string()));
+    let saved = folders.filter_map(|folder| {
+        tamsin_site::saved_governance(&tamsin_node::SiteConfig::open(&folder).ok()?)
+    });
+    let Some(governance) = saved.max_by_key(|governance| governance.records().len()) else {
+        return BTreeMap::new();
+    };
+    let newcomers = governance.newcomers();
+    newcomers
+        .filter_map(|(site, _)| Some((site.to_string(), governance.own_system(site)?)))
+        .collect()
 }

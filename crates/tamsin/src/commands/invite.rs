@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use tamsin_client::shapes::{Decision, InvitationRequest};
 use tamsin_client::{Client, retry};
 use tamsin_node::InvitationFile;
-use tamsin_protocol::HospitalName;
+use tamsin_protocol::{HospitalName, SiteId};
 
 use super::proposals::made;
 use crate::target::{PATIENCE, Target};
@@ -32,6 +32,14 @@ pub struct Args {
     /// The name that approvers see, and under which the hospital joins unless it chooses another
     #[arg(long)]
     name: Option<HospitalName>,
+    /// The removed hospital that this one is, under new keys or a new owner. Its patients keep their
+    /// ids and links, and those who were erased stay out
+    #[arg(long, value_name = "SITE")]
+    succeeds: Option<SiteId>,
+    /// It succeeds no removed hospital. With `--ids local`, give this or --succeeds once a hospital
+    /// has been removed
+    #[arg(long, conflicts_with = "succeeds")]
+    new: bool,
     /// How long there is to approve it and use it, at most 30 days
     #[arg(long, default_value = "72h", value_parser = humantime::parse_duration)]
     valid_for: Duration,
@@ -46,6 +54,8 @@ pub async fn run(
         target,
         output,
         name,
+        succeeds,
+        new,
         valid_for,
         json,
     }: Args,
@@ -53,12 +63,14 @@ pub async fn run(
     let site = target.site().await?;
     let request = InvitationRequest {
         name,
+        succeeds: succeeds.map(|removed| removed.to_string()),
+        new,
         valid_for_seconds: valid_for.as_secs(),
     };
+    let is_same =
+        |file: &InvitationFile| file.name == request.name && file.succeeds == request.succeeds;
     let invitation = match InvitationFile::read(&output) {
-        Ok(earlier) if earlier.name == request.name && earlier.expires_at > SystemTime::now() => {
-            earlier
-        }
+        Ok(earlier) if is_same(&earlier) && earlier.expires_at > SystemTime::now() => earlier,
         _ => issue(&site, &request, &output).await?,
     };
     let id = invitation.proposal.context("the file names no proposal")?;

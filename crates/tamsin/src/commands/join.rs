@@ -49,7 +49,10 @@ pub async fn run(
     let mut invitation = InvitationFile::read(&invitation)?;
     invitation.name = name.or(invitation.name);
     let directory = match tamsin_node::join(&dir, &invitation, host, port).await {
-        Err(error @ (Error::Unreachable(_) | Error::Denied(Denial::Unapproved))) => {
+        Err(
+            error @ (Error::Unreachable(_)
+            | Error::Denied(Denial::Unapproved | Denial::RosterInDoubt(_))),
+        ) => {
             return Err(Exit::TryAgain(error.to_string()).into());
         }
         joined => joined?,
@@ -62,6 +65,11 @@ pub async fn run(
             "Joined as {name}, on the invitation of {}.",
             invitation.issued_by
         );
+        if let Some(removed) = &invitation.succeeds {
+            println!(
+                "It succeeds {removed}: its patients have the same ids, and the erased stay out."
+            );
+        }
         println!(
             "Start it with `tamsin run {}`; it will serve at {url}.",
             dir.join(name).display()

@@ -79,7 +79,10 @@ pub async fn run(args: Args) -> Result<()> {
     | Action::Score { target, .. }
     | Action::Switch { target, .. }
     | Action::Abandon(target)) = &args.action;
-    let site = target.site().await?;
+    let site = match args.action {
+        Action::Status(_) => target.any_site().await?,
+        _ => target.site().await?,
+    };
     let now = retry(PATIENCE, || site.model()).await?;
     let model = match args.action {
         Action::Status(_) => now,

@@ -40,7 +40,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let site = args.target.site().await?;
+    let site = args.target.any_site().await?;
     let site = retry(PATIENCE, || site.with_further_columns()).await?;
     let body = match &args.file {
         None => io::read_to_string(io::stdin())?.into_bytes(),

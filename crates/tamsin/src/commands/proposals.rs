@@ -49,7 +49,7 @@ struct Choice {
 pub async fn run(Args { action, json }: Args) -> Result<()> {
     match action {
         Action::List { target, all } => {
-            let site = target.site().await?;
+            let site = target.any_site().await?;
             let proposals = retry(PATIENCE, || site.proposals()).await?;
             if json {
                 println!("{}", serde_json::to_string(&proposals)?);
@@ -62,7 +62,7 @@ pub async fn run(Args { action, json }: Args) -> Result<()> {
             }
         }
         Action::Show(Choice { target, id }) => {
-            let site = target.site().await?;
+            let site = target.any_site().await?;
             print(&retry(PATIENCE, || site.proposal(id)).await?, json)?;
         }
         Action::Withdraw(Choice { target, id }) => {

@@ -167,7 +167,8 @@ async fn an_invitation_works_once_approved_and_a_certificate_must_show_that() ->
 async fn a_newcomer_does_not_join_on_the_word_of_a_hub_and_its_inviter() -> Result<()> {
     let cluster = Cluster::init(TAMSIN, Spec::new(2))?;
     let inviter = SiteConfig::open(&cluster.dir().join("site-1"))?;
-    let (file, _, attachment) = InvitationFile::issue(&inviter, None, PATIENCE);
+    let (file, _, attachment) =
+        InvitationFile::issue(&inviter, None, tamsin_protocol::Succession::New, PATIENCE);
     let hub = Node::open(&cluster.dir().join("hub-1"))?;
     let (Node::Hub(hub), Attachment::MaskedPseudonymKey(masked_pseudonym_key)) = (hub, attachment)
     else {

@@ -16,7 +16,7 @@ async fn launch(sites: usize, ids: &str) -> Result<Cluster> {
     Cluster::launch(TAMSIN, Spec::new(sites).with(["--ids", ids])).await
 }
 
-fn ids(ids: &[&str]) -> Vec<PatientId> {
+pub fn ids(ids: &[&str]) -> Vec<PatientId> {
     ids.iter().map(|&id| PatientId::new(id).unwrap()).collect()
 }
 
@@ -26,23 +26,23 @@ fn table(rows: &[&str]) -> String {
     format!("patient_id,hour,HR,encounter_id,SepsisLabel\n{rows}")
 }
 
-async fn load(site: &Client, rows: &[&str]) -> Result<LoadReply, Error> {
+pub async fn load(site: &Client, rows: &[&str]) -> Result<LoadReply, Error> {
     retry(PATIENCE, || site.load(Format::Csv, table(rows))).await
 }
 
-async fn holds(site: &Client, id: &str) -> Result<bool> {
+pub async fn holds(site: &Client, id: &str) -> Result<bool> {
     let ids = ids(&[id]);
     Ok(!retry(PATIENCE, || site.placements(&ids)).await?[0].is_empty())
 }
 
-async fn try_to_erase(site: &Client, patients: &[&str]) -> Result<(), Error> {
+pub async fn try_to_erase(site: &Client, patients: &[&str]) -> Result<(), Error> {
     let ids = ids(patients);
     let receipts = retry(PATIENCE, || site.erase(&ids, State::Accepted)).await;
     receipts.map(drop)
 }
 
 #[track_caller]
-fn refused<T: Debug>(result: Result<T, Error>, row: u64, rule: &str) -> Problem {
+pub fn refused<T: Debug>(result: Result<T, Error>, row: u64, rule: &str) -> Problem {
     let Err(Error::Refused { problem, .. }) = result else {
         panic!("{result:?}");
     };
@@ -253,5 +253,45 @@ fn a_federation_across_machines_must_say_whose_ids_are_and_cannot_change_it() ->
     let edited = std::fs::read_to_string(&trust)?.replace(r#""local""#, r#""shared""#);
     std::fs::write(trust, edited)?;
     run("run net/site-2").fails(1, "trust.json");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bare_id_never_goes_to_a_hospital_that_was_not_named() -> Result<()> {
+    let cluster = launch(2, "local").await?;
+    for site in cluster.sites() {
+        load(site, &["100234,1,80", "other,1,90"]).await?;
+    }
+    cluster.settle().await?;
+    cluster.kill("site-1");
+    std::fs::write(cluster.scratch().join("links.csv"), "100234,site-1|7\n")?;
+    for command in ["erase . 100234 --yes", "link . ../links.csv"] {
+        tamsin(cluster.dir(), command).fails(1, "say whose ids these are");
+    }
+
+    // An id that names its system means the same at whichever site answers.
+    tamsin(cluster.dir(), "erase . site-1|100234 --yes --wait accepted").succeeds();
+    cluster.start("site-1")?;
+    cluster.settle().await?;
+    assert!(!holds(cluster.site(1), "100234").await?);
+    assert!(holds(cluster.site(2), "100234").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_index_cannot_join_two_people_through_another_name_for_a_system() -> Result<()> {
+    let cluster = launch(2, "local").await?;
+    let run = |line: &str| tamsin(cluster.dir(), line);
+    run("systems declare site-2 urn:oid:2.999.2 --same-as site-2").succeeds();
+    let index = |number: u32| {
+        let lines =
+            format!("E1,site-1,ANN\nE1,site-2,7\nE2,site-1,BOB\nE2,urn:oid:2.999.2,{number}\n");
+        let text = format!("enterprise_id,system,value\n{lines}");
+        std::fs::write(cluster.scratch().join("index.csv"), text)
+    };
+    index(7)?;
+    run("link site-1 ../index.csv").fails(1, "share an identifier");
+    index(8)?;
+    run("link site-1 ../index.csv").succeeds();
     Ok(())
 }

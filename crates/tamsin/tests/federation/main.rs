@@ -5,6 +5,7 @@
 mod access;
 mod approvals;
 mod audits;
+mod authors;
 mod base;
 mod certificates;
 mod changeover;
@@ -35,6 +36,7 @@ mod sealing;
 mod secrecy;
 mod sharing;
 mod slow_clients;
+mod succession;
 mod support;
 mod traces;
 mod unsound;

@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use tamsin_client::shapes::{Decision, State};
 use tamsin_client::{Client, retry};
 use tamsin_node::{InvitationFile, SiteConfig};
-use tamsin_protocol::SiteId;
 use tamsin_protocol::governance::Attachment;
+use tamsin_protocol::{SiteId, Succession};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load, settle};
 
 use crate::TAMSIN;
@@ -184,16 +184,16 @@ async fn a_newcomer_refuses_a_wrong_pseudonym_key_and_a_wrong_identity() -> Resu
     refuses(&cluster, "site-2", "identity.key does not match").await?;
 
     let inviter = SiteConfig::open(&cluster.dir().join("site-1"))?;
-    let (file, change, mut attachment) = InvitationFile::issue(&inviter, None, PATIENCE);
+    let (file, change, mut attachment) =
+        InvitationFile::issue(&inviter, None, Succession::New, PATIENCE);
     if let Attachment::MaskedPseudonymKey(masked) = &mut attachment {
         masked[0] ^= 1;
     }
     cluster.kill("site-1");
     let site = tamsin_site::Site::start(inviter)?;
     let invite = || async {
-        Ok(site
-            .propose(change.clone(), attachment.clone(), PATIENCE)
-            .await?)
+        let unsigned = site.prepare_proposal(change.clone(), attachment.clone(), PATIENCE);
+        Ok(site.sign(unsigned.await?).await?)
     };
     eventually("the invitation to be in the ledger", PATIENCE, invite).await?;
     fs::write(

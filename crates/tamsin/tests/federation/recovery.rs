@@ -7,6 +7,7 @@ use serde_json::Value;
 use tamsin_client::shapes::State;
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
+use tamsin_records::PatientId;
 use tamsin_testbed::{PATIENCE, Spec, complete, erase, eventually, load};
 
 use crate::support::{Region, fenced, stays, tamsin};
@@ -174,4 +175,21 @@ async fn a_recovery_need_not_be_told_of_a_removed_hospital_that_is_down() -> Res
     lose_the_ledger(&region)?;
     tamsin(region.dir(), "recover .").succeeds();
     region.answers(region.site(3)).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_recovery_leaves_the_times_of_a_complete_erasure_as_they_were() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    let patient = region.held_by(&[2]).remove(0);
+    let alias = PatientId::new("held by nobody").unwrap();
+    region.site(1).link(&[vec![patient, alias.clone()]]).await?;
+    let ids = erase(region.site(1), &[alias]).await?;
+    let before = complete(region.site(1), &ids).await?;
+
+    for _ in 0..2 {
+        lose_the_ledger(&region)?;
+        tamsin(region.dir(), "recover .").succeeds();
+        assert_eq!(complete(region.site(1), &ids).await?, before);
+    }
+    Ok(())
 }

@@ -34,6 +34,7 @@ pub fn invitation() -> Target {
     let (file, ..) = InvitationFile::issue(
         &SiteConfig::open(&dir.path().join("site-1")).unwrap(),
         None,
+        tamsin_protocol::Succession::New,
         Duration::ZERO,
     );
     Target::new([serde_json::to_vec(&file).unwrap()], move |input| {

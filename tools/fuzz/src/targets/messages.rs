@@ -248,7 +248,7 @@ impl Hospital {
         let changes = vec![
             (Change::Switch(candidate), Attachment::None),
             (Change::Train(candidate), Attachment::Plan(plan(1))),
-            Ticket(key(3)).invitation(None, [0; 32]),
+            Ticket(key(3)).invitation(None, tamsin_protocol::Succession::New, [0; 32]),
         ];
         let approval = Approval::sign(unknown, SiteId(1), &key(1));
         let requests = vec![

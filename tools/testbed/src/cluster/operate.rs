@@ -62,10 +62,15 @@ impl Cluster {
     /// folder is put beside the founders', so it can be started and broken by name like them. It
     /// does not run yet.
     pub async fn admit(&self, inviter: &str) -> Result<Client> {
+        self.admit_with(inviter, "--new").await
+    }
+
+    /// The same, with these flags for `tamsin invite`.
+    pub async fn admit_with(&self, inviter: &str, flags: &str) -> Result<Client> {
         let ports = Ports::claim(1)?;
         let port = ports.range.start;
         let home = format!("../newcomer-{port}");
-        self.decide(&format!("invite {inviter} --output {home}.json"))
+        self.decide(&format!("invite {inviter} {flags} --output {home}.json"))
             .await?;
         self.operate(&format!(
             "join {home} --invitation {home}.json --port {port}"

@@ -93,8 +93,9 @@ impl LeaderState {
     }
 
     /// Gives a copy of each link to the site that made it and to those that hold either end. All
-    /// get each withdrawal, and whatever a removed hospital has given back. A site's copies travel
-    /// together, so that another's many small calls cannot fill its outbox.
+    /// get each withdrawal, and whatever a removed hospital has given back. Completions go to their
+    /// [keepers](State::keepers). A site's copies travel together, so that another's many small
+    /// calls cannot fill its outbox.
     fn spread_copies(&mut self, written: &Written, outputs: &mut Vec<Output>) {
         let state = written.state;
         let everyone = || state.members().map(|(site, _)| site);
@@ -122,6 +123,11 @@ impl LeaderState {
                 }
                 _ => {}
             }
+        }
+        let completed = state.erasures().completed_since(state.last_index());
+        for completion in state.completions(completed.map(|(pseudonym, _)| pseudonym).collect()) {
+            let keepers = state.keepers(completion.pseudonym, completion.holder);
+            give(keepers, &[Subject::Completion(completion)]);
         }
         for (site, copies) in copies {
             self.tell_receipts(state, outputs, site, copies);

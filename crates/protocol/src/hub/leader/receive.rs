@@ -37,6 +37,8 @@ impl LeaderState {
             self.evidence.weigh(state, hello, is_itself.then_some(site));
         }
         if !is_itself {
+            let number = state.site_of(key.as_bytes());
+            outputs.extend(number.map(|number| Output::Send(link, ToSite::Renumbered(number))));
             return self.close(outputs, link);
         }
         // A removed hospital must not keep a leader in office that no member can reach.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
+use tamsin_client::shapes::Systems;
 use tamsin_fhir::is_placeholder;
 use tamsin_records::headings::{SYSTEM, VALUE, delimiter, plain};
 
@@ -37,12 +38,14 @@ pub struct Index {
 }
 
 impl Index {
-    /// Refuses an id that would join two people whom the index keeps apart.
-    pub fn check_distinct(&self) -> Result<()> {
+    /// Refuses an id that would join two people whom the index keeps apart, under whichever name of
+    /// its system it is given.
+    pub fn check_distinct(&self, known: &Systems) -> Result<()> {
         let mut first_lines = BTreeMap::new();
         for person in self.persons.iter().filter(|_| self.are_distinct) {
             for id in &person.ids {
-                let first = *first_lines.entry(id).or_insert(person.line);
+                let identifier = (known.resolve(id.system.as_deref()), &id.value);
+                let first = *first_lines.entry(identifier).or_insert(person.line);
                 ensure!(
                     first == person.line,
                     "{}: this person and that of line {first} share an identifier; remove it, or \

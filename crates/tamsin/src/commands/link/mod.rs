@@ -53,7 +53,11 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     args.systems.apply(&mut index.persons);
-    index.check_distinct().context("nothing was sent")?;
+    let mut ids = index.persons.iter().flat_map(|person| &person.ids);
+    let has_bare_id = ids.any(|id| id.system.is_none());
+    let site = args.target.site_for_ids(has_bare_id).await?;
+    let known = retry(PATIENCE, || site.systems()).await?;
+    index.check_distinct(&known).context("nothing was sent")?;
     let listed = index.persons.len();
     let links = Links::new(index.persons).context("nothing was sent")?;
     let persons = links.len();
@@ -65,8 +69,6 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
 
-    let site = args.target.site().await?;
-    let known = retry(PATIENCE, || site.systems()).await?;
     if let Some(person) = links.first_with_unknown_system(&known) {
         bail!(
             "{}: a system is not one that `tamsin systems list` shows. Declare it, or give \

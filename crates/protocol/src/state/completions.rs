@@ -1,0 +1,153 @@
+//! When an erasure was complete, if the ledger has since lost that.
+//!
+//! A recovered erasure takes its steps again, which must not make it late. Sites therefore keep a
+//! hub's receipt for each [`Completion`], and give it back. A receipt never completes anything. It
+//! only supplies the times, and only while receipts cover every identifier and every holder that
+//! the erasure has now.
+
+use std::collections::BTreeSet;
+
+use super::State;
+use crate::{Completion, CompletionTimes, LogIndex, Pseudonym, SiteId};
+
+impl State {
+    pub(super) fn restore_completion(&mut self, completion: Completion) {
+        if self.lacks_completion(&completion) {
+            let key = (completion.pseudonym, completion.holder);
+            self.earlier_completions.insert(key, completion.times);
+        }
+    }
+
+    /// Whether `completion` is earlier than any that the ledger knows of.
+    pub(crate) fn lacks_completion(&self, completion: &Completion) -> bool {
+        let key = (completion.pseudonym, completion.holder);
+        let restored_ms = self
+            .earlier_completions
+            .get(key)
+            .map(|times| times.completed_ms);
+        let erasure = self.erasures.get(completion.pseudonym);
+        let written_ms = erasure.and_then(|erasure| self.time_ms(erasure.completed));
+        let mut known_ms = restored_ms.into_iter().chain(written_ms);
+        known_ms.all(|known_ms| completion.times.completed_ms < known_ms)
+    }
+
+    /// When the erasure of `pseudonym` was complete in a lost history, unless it has gained a holder
+    /// or an identifier since. Identifiers that later requests erased do not count as gained.
+    pub(crate) fn earlier_completion(&self, pseudonym: Pseudonym) -> Option<CompletionTimes> {
+        let mut latest = self.earlier_completion_at_every_holder(pseudonym)?;
+        let accepted_ms = self.erasures.get(pseudonym)?.accepted_ms;
+        for &(member, erasure) in self.erasures.members(pseudonym) {
+            // The ledger takes no receipt for an erasure whose completion it has not lost.
+            let was_kept = self
+                .time_ms(erasure.completed)
+                .is_some_and(|completed_ms| completed_ms <= latest.completed_ms);
+            if erasure.accepted_ms > accepted_ms || was_kept {
+                continue;
+            }
+            let times = self.earlier_completion_at_every_holder(member)?;
+            if erasure.accepted_ms == accepted_ms {
+                latest = latest.max(times);
+            }
+        }
+        Some(latest)
+    }
+
+    fn earlier_completion_at_every_holder(&self, pseudonym: Pseudonym) -> Option<CompletionTimes> {
+        let first = self
+            .earlier_completions_of(pseudonym)
+            .map(|(_, times)| times)
+            .min()?;
+        self.holders_of(pseudonym)
+            .try_fold(first, |latest, holder| {
+                let times = self.earlier_completions.get((pseudonym, Some(holder)))?;
+                Some(latest.max(times))
+            })
+    }
+
+    fn earlier_completions_of(
+        &self,
+        pseudonym: Pseudonym,
+    ) -> impl Iterator<Item = (Option<SiteId>, CompletionTimes)> {
+        let entries = self.earlier_completions.starting_at((pseudonym, None));
+        entries.map_while(move |((found, holder), times)| {
+            (found == pseudonym).then_some((holder, times))
+        })
+    }
+
+    /// Whether a hospital held `pseudonym` in a lost history. It may have lost its disk since.
+    pub(super) fn was_held_earlier(&self, pseudonym: Pseudonym) -> bool {
+        self.earlier_completions_of(pseudonym)
+            .any(|(holder, _)| holder.is_some())
+    }
+
+    fn holders_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = SiteId> {
+        let attested = self.erasures.attestations(pseudonym).map(|(site, _)| site);
+        attested.chain(self.erasures.waiting_for(pseudonym))
+    }
+
+    /// The completions from the entry at `log_index` on that `site` should keep.
+    pub(super) fn completions_for(&self, site: SiteId, log_index: LogIndex) -> Vec<Completion> {
+        let since = if self.may_inherit(log_index) {
+            0
+        } else {
+            log_index
+        };
+        let is_news = |&(pseudonym, completed): &(Pseudonym, LogIndex)| {
+            let is_orphan = self.taker(pseudonym).is_none();
+            is_orphan || (completed >= log_index && self.keepers(pseudonym, None).contains(&site))
+        };
+        let news = self.erasures.completed_since(since).filter(is_news);
+        let mut completions = self.completions(news.map(|(pseudonym, _)| pseudonym).collect());
+        completions.retain(|kept| self.keepers(kept.pseudonym, kept.holder).contains(&site));
+        completions
+    }
+
+    /// One for each holder of each of these identifiers that is complete, or one without a holder.
+    pub(crate) fn completions(&self, pseudonyms: Vec<Pseudonym>) -> Vec<Completion> {
+        let mut completions = Vec::new();
+        for status in self.statuses(&pseudonyms).into_iter().flatten() {
+            let (Some(completed_ms), Some(purged_ms), Some(fenced_ms)) =
+                (status.completed_ms, status.purged_ms, status.fenced_ms)
+            else {
+                continue;
+            };
+            let mut holders: Vec<_> = self.holders_of(status.pseudonym).map(Some).collect();
+            if holders.is_empty() {
+                holders.push(None);
+            }
+            completions.extend(holders.into_iter().map(|holder| Completion {
+                pseudonym: status.pseudonym,
+                holder,
+                times: CompletionTimes {
+                    completed_ms,
+                    purged_ms,
+                    fenced_ms,
+                },
+            }));
+        }
+        completions
+    }
+
+    /// Who keeps a completion: the site that took the request, or all once that site is removed, and
+    /// the `holder` that it names. If it names none, all who held the person keep it.
+    pub(crate) fn keepers(&self, pseudonym: Pseudonym, holder: Option<SiteId>) -> BTreeSet<SiteId> {
+        let Some(taker) = self.taker(pseudonym) else {
+            return self.members().map(|(site, _)| site).collect();
+        };
+        let mut keepers = BTreeSet::from([taker]);
+        match holder {
+            Some(holder) => _ = keepers.insert(holder),
+            None => {
+                let person = self.erasures.members(pseudonym);
+                keepers.extend(person.flat_map(|&(member, _)| self.holders_of(member)));
+            }
+        }
+        keepers
+    }
+
+    /// The site that took the request, unless it has been removed.
+    fn taker(&self, pseudonym: Pseudonym) -> Option<SiteId> {
+        let taken_at = self.erasures.get(pseudonym)?.taken_at;
+        self.belongs(taken_at).then_some(taken_at)
+    }
+}

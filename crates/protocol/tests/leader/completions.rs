@@ -1,0 +1,144 @@
+//! An erasure that was complete keeps its times when the ledger is lost, unless it was not done.
+
+use tamsin_protocol::overview::DEADLINE_MS;
+use tamsin_protocol::*;
+
+use crate::links::{UNHELD, add};
+use crate::script::*;
+
+const BOTH: [u16; 2] = [HOLDER, BYSTANDER];
+
+/// A history in which the patient's erasure was complete on time.
+fn completed() -> Script {
+    let mut script = Script::new();
+    let erased_at = script.erase();
+    script.offer(HOLDER, erased_at, "without the patient");
+    finish(&mut script, &[HOLDER]);
+    script
+}
+
+fn finish(script: &mut Script, holders: &[u16]) {
+    holders.iter().for_each(|&holder| script.attest(holder));
+    script.pass(3 * LEASE_MS, &BOTH);
+    assert_eq!(script.stage(), Stage::Complete);
+}
+
+fn receipts(script: &Script, keeper: u16) -> Vec<Receipt> {
+    let messages = script.said.iter().filter(|(site, _)| *site == keeper);
+    let receipts = messages.flat_map(|(_, message)| match message {
+        ToSite::Receipts(receipts)
+        | ToSite::Erase {
+            requests: receipts, ..
+        } => &receipts[..],
+        _ => &[],
+    });
+    receipts.copied().collect()
+}
+
+/// An empty ledger, which has been given these receipts and holders.
+fn recovered(lost: &Script, receipts: Vec<Receipt>, holders: &[u16]) -> Script {
+    let mut script = Script::started(2, &[], false);
+    BOTH.into_iter()
+        .for_each(|site| script.show(lost.memory(site)));
+    script.call(HOLDER, Call::RestoreRequests(receipts));
+    for &holder in holders {
+        script.restore(holder, PATIENT);
+    }
+    for site in BOTH {
+        script.call(
+            site,
+            Call::Vouch {
+                excused: Vec::new(),
+            },
+        );
+    }
+    script.pass(LEASE_MS + 500, &[]);
+    BOTH.into_iter()
+        .for_each(|site| script.hello(site, 0, None));
+    script
+}
+
+fn times(script: &Script) -> [Option<u64>; 3] {
+    let status = script.hub.state().status(PATIENT).unwrap();
+    [status.fenced_ms, status.purged_ms, status.completed_ms]
+}
+
+fn overdue_in_four_days(script: &Script) -> u64 {
+    let overview = script.hub.overview(script.now, DEADLINE_MS * 4 / 3);
+    overview.backlog().overdue
+}
+
+#[test]
+fn the_taker_or_the_holder_brings_back_the_times_of_a_complete_erasure() {
+    let lost = completed();
+    for keeper in BOTH {
+        let mut script = recovered(&lost, receipts(&lost, keeper), &[HOLDER]);
+        assert_eq!(times(&script)[2], None, "a receipt completes nothing");
+        assert_eq!(overdue_in_four_days(&script), 0);
+        script.pass(2 * LEASE_MS, &BOTH);
+        finish(&mut script, &[HOLDER]);
+        assert_eq!(times(&script), times(&lost));
+    }
+}
+
+#[test]
+fn a_site_that_was_away_gets_its_receipt_with_its_welcome() {
+    let mut script = Script::new();
+    script.erase();
+    let head = script.head(99);
+    script.hub.disconnect(BYSTANDER.into());
+    script.attest(HOLDER);
+    script.pass(3 * LEASE_MS, &[HOLDER]);
+    script.said.clear();
+    script.hello(BYSTANDER, 0, Some(head));
+    let is_completion = |receipt: &Receipt| matches!(receipt.subject, Subject::Completion(_));
+    assert!(receipts(&script, BYSTANDER).iter().any(is_completion));
+}
+
+#[test]
+fn the_earlier_times_do_not_stand_once_another_holder_turns_up() {
+    let lost = completed();
+    let mut script = recovered(&lost, receipts(&lost, BYSTANDER), &BOTH);
+    assert_eq!(overdue_in_four_days(&script), 1);
+    script.pass(10 * LEASE_MS, &BOTH);
+    finish(&mut script, &BOTH);
+    assert!(times(&script)[2] > times(&lost)[2]);
+}
+
+#[test]
+fn a_holder_that_lost_its_disk_too_changes_neither_the_times_nor_the_outcome() {
+    let lost = completed();
+    let script = recovered(&lost, receipts(&lost, BYSTANDER), &[]);
+    assert_eq!(times(&script), times(&lost));
+    let outcome = script.hub.state().status(PATIENT).unwrap().outcome;
+    assert_eq!(outcome, Some(Finding::Erased));
+}
+
+#[test]
+fn the_earlier_times_do_not_stand_once_the_erasure_gains_an_identifier() {
+    let mut other_history = Script::founded(2);
+    other_history.call(HOLDER, add(&[&[PATIENT, UNHELD]]));
+    // This history has another link before the request, so that the first link precedes it too.
+    let mut lost = Script::founded(2);
+    lost.call(HOLDER, add(&[&[Pseudonym([1; 16]), Pseudonym([2; 16])]]));
+    lost.erase();
+    let kept = [receipts(&other_history, HOLDER), receipts(&lost, BYSTANDER)];
+    let mut script = recovered(&lost, kept.concat(), &[]);
+    script.pass(LEASE_MS, &BOTH);
+    assert_eq!(script.status(PATIENT).unwrap().identifiers, 2);
+    assert!(times(&script)[2] > times(&lost)[2]);
+}
+
+#[test]
+fn a_later_request_for_a_linked_identifier_does_not_move_the_first_ones_times() {
+    let mut lost = completed();
+    let first = times(&lost);
+    lost.call(BYSTANDER, add(&[&[PATIENT, UNHELD]]));
+    lost.call(BYSTANDER, Call::erase([UNHELD]));
+    let mut script = recovered(&lost, receipts(&lost, BYSTANDER), &[HOLDER]);
+    script.pass(3 * LEASE_MS, &BOTH);
+    finish(&mut script, &[HOLDER]);
+    assert_eq!(times(&script), first);
+    let completed_ms = |script: &Script| script.status(UNHELD).unwrap().completed_ms.unwrap();
+    assert_eq!(completed_ms(&script), completed_ms(&lost));
+}
