@@ -69,7 +69,10 @@ impl Site {
 
     /// Whether `author` is the caller whom this hospital knows as `who`.
     pub fn is_author(&self, author: Author, who: &str) -> bool {
-        author.site == self.config.id && author.name == self.config.pseudonym_key.tag(who)
+        author.name == self.config.pseudonym_key.tag(who)
+            && self
+                .known_systems()
+                .is_same_hospital(author.site, self.config.id)
     }
 
     /// What erasing these identifiers would find, and the sites that may hold anyone because their

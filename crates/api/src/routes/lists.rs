@@ -59,18 +59,11 @@ pub async fn read(
 
 fn names(systems: &Systems, hospitals: &BTreeMap<SiteId, HospitalName>) -> Names {
     let mut names = Names::default();
-    let declared = systems.declarations().iter().map(|(each, _)| &each.name);
-    let declared: HashSet<_> = declared.collect();
-    for name in systems.built_in().iter().chain(declared.iter().copied()) {
-        let any_id = PatientId::new(format!("{name}|1"));
-        let Some(system) = any_id.and_then(|id| systems.key(&id).0) else {
-            continue;
-        };
-        names.systems.insert(name.clone(), system.into());
-        if !declared.contains(name) {
-            names.unused.insert(name.clone());
-        }
-    }
+    let meanings = systems.meanings();
+    names
+        .systems
+        .extend(meanings.map(|(name, system)| (name.into(), system.into())));
+    names.unused.extend(systems.undeclared());
     for (site, name) in hospitals {
         let (code, name) = (site.to_string(), name.to_string());
         let Some(system) = names.systems.get(&code) else {
@@ -115,9 +108,8 @@ pub fn owner(
     systems: &Systems,
     hospitals: &BTreeMap<SiteId, HospitalName>,
 ) -> (String, Option<String>) {
-    let system = systems.key(id).0.unwrap_or_default();
-    let hospital = system.parse().ok().map(|site| label(site, hospitals));
-    (system.into(), hospital)
+    let (system, hospital) = systems.owner(id).unwrap_or_default();
+    (system.into(), hospital.map(|site| label(site, hospitals)))
 }
 
 /// A hospital's name and code.

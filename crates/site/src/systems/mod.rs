@@ -155,6 +155,29 @@ impl Systems {
             .collect()
     }
 
+    /// Each name that has one meaning, with the name that people know that system by.
+    pub fn meanings(&self) -> impl Iterator<Item = (&str, &str)> {
+        let names = self.names.keys();
+        names.filter_map(|name| Some((name.as_str(), self.label(self.meaning_of(name).ok()?))))
+    }
+
+    /// The system of `id`, and the hospital that numbers its patients in that system now, if any.
+    pub fn owner(&self, id: &PatientId) -> Option<(&str, Option<SiteId>)> {
+        let system = self.system_of(id).ok()?;
+        let last = self.hospitals.iter().rfind(|(_, own)| own == system);
+        let hospital = last.and_then(|(number, _)| number.parse().ok());
+        Some((self.label(system), hospital))
+    }
+
+    /// Whether two sites are one hospital, of which one has succeeded the other.
+    pub(crate) fn is_same_hospital(&self, one: SiteId, other: SiteId) -> bool {
+        let system_of = |site: SiteId| {
+            let (_, system) = self.hospitals.get(usize::from(site.0).checked_sub(1)?)?;
+            Some(system)
+        };
+        one == other || system_of(one).is_some_and(|system| Some(system) == system_of(other))
+    }
+
     /// The permanent name of each system, with the name that people know it by.
     pub(crate) fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
         let systems = self.names.values().flatten();
