@@ -10,8 +10,6 @@
 //! 2. Any link that is left between an erased identifier and one that is not erased is a *draft*,
 //!    which a person approves or cancels.
 
-use std::cmp::Reverse;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{ErasureStatus, Position, Pseudonym, SiteId, Tag};
@@ -62,7 +60,7 @@ pub enum LinkState {
     Made,
     /// It was wrong. Sending it again changes nothing, unless the sender asks to restore it.
     Withdrawn,
-    /// It holds again, because somebody overruled its withdrawal.
+    /// It holds, and overrules every earlier withdrawal, even one that the ledger has lost.
     Restored,
 }
 
@@ -77,11 +75,27 @@ impl PatientLink {
         self.holds() && !self.late && self.position.precedes(position)
     }
 
-    /// Of two copies that sites show to a ledger that has lost them, the higher rank stands: the
-    /// latest withdrawal or restoration, or else the first time that the link was made.
-    pub fn rank(&self) -> impl Ord + use<> {
-        let decided = (self.state != LinkState::Made).then_some(self.position);
-        (decided, Reverse(self.position))
+    /// What stands once a site has `shown` its copy of this link to a ledger that may have lost it:
+    /// the latest withdrawal or restoration, or else the first time that the link was made.
+    ///
+    /// If two histories leave it unclear whether a withdrawal was the latest, it stands, and moves
+    /// past the other word. An erasure cannot be undone, while a link can be restored again.
+    pub(crate) fn merge(self, shown: Self) -> Self {
+        use LinkState::{Made, Restored, Withdrawn};
+        let is_before = |one: Self, other: Self| {
+            one.position.precedes(other.position) && one.position != other.position
+        };
+        let position = self.position.join(shown.position);
+        match (self.state, shown.state) {
+            (Made, Made) if shown.position < self.position => shown,
+            (_, Made) => self,
+            (Made, _) => shown,
+            _ if is_before(self, shown) => shown,
+            _ if is_before(shown, self) => self,
+            (Restored, Restored) => self,
+            (Withdrawn, _) => Self { position, ..self },
+            (Restored, Withdrawn) => Self { position, ..shown },
+        }
     }
 
     /// The end that is not `pseudonym`.

@@ -5,8 +5,6 @@
 //! A signature would let it prove the request too, but a storm needs tens of thousands at once, and
 //! only hubs ever check them.
 
-use std::cmp::Reverse;
-
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -63,8 +61,6 @@ impl Receipt {
         let links = receipts
             .iter()
             .filter_map(|receipt| Some((receipt.link()?, receipt)))
-            .sorted_by_key(|(link, _)| Reverse(link.rank()))
-            .unique_by(|(link, _)| link.ends)
             .sorted_by_key(|(link, _)| link.holds());
         let requests = receipts.iter().filter(|receipt| receipt.link().is_none());
         let links = links.map(|(_, receipt)| receipt);

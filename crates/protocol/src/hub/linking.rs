@@ -83,12 +83,15 @@ impl<'a> EntryBuilder<'a> {
                 continue;
             }
             for link in links {
+                let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
                 match attempt.graph.get(link.ends) {
-                    None => attempt.set(link),
-                    Some(known) if !known.holds() => attempt.set(PatientLink {
+                    Some(known) if known.holds() && is_spent => {}
+                    // Written even if the link holds, since the ledger may have lost a withdrawal.
+                    _ if restores => attempt.set(PatientLink {
                         state: LinkState::Restored,
                         ..link
                     }),
+                    None => attempt.set(link),
                     Some(known) if self.is_hidden_draft(author.site, known) => {
                         repeated_drafts.push(known.ends);
                     }
@@ -175,8 +178,8 @@ impl<'a> EntryBuilder<'a> {
         self.withdraw_all(quotas, author, shown.to_vec())
     }
 
-    /// A link that the ledger does not know is withdrawn too, and after a recovery so is one that was
-    /// withdrawn before: a site that is still away may have an older word to the contrary.
+    /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
+    /// the ledger may have lost a word to the contrary, and not know it yet.
     fn withdraw_all(
         &mut self,
         quotas: &mut Quotas,
@@ -185,24 +188,20 @@ impl<'a> EntryBuilder<'a> {
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         let position = self.next_position();
-        let is_repeat =
-            |known: PatientLink| !known.holds() && known.position.epoch == position.epoch;
         for link in links {
-            if !attempt.graph.get(link.ends).is_some_and(is_repeat) {
-                attempt.set(PatientLink {
-                    state: LinkState::Withdrawn,
-                    author,
-                    position,
-                    ..link
-                });
-            }
+            attempt.set(PatientLink {
+                state: LinkState::Withdrawn,
+                author,
+                position,
+                ..link
+            });
             reply.links.push(link.ends);
         }
         self.commit_links(quotas, author.site, attempt, Priority::Vital)?;
         Ok(reply)
     }
 
-    /// Puts back those of `links` that outrank the ledger's own.
+    /// Puts back those of `links` that [overrule](PatientLink::merge) the ledger's own.
     pub(super) fn restore_links(
         &mut self,
         quotas: &mut Quotas,
@@ -212,9 +211,10 @@ impl<'a> EntryBuilder<'a> {
         let mut attempt = self.attempt();
         for link in links {
             let known = attempt.graph.get(link.ends);
-            if known.is_none_or(|known| known.rank() < link.rank()) {
-                self.position = self.position.join(link.position);
-                attempt.set(link);
+            let merged = known.map_or(link, |known| known.merge(link));
+            if known != Some(merged) {
+                self.position = self.position.join(merged.position);
+                attempt.set(merged);
             }
         }
         self.commit_links(quotas, site, attempt, Priority::Vital)

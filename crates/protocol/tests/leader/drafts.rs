@@ -49,7 +49,11 @@ fn an_approved_late_link_is_a_request_that_also_waits_for_the_first() {
         [HOLDER, BYSTANDER].map(|site| script.waiting(site)),
         [[UNHELD]; 2]
     );
+    script.call(BYSTANDER, cancel(draft));
+    assert_eq!(script.waiting(HOLDER), []);
 
+    let restore = change(LinkAction::Restore, &[[PATIENT, UNHELD]]);
+    let draft = linked(script.call(HOLDER, restore)).waiting[0];
     script.call(HOLDER, approve(draft, &[]));
     assert_eq!(script.status(UNHELD).unwrap().waiting_for, [SiteId(HOLDER)]);
     assert_eq!(
@@ -174,16 +178,21 @@ fn the_outcome_is_the_whole_persons() {
 
 #[test]
 fn a_link_that_is_sent_again_still_names_the_request_that_it_opened() {
-    let mut script = with_alias();
-    script.erase();
-    let draft = script.link_late(BYSTANDER, &[PATIENT, ALIAS]);
-    script.call(BYSTANDER, approve(draft, &[]));
-    let mut opened = |site| {
-        let reply = linked(script.call(site, add(&[&[PATIENT, ALIAS]])));
-        Vec::from_iter(reply.erasures.iter().map(|status| status.pseudonym))
-    };
-    assert_eq!(opened(BYSTANDER), [ALIAS]);
-    assert_eq!(opened(HOLDER), [], "it opened nothing here");
+    for action in [LinkAction::Add, LinkAction::Restore] {
+        let mut script = with_alias();
+        script.erase();
+        let send = change(action, &[[PATIENT, ALIAS, UNHELD]]);
+        let draft = linked(script.call(BYSTANDER, send.clone())).waiting[0];
+        script.call(BYSTANDER, approve(draft, &[UNHELD]));
+        assert!(script.status(UNHELD).is_some());
+        let mut opened = |site| {
+            let reply = linked(script.call(site, send.clone()));
+            Vec::from_iter(reply.erasures.iter().map(|status| status.pseudonym))
+        };
+        assert_eq!(opened(BYSTANDER), [ALIAS]);
+        assert_eq!(opened(BYSTANDER), [ALIAS]);
+        assert_eq!(opened(HOLDER), [], "it opened nothing here");
+    }
 }
 
 #[test]

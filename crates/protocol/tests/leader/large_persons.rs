@@ -83,12 +83,12 @@ fn late_links_to_large_persons_do_not_make_one_entry_too_large() {
         script.said.clear();
         script.now += DAY_MS;
     }
+    let before = script.entries.len();
     linked(script.call(
         HOLDER,
         link(persons.iter().map(|person| person[..2].to_vec()).collect()),
     ));
     let late = Call::erase(persons.iter().map(|person| person[0]));
-    let before = script.entries.len();
     (0..2).for_each(|_| _ = script.call(HOLDER, late.clone()));
     assert!(
         persons

@@ -161,6 +161,7 @@ fn a_placeholder_joins_only_so_many_even_once_it_is_erased() {
     let ward = |number: usize| Pseudonym([100 + number as u8; 16]);
     for number in 1..PERSON_IDENTIFIERS_MAX {
         linked(script.call(HOLDER, add(&[&[UNHELD, ward(number)]])));
+        script.call(HOLDER, Call::erase([ward(number)]));
     }
     assert_eq!(
         script.call(HOLDER, add(&[&[PATIENT, ALIAS], &[UNHELD, ward(0)]])),

@@ -10,6 +10,7 @@ mod large_persons;
 mod limits;
 mod links;
 mod losses;
+mod lost_links;
 mod lying_hub;
 mod purges;
 mod recovery;
