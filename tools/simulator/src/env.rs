@@ -8,7 +8,7 @@ use tamsin_protocol::{Millis, SiteId};
 use crate::dice::Dice;
 use crate::network::Network;
 use crate::oracle::Oracle;
-use crate::{Counts, Scenario, hub, ledger, site};
+use crate::{Counts, Patients, Scenario, hub, ledger, site};
 
 /// A machine, by its index among its kind.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +65,8 @@ pub(crate) struct Env<'t> {
     pub wall_offset_ms: u64,
     /// By hub: whether it can tell that its disk is a copy.
     pub restored: Vec<bool>,
+    /// The lists of identifiers that clients have linked, withdrawn or restored.
+    pub linked_lists: Vec<Patients>,
     machines: Vec<Machine>,
     /// By time, and then in order of scheduling.
     agenda: BTreeMap<(Millis, u64), Box<Event>>,
@@ -82,6 +84,7 @@ impl<'t> Env<'t> {
             counts: Counts::default(),
             wall_offset_ms: 0,
             restored: vec![true; scenario.hubs],
+            linked_lists: Vec::new(),
             machines: vec![Machine::default(); scenario.hubs + scenario.sites],
             agenda: BTreeMap::new(),
             serial: 0,

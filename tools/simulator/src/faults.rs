@@ -136,7 +136,11 @@ impl World<'_> {
             Fault::Rot => self.rot(site, until),
             Fault::Reshard => self.reshard(site),
             Fault::RollBackLedger => self.roll_back_ledger(until),
-            Fault::JumpWallClock => self.env.wall_offset_ms = self.env.dice.within(0..=1 << 40),
+            Fault::JumpWallClock => {
+                let offset_ms = self.env.dice.within(0..=1 << 40);
+                self.env.oracle.persons.clock_went_back |= offset_ms < self.env.wall_offset_ms;
+                self.env.wall_offset_ms = offset_ms;
+            }
             Fault::LoseMinority => {
                 let elected = self.env.now + self.env.dice.within(0..=ELECTION_MS);
                 (0..hubs).for_each(|hub| self.ledger.cut_off(hub, elected));

@@ -155,18 +155,19 @@ impl HubProcess {
                 env.send_to_site(link, message);
             }
             Output::Close(link) => env.close(link),
-            Output::Answer(link, _, id, query) => {
-                let Query::Erasures { pseudonyms, .. } = query else {
-                    unreachable!("clients ask nothing else")
+            Output::Answer(link, site, id, query) => {
+                let state = self.hub.state();
+                let answer = match query {
+                    Query::Erasures { pseudonyms, .. } => {
+                        Answer::Erasures(state.statuses(&pseudonyms))
+                    }
+                    Query::Preview(pseudonyms) => {
+                        Answer::Preview(state.previews(&pseudonyms), Vec::new())
+                    }
+                    Query::Drafts(None) => Answer::Drafts(state.waiting_links(site)),
+                    _ => unreachable!("clients ask nothing else"),
                 };
-                let statuses = pseudonyms
-                    .into_iter()
-                    .map(|pseudonym| self.hub.state().status(pseudonym))
-                    .collect();
-                env.send_to_site(
-                    link,
-                    ToSite::Reply(id, Reply::Answer(Answer::Erasures(statuses))),
-                );
+                env.send_to_site(link, ToSite::Reply(id, Reply::Answer(answer)));
             }
         }
     }

@@ -9,6 +9,7 @@
 //!
 //! A seed decides the scenario and every event in it, so it replays a failure exactly.
 
+mod chronology;
 mod dice;
 mod disk;
 mod disk_faults;
@@ -20,7 +21,9 @@ mod hub;
 mod inspector;
 mod learner;
 mod ledger;
+mod links;
 mod network;
+mod officers;
 mod operator;
 mod oracle;
 mod patients;
@@ -69,6 +72,20 @@ pub struct Counts {
     pub intrusions: u64,
     /// Identifiers that were erased because another of their person was.
     pub linked: u64,
+    /// Identifiers that were erased because an officer approved their draft.
+    pub approvals: u64,
+    /// Approvals and cancellations that were refused, because another decision came first.
+    pub overtaken: u64,
+    /// Identifiers that were erased across a link that was truly later than the request. That takes
+    /// both a rollback that went unnoticed and a clock that went back.
+    pub misordered_erasures: u64,
+    /// Runs in which a restoration overruled a truly later withdrawal, which takes both too.
+    pub misordered_withdrawals: u64,
+    /// Links that ended in a draft though they were truly before the request, because the clock or
+    /// the epoch went back between two histories.
+    pub misordered_drafts: u64,
+    /// Runs in which a withdrawal overruled a truly later restoration, for the same reason.
+    pub misordered_restorations: u64,
     /// Erasures that were purged everywhere before they were complete.
     pub early_purges: u64,
     /// Erasures completed.
@@ -88,6 +105,12 @@ impl std::ops::AddAssign for Counts {
         self.contests += other.contests;
         self.intrusions += other.intrusions;
         self.linked += other.linked;
+        self.approvals += other.approvals;
+        self.overtaken += other.overtaken;
+        self.misordered_erasures += other.misordered_erasures;
+        self.misordered_withdrawals += other.misordered_withdrawals;
+        self.misordered_drafts += other.misordered_drafts;
+        self.misordered_restorations += other.misordered_restorations;
         self.early_purges += other.early_purges;
         self.erasures += other.erasures;
     }

@@ -219,7 +219,10 @@ impl Oracle {
         self.in_ledger = Told::default();
         for entry in entries {
             let fenced = self.in_ledger().fenced;
-            (entry.events.iter()).for_each(|event| self.persons.follow(event, fenced));
+            for event in &entry.events {
+                let verdict = self.persons.follow(event, fenced);
+                self.require(verdict);
+            }
             self.apply(entry);
         }
     }
@@ -230,19 +233,29 @@ impl Oracle {
             .events
             .iter()
             .for_each(|event| self.judge(event, counts));
-        let mut erased = before.accepted | self.ever.accepted;
         for event in &entry.events {
-            self.persons.follow(event, before.fenced);
-            let verdict = self.persons.judge(event, erased);
+            let verdict = self.persons.follow(event, before.fenced);
             self.require(verdict);
             if let Event::Erase { requests, .. } = event {
-                erased |= requests.iter().map(|request| request.pseudonym).collect();
                 counts.linked += requests.iter().filter(|request| !request.asked).count() as u64;
             }
         }
         self.apply(entry);
         let after = self.in_ledger();
         self.require(self.persons.check_together(after));
+        let bears_on_drafts = |event: &Event| {
+            matches!(
+                event,
+                Event::Link(_)
+                    | Event::Erase { .. }
+                    | Event::Enact(_)
+                    | Event::Admit(_)
+                    | Event::Reinstate(_)
+            )
+        };
+        if entry.events.iter().any(bears_on_drafts) {
+            self.require(self.persons.check_drafts(&self.ledger));
+        }
         self.forbid(before.fenced - after.fenced, Violation::WrongStatus);
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.
         let (reopened, doubted) = (

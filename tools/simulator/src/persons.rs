@@ -1,21 +1,26 @@
-//! The promises about links, held against the oracle's own idea of who is one person.
+//! The reference model of who may be erased, and who must be.
 //!
-//! The other promises are about single identifiers, and are checked against disks and models. They
-//! extend to persons once linked identifiers are known to take every step together.
+//! - An identifier *may* be erased if a client asked for it, and the draft that the client approved
+//!   still stood. So may one that a link joins to it, if the link held before the request, was not
+//!   made to somebody erased, and leads to an identifier that the client was shown, if any were.
+//! - Those identifiers *must* take every step together with it. A reviewed request is held to that
+//!   only for the links that the ledger had when it took the request.
+//! - Any other identifier that is linked to an erased one must be in a draft, which a member's
+//!   office lists and the status names.
+//!
+//! The other promises are about single identifiers, and are checked against disks and models.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tamsin_protocol::{
-    Event, Identifier, LinkAction, LinkChange, Linked, PatientLink, Position, Pseudonym, State,
-    Subject, Tag,
+    ErasureOrder, ErasureRequest, Event, LinkChange, Linked, PatientLink, Position, Pseudonym,
+    SiteId, State, Tag,
 };
 
-use crate::Patients;
-use crate::dice::Dice;
-use crate::disk::Disk;
+use crate::chronology::Moment;
+use crate::links::{Ends, Links, Standing};
 use crate::oracle::Told;
-
-type Ends = [Pseudonym; 2];
+use crate::{Counts, Patients};
 
 /// A broken promise about links.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,229 +28,316 @@ type Ends = [Pseudonym; 2];
 pub enum LinkViolation {
     #[error("{0:?} are erased, though they are not linked to anyone whose erasure was asked for")]
     Stranger(Patients),
+    #[error("{0:?} are erased, though the officer was not shown them")]
+    NotShown(Patients),
+    #[error("{0:?} are erased by the approval of a draft that no longer stood")]
+    Overtaken(Patients),
+    #[error("the link of {0:?} was withdrawn or cancelled after it had led to an erasure")]
+    UndoesErasure(Patients),
     #[error("{0:?} lag behind an identifier of the same person")]
     LeftBehind(Patients),
     #[error("the link of {0:?} was acknowledged before it was durable at the site")]
     NotDurable(Patients),
+    #[error("a client was not told the truth about whether the link of {0:?} is withdrawn")]
+    WrongReply(Patients),
     #[error("the ledger lacks the latest word on the link of {0:?}")]
     Lost(Patients),
-    #[error("{0:?} are linked to an erased person, and are neither erased nor a draft")]
+    #[error("{0:?} are linked to an erased person, and are neither erased nor a visible draft")]
     NoDraft(Patients),
+    #[error("{0:?} are shown in a draft, though no link of theirs waits")]
+    FalseDraft(Patients),
+}
+
+pub(crate) type Verdict = Result<(), LinkViolation>;
+
+const EVERYONE: Patients = Patients(u64::MAX);
+
+/// The request that an identifier was erased for.
+#[derive(Clone, Copy)]
+struct Cause {
+    at: Moment,
+    /// Whom its sender was shown. These differ if a site had several orders for one identifier open.
+    shown_at_most: Patients,
+    shown_at_least: Patients,
+}
+
+/// Tells requests apart, in all histories.
+type RequestName = (Position, u64);
+
+#[derive(Clone, Copy)]
+struct Erased {
+    request: RequestName,
+    cause: Cause,
+    /// When this history took the request from a client. Zero if a site gave it back.
+    taken: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Persons {
-    /// As the ledger has them now.
-    links: BTreeMap<Ends, PatientLink>,
-    /// Whom clients have asked to erase.
+    pub clock_went_back: bool,
+    order: u64,
+    history: u32,
+    links: Links,
+    /// The orders that may yet reach the ledger, and whom any order has ever named.
+    orders: Vec<(SiteId, ErasureOrder)>,
     asked: Patients,
-    /// The links that clients have asked for, and those that they have asked to withdraw.
-    made: BTreeSet<Ends>,
-    withdrawn: BTreeSet<Ends>,
-    /// The links that were acknowledged.
-    acknowledged: BTreeSet<Ends>,
-    /// Every word on a link in any history, and those of them from before the last rollback.
-    written: BTreeSet<(Ends, Position)>,
-    restorable: BTreeSet<(Ends, Position)>,
+    /// Every erasure in any history, and those in this one.
+    causes: BTreeMap<(Pseudonym, RequestName), Cause>,
+    erased: BTreeMap<Pseudonym, Erased>,
     /// Those whose person a restored link enlarged after they were fenced. They stay fenced, and
     /// only their completion waits for the new identifiers.
     grown: Patients,
+    counts: Counts,
 }
 
-/// What a client might send. Most lists are of near numbers, so that withdrawals find their links.
-pub(crate) fn draw_change(dice: &mut Dice, patients: u64) -> LinkChange {
-    let first = dice.within(0..=patients - 1);
-    let others = (0..dice.pick(&[1, 1, 2])).map(|_| (first + dice.within(1..=3)) % patients);
-    let person = Patients(others.fold(1 << first, |set, number| set | 1 << number));
-    let system = Tag::default();
-    let list = person
-        .pseudonyms()
-        .map(|pseudonym| Identifier { pseudonym, system });
-    let lists = vec![list.collect()];
-    let action = match dice.within(0..=9) {
-        0 => LinkAction::Restore(lists),
-        1..=3 => LinkAction::Withdraw(lists),
-        _ => LinkAction::Add(lists),
-    };
-    let author = Tag::default();
-    LinkChange { author, action }
-}
-
-fn is_active(link: &PatientLink) -> bool {
-    link.holds() && !link.late
-}
-
-fn pairs(persons: &[Vec<Identifier>]) -> impl Iterator<Item = Ends> {
-    persons.iter().flat_map(|person| {
-        let with_each = |&one: &Identifier| {
-            person
-                .iter()
-                .map(move |other| [one.pseudonym, other.pseudonym])
-        };
-        person.iter().flat_map(with_each).filter(|[a, b]| a < b)
-    })
-}
-
-fn set(ends: Ends) -> Patients {
-    ends.into_iter().collect()
-}
-
-/// `patients`, and all who are joined to them.
-fn closure(mut patients: Patients, links: impl Iterator<Item = Ends> + Clone) -> Patients {
-    loop {
-        let touching = links
-            .clone()
-            .map(set)
-            .filter(|&ends| !(ends & patients).is_empty());
-        let more = touching.fold(patients, |all, ends| all | ends);
-        if std::mem::replace(&mut patients, more) == more {
-            return patients;
-        }
-    }
-}
-
-fn forbid(
-    patients: Patients,
-    violation: fn(Patients) -> LinkViolation,
-) -> Result<(), LinkViolation> {
+pub(crate) fn forbid(patients: Patients, violation: fn(Patients) -> LinkViolation) -> Verdict {
     patients.is_empty().then_some(()).ok_or(violation(patients))
 }
 
-impl Persons {
-    pub fn ask(&mut self, pseudonyms: &[Pseudonym]) {
-        self.asked |= pseudonyms.iter().copied().collect();
+/// `patients`, and all whom `ways` lead to from them.
+fn closure(mut patients: Patients, ways: &[Ends]) -> Patients {
+    while let Some([_, to]) = ways
+        .iter()
+        .find(|&&[from, to]| patients.has(from) && !patients.has(to))
+    {
+        patients |= Patients::from_iter([*to]);
     }
+    patients
+}
 
-    pub fn send(&mut self, change: &LinkChange) {
-        match &change.action {
-            LinkAction::Add(lists) | LinkAction::Restore(lists) => self.made.extend(pairs(lists)),
-            LinkAction::Withdraw(lists) => self.withdrawn.extend(pairs(lists)),
-            LinkAction::Cancel(_) => {}
+impl Persons {
+    fn now(&mut self) -> Moment {
+        self.order += 1;
+        Moment {
+            order: self.order,
+            history: self.history,
+            clock_went_back: self.clock_went_back,
+            position: Position::default(),
         }
     }
 
-    pub fn acknowledge(
-        &mut self,
-        change: &LinkChange,
-        reply: &Linked,
-        disk: &Disk,
-    ) -> Result<(), LinkViolation> {
-        let (persons, is_add) = match &change.action {
-            _ if !reply.withdrawn.is_empty() => return Ok(()),
-            LinkAction::Add(lists) | LinkAction::Restore(lists) => (lists, true),
-            LinkAction::Withdraw(lists) => (lists, false),
-            LinkAction::Cancel(_) => return Ok(()),
-        };
-        let saved: BTreeSet<Ends> = saved_links(disk).map(|link| link.ends).collect();
-        self.acknowledged.extend(pairs(persons).filter(|_| is_add));
-        let unsaved = pairs(persons).filter(|ends| !saved.contains(ends));
-        forbid(unsaved.flatten().collect(), LinkViolation::NotDurable)
+    fn all_erased(&self) -> Patients {
+        self.erased.keys().copied().collect()
+    }
+
+    pub fn ask(&mut self, site: SiteId, orders: &[ErasureOrder]) {
+        self.asked |= orders.iter().map(|order| order.pseudonym).collect();
+        self.orders
+            .extend(orders.iter().map(|order| (site, order.clone())));
+    }
+
+    /// The site has had the ledger's answer to these orders, and will not send them again.
+    pub fn settle(&mut self, site: SiteId, orders: &[ErasureOrder]) {
+        for order in orders {
+            let is_same = |(at, open): &(_, _)| *at == site && open == order;
+            let index = self.orders.iter().position(is_same);
+            self.orders.remove(index.expect("each order is asked"));
+        }
+    }
+
+    pub fn send(&mut self, change: &mut LinkChange) {
+        let now = self.now();
+        self.links.send(change, now);
+    }
+
+    pub fn confirm(&mut self, call: Tag, reply: &Linked, saved: &[PatientLink]) -> Verdict {
+        let now = self.now();
+        let ever_erased = self.causes.keys().map(|&(id, _)| id).collect();
+        self.links.confirm(call, reply, saved, ever_erased, now)
+    }
+
+    pub fn show(&mut self, links: &[PatientLink]) -> Verdict {
+        self.links.show(links)
     }
 
     /// The ledger has gone back, and what is left of it will be followed again.
     pub fn roll_back(&mut self) {
-        self.restorable.clone_from(&self.written);
-        self.acknowledged.clear();
-        self.links.clear();
+        self.history += 1;
+        self.links.roll_back();
+        self.erased.clear();
         self.grown = Patients::default();
     }
 
     /// Takes in an event, of an entry before which `fenced` were fenced.
-    pub fn follow(&mut self, event: &Event, fenced: Patients) {
-        let Event::Link(links) = event else {
-            return;
+    pub fn follow(&mut self, event: &Event, fenced: Patients) -> Verdict {
+        match event {
+            Event::Link(links) => links.iter().try_for_each(|&link| self.link(link, fenced)),
+            Event::Erase {
+                site,
+                requests,
+                restored,
+            } => requests
+                .iter()
+                .try_for_each(|request| self.erase(*site, request, *restored)),
+            _ => Ok(()),
+        }
+    }
+
+    fn link(&mut self, link: PatientLink, fenced: Patients) -> Verdict {
+        let (now, before) = (self.now(), self.binding_ways());
+        self.links.write(link, self.all_erased(), now)?;
+        let after = self.binding_ways();
+        let new = after.iter().filter(|way| !before.contains(way));
+        let backwards = Vec::from_iter(after.iter().map(|&[from, to]| [to, from]));
+        self.grown |= closure(new.map(|&[from, _]| from).collect(), &backwards) & fenced;
+        Ok(())
+    }
+
+    fn erase(&mut self, site: SiteId, request: &ErasureRequest, restored: bool) -> Verdict {
+        let (pseudonym, name) = (request.pseudonym, (request.position, request.accepted_ms));
+        if request.asked && !self.asked.has(pseudonym) {
+            return Err(LinkViolation::Stranger([pseudonym].into_iter().collect()));
+        } else if self.erased.contains_key(&pseudonym) {
+            return Ok(());
+        }
+        let now = self.now();
+        let cause = match self.causes.get(&(pseudonym, name)) {
+            Some(&earlier) => earlier,
+            None if request.asked && !restored => {
+                let position = request.position;
+                self.ordered(site, pseudonym, Moment { position, ..now })?
+            }
+            None => self.taken_along(pseudonym, name)?,
         };
-        for link in links {
-            let was = self.links.insert(link.ends, *link);
-            let is_restored = self.restorable.contains(&(link.ends, link.position));
-            self.written.insert((link.ends, link.position));
-            if is_restored && is_active(link) && !was.as_ref().is_some_and(is_active) {
-                let active = self.ends(is_active);
-                self.grown |= closure(set(link.ends), active) & fenced;
+        self.causes.insert((pseudonym, name), cause);
+        let erased = Erased {
+            request: name,
+            cause,
+            taken: if restored { 0 } else { now.order },
+        };
+        self.erased.insert(pseudonym, erased);
+        Ok(())
+    }
+
+    fn ordered(
+        &mut self,
+        site: SiteId,
+        pseudonym: Pseudonym,
+        at: Moment,
+    ) -> Result<Cause, LinkViolation> {
+        let stands = |approved: &PatientLink| {
+            let standing = self.links.standing.get(&approved.ends);
+            standing.is_some_and(|each| each.link.author == approved.author)
+        };
+        let mut open = Vec::from_iter(self.orders.iter().filter(|(from, _)| *from == site));
+        open.retain(|(_, order)| {
+            order.pseudonym == pseudonym && order.approves.as_deref().is_none_or(stands)
+        });
+        if open.is_empty() {
+            return Err(LinkViolation::Overtaken([pseudonym].into_iter().collect()));
+        }
+        let is_approval = open.iter().all(|(_, order)| order.approves.is_some());
+        self.counts.approvals += u64::from(is_approval);
+        let shown = open.iter().map(|(_, order)| match &order.reviewed {
+            Some(reviewed) => reviewed.iter().copied().collect(),
+            None => EVERYONE,
+        });
+        Ok(Cause {
+            at,
+            shown_at_most: shown.clone().fold(Patients::default(), |a, b| a | b),
+            shown_at_least: shown.fold(EVERYONE, |a, b| a & b),
+        })
+    }
+
+    fn taken_along(
+        &mut self,
+        pseudonym: Pseudonym,
+        request: RequestName,
+    ) -> Result<Cause, LinkViolation> {
+        let mut leads = Vec::new();
+        for ([from, to], Standing { word, .. }) in self.links.ways() {
+            let erased = self.erased.get(&from).filter(|e| e.request == request);
+            if let Some(&Erased { cause, .. }) = erased.filter(|_| to == pseudonym && !word.late) {
+                let is_in_time = word.at.is_before(cause.at);
+                if is_in_time || cause.at.is_inverted_with(word.at) {
+                    leads.push((cause.shown_at_most.has(pseudonym), is_in_time, cause));
+                }
+            }
+        }
+        let best = leads.iter().max_by_key(|lead| (lead.0, lead.1));
+        match best {
+            None => Err(LinkViolation::Stranger([pseudonym].into_iter().collect())),
+            Some((false, ..)) => Err(LinkViolation::NotShown([pseudonym].into_iter().collect())),
+            Some(&(true, is_in_time, cause)) => {
+                self.counts.misordered_erasures += u64::from(!is_in_time);
+                Ok(cause)
             }
         }
     }
 
-    /// Judges an event by the links before it. A restored request may rest on links that are lost.
-    pub fn judge(&self, event: &Event, erased: Patients) -> Result<(), LinkViolation> {
-        let Event::Erase {
-            requests, restored, ..
-        } = event
-        else {
-            return Ok(());
+    /// The links that lead from an erased identifier to one that must go with it, if `is_before`
+    /// puts the link before the request.
+    fn due_ways(&self, is_before: fn(Moment, Moment) -> bool) -> Vec<Ends> {
+        let is_due = |([from, to], Standing { word, since, .. }): &(Ends, Standing)| {
+            self.erased.get(from).is_some_and(|erased| {
+                let shown = erased.cause.shown_at_least;
+                let is_covered = shown == EVERYONE || (shown.has(*to) && *since < erased.taken);
+                is_covered && !word.late && is_before(word.at, erased.cause.at)
+            })
         };
-        let ids = |asked: bool| {
-            let requests = requests
-                .iter()
-                .filter(move |request| request.asked == asked);
-            requests
-                .map(|request| request.pseudonym)
-                .collect::<Patients>()
-        };
-        forbid(ids(true) - self.asked, LinkViolation::Stranger)?;
-        // No erasure crosses a late link: its other end waits to be asked for.
-        let active = |start| closure(start, self.ends(is_active));
-        let persons = match restored {
-            true => active(erased),
-            false => {
-                let joined = closure(ids(true), self.ends(PatientLink::holds));
-                joined & active(ids(true) | erased)
-            }
-        };
-        let linked = closure(self.asked, self.made.iter().copied());
-        forbid(ids(false) - (persons & linked), LinkViolation::Stranger)
+        let ways = self.links.ways().filter(is_due);
+        ways.map(|(way, _)| way).collect()
     }
 
-    /// Whoever is linked to somebody at some stage must be at that stage too.
-    pub fn check_together(&self, stages: Told) -> Result<(), LinkViolation> {
-        let persons = |start| closure(start, self.ends(is_active));
-        let unfenced = persons(stages.fenced - self.grown) - stages.fenced;
-        let incomplete = persons(stages.complete) - stages.complete;
+    fn binding_ways(&self) -> Vec<Ends> {
+        self.due_ways(Moment::is_clearly_before)
+    }
+
+    /// Whoever must go with somebody at some stage must be at that stage too.
+    pub fn check_together(&self, stages: Told) -> Verdict {
+        let ways = self.binding_ways();
+        let unfenced = closure(stages.fenced - self.grown, &ways) - stages.fenced;
+        let incomplete = closure(stages.complete, &ways) - stages.complete;
         forbid(unfenced | incomplete, LinkViolation::LeftBehind)
     }
 
-    /// Once all is calm, no word on a link may be lost, and no late link overlooked.
-    pub fn conclude<'a>(
-        &self,
-        ledger: &State,
-        erased: Patients,
-        disks: impl Iterator<Item = &'a Disk>,
-    ) -> Result<(), LinkViolation> {
-        let is_lost = |saved: &PatientLink| {
-            let known = self.links.get(&saved.ends);
-            known.is_none_or(|known| known.rank() < saved.rank())
-        };
-        let lost = disks
-            .flat_map(saved_links)
-            .filter(is_lost)
-            .map(|link| link.ends);
-        let unknown = self.acknowledged.iter().copied().filter(|ends| {
-            // A late link may have been dismissed.
-            let may_be_gone = self.withdrawn.contains(ends) || !(set(*ends) & erased).is_empty();
-            !may_be_gone && self.links.get(ends).is_some_and(|link| !link.holds())
-        });
-        forbid(lost.chain(unknown).flatten().collect(), LinkViolation::Lost)?;
-
-        let holding = self.links.values().filter(|link| link.holds());
-        holding
-            .filter(|link| !(set(link.ends) & erased).is_empty())
-            .try_for_each(|link| {
-                let drafts = ledger.waiting_links(link.author.site).into_iter();
-                let drafts: Patients = drafts.map(|draft| draft.waiting().pseudonym).collect();
-                forbid(set(link.ends) - erased - drafts, LinkViolation::NoDraft)
+    /// The members' offices must list the links that have one erased end, and no others. The status
+    /// of every erased identifier of that person must say that a draft waits.
+    pub fn check_drafts(&self, ledger: &State) -> Verdict {
+        let erased = self.all_erased();
+        let members = ledger.members().map(|(site, _)| site);
+        let listed: BTreeMap<SiteId, Vec<Ends>> = members
+            .filter(|&site| ledger.belongs(site))
+            .map(|site| {
+                let links = ledger.waiting_links(site).into_iter();
+                let ways = links.map(|each| [each.erased, each.waiting().pseudonym]);
+                (site, ways.collect())
             })
+            .collect();
+        let (mut waiting, mut among_erased) = (Vec::new(), Vec::new());
+        for (way @ [from, to], Standing { link, .. }) in self.links.ways() {
+            if erased.has(from) && erased.has(to) {
+                among_erased.push(way);
+            } else if erased.has(from) {
+                let is_listed = match listed.get(&link.author.site) {
+                    Some(senders) => senders.contains(&way),
+                    None => listed.values().all(|others| others.contains(&way)),
+                };
+                let draft = ledger.draft(link.position);
+                if !is_listed || !draft.iter().any(|each| each.link == link) {
+                    return Err(LinkViolation::NoDraft([to].into_iter().collect()));
+                }
+                waiting.push(way);
+            }
+        }
+        let needless = listed.values().flatten().filter(|w| !waiting.contains(w));
+        let needless = needless.map(|&[_, to]| to).collect();
+        forbid(needless, LinkViolation::FalseDraft)?;
+        let says_nothing = |&id: &Pseudonym| ledger.status(id).is_none_or(|s| s.drafts.is_empty());
+        let unfinished = closure(waiting.iter().map(|way| way[0]).collect(), &among_erased);
+        let silent = unfinished.pseudonyms().filter(says_nothing);
+        forbid(silent.collect(), LinkViolation::NoDraft)
     }
 
-    fn ends(&self, wanted: fn(&PatientLink) -> bool) -> impl Iterator<Item = Ends> + Clone {
-        let links = self.links.values().filter(move |link| wanted(link));
-        links.map(|link| link.ends)
+    /// What happened, and which allowances the run needed.
+    pub fn counts(&self) -> Counts {
+        let erased = self.all_erased();
+        let blurred = self.due_ways(Moment::is_blurred_with).into_iter();
+        Counts {
+            misordered_drafts: blurred.filter(|&[_, to]| !erased.has(to)).count() as u64,
+            misordered_restorations: self.links.lost_restoration.into(),
+            misordered_withdrawals: self.links.lost_withdrawal.into(),
+            ..self.counts
+        }
     }
-}
-
-fn saved_links(disk: &Disk) -> impl Iterator<Item = PatientLink> {
-    let receipts = disk.recovery_log.requests.iter();
-    receipts.filter_map(|receipt| match receipt.subject {
-        Subject::Link(link) => Some(link),
-        Subject::Request(_) | Subject::Completion(_) => None,
-    })
 }

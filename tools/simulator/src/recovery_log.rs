@@ -1,7 +1,7 @@
 //! What a site has saved of the ledger.
 
 use tamsin_protocol::site::{Memory, Note};
-use tamsin_protocol::{Configuration, Receipt, SignedHead};
+use tamsin_protocol::{Configuration, PatientLink, Receipt, SignedHead, Subject};
 
 use crate::Patients;
 
@@ -29,6 +29,17 @@ impl RecoveryLog {
             .iter()
             .filter_map(|receipt| Some(receipt.request()?.pseudonym))
             .collect()
+    }
+
+    pub fn links(&self) -> Vec<PatientLink> {
+        let links = self
+            .requests
+            .iter()
+            .filter_map(|receipt| match receipt.subject {
+                Subject::Link(link) => Some(link),
+                Subject::Request(_) => None,
+            });
+        links.collect()
     }
 
     pub fn enrolled(&self) -> Patients {

@@ -97,9 +97,9 @@ impl Scenario {
         if dice.one_in(16) {
             scenario.losing_a_minority()
         } else if dice.one_in(16) {
-            scenario.rolling_back()
+            scenario.rolling_back().with_wrong_clocks()
         } else if dice.one_in(8) {
-            scenario.recovering_short_handed()
+            scenario.recovering_short_handed().with_wrong_clocks()
         } else {
             scenario
         }
@@ -142,6 +142,15 @@ impl Scenario {
             fault_ms: 12_000,
             ..self
         }
+    }
+
+    /// The order of links rests on the wall clock only across rollbacks, so in a third of the seeds
+    /// with links the clock jumps between those.
+    fn with_wrong_clocks(mut self) -> Self {
+        if self.links && self.seed.is_multiple_of(3) {
+            self.faults.push(Fault::JumpWallClock);
+        }
+        self
     }
 
     /// The one failure that must not cost a single prediction, at the default lease.

@@ -7,8 +7,9 @@ use tamsin_protocol::site::{
     ClientRequest, Disk as _, Note, Outcome, Output, Settings, Site, Trouble,
 };
 use tamsin_protocol::{
-    Answer, CallId, Digest, Holding, Incarnation, LinkChange, LogIndex, Millis, Pseudonym, Reply,
-    RosterStatus, SignedHead, SiteId, ToHub, ToSite,
+    Answer, Call, CallId, Digest, ErasureOrder, Holding, Incarnation, LinkRefusal, LogIndex,
+    Millis, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId, Tag, ToHub,
+    ToSite, WaitingLink,
 };
 use tamsin_unlearn::Report;
 
@@ -16,7 +17,8 @@ use crate::Patients;
 use crate::disk::Disk;
 use crate::engine::Engine;
 use crate::env::{Env, Event, Node, Process};
-use crate::oracle::Told;
+use crate::officers;
+use crate::oracle::{Told, site_id};
 use crate::scenario::{Transparent, blank_signer, site_key};
 
 const TICK_MS: Millis = 100;
@@ -26,6 +28,8 @@ pub(crate) enum Input {
     Message(LinkId, ToSite),
     Closed(LinkId),
     Submit(ClientRequest),
+    /// An officer looks at whom approving these links would erase.
+    OpenDraft(Vec<WaitingLink>),
     /// An operator consents to a recovery, without these sites.
     Recover(Vec<SiteId>),
     /// An operator accepts the contested decisions with this fingerprint.
@@ -67,9 +71,14 @@ struct Save {
 /// What a client waits for.
 enum Waiting {
     Load(Patients),
-    Link(LinkChange),
+    /// With the tag of the last time that the site sent it.
+    Link(Tag),
     /// With what all clients had been told when it asked.
     Statuses(Vec<Pseudonym>, Told),
+    /// Likewise.
+    Erasure(Vec<ErasureOrder>, Told),
+    /// With the draft that the officer means to approve, if any.
+    Previews(Vec<Pseudonym>, Vec<WaitingLink>),
 }
 
 pub(crate) struct SiteProcess {
@@ -87,6 +96,8 @@ pub(crate) struct SiteProcess {
     saves: VecDeque<Save>,
     pub reports: VecDeque<Report>,
     waiting: BTreeMap<CallId, Waiting>,
+    /// The links that a recovery has read from the disk. Its vouch says that the ledger has them.
+    recalled_links: Vec<PatientLink>,
 }
 
 impl SiteProcess {
@@ -118,6 +129,7 @@ impl SiteProcess {
             saves: VecDeque::new(),
             reports: VecDeque::new(),
             waiting: BTreeMap::new(),
+            recalled_links: Vec::new(),
         }
     }
 
@@ -164,11 +176,18 @@ impl SiteProcess {
             Input::Tick => self.tick(env),
             Input::Message(link, message) => self.receive(env, link, message),
             Input::Closed(link) => self.drop_link(env, link),
-            Input::Submit(request) => self.submit(env, request),
+            Input::Submit(request) => _ = self.submit(env, request),
+            Input::OpenDraft(draft) => {
+                let ends: Patients = draft.iter().map(|each| each.waiting().pseudonym).collect();
+                let ends = Vec::from_iter(ends.pseudonyms());
+                let id = self.submit(env, ClientRequest::Query(Query::Preview(ends.clone())));
+                self.waiting.insert(id, Waiting::Previews(ends, draft));
+            }
             Input::Recover(excused) => self.site.recover(excused),
             Input::Accept(fingerprint) => self.site.accept(fingerprint),
             Input::Recalled(link) if self.greeted_by == Some(link) => {
                 self.save(env, disk, self.saves.len());
+                self.recalled_links = disk.recovery_log.links();
                 self.site.recalled(disk.recovery_log.requests.clone());
             }
             Input::Recalled(_) => {}
@@ -262,31 +281,30 @@ impl SiteProcess {
         }
     }
 
-    fn submit(&mut self, env: &mut Env, request: ClientRequest) {
+    fn submit(&mut self, env: &mut Env, request: ClientRequest) -> CallId {
         env.note(format_args!(
             "{:?} is asked: {request:?}",
             self.process.node
         ));
         let waiting = match &request {
-            ClientRequest::Link(change) => {
-                env.oracle.persons.send(change);
-                Some(Waiting::Link(change.clone()))
+            ClientRequest::Query(Query::Preview(asked)) => {
+                Some(Waiting::Previews(asked.clone(), Vec::new()))
             }
             ClientRequest::Confirm(holdings) => Some(Waiting::Load(
                 holdings.iter().map(|&(pseudonym, _)| pseudonym).collect(),
             )),
             ClientRequest::Erase(orders) => {
-                let pseudonyms: Vec<_> = orders.iter().map(|order| order.pseudonym).collect();
-                env.oracle.persons.ask(&pseudonyms);
-                Some(Waiting::Statuses(pseudonyms, env.oracle.told))
+                env.oracle.persons.ask(site_id(self.index), orders);
+                Some(Waiting::Erasure(orders.clone(), env.oracle.told))
             }
-            ClientRequest::Query(tamsin_protocol::Query::Erasures { pseudonyms, .. }) => {
+            ClientRequest::Query(Query::Erasures { pseudonyms, .. }) => {
                 Some(Waiting::Statuses(pseudonyms.clone(), env.oracle.told))
             }
             _ => None,
         };
         let id = self.site.submit(env.clock(self.process.node), request);
         self.waiting.extend(waiting.map(|waiting| (id, waiting)));
+        id
     }
 
     /// Tells a client how its request ended.
@@ -296,8 +314,19 @@ impl SiteProcess {
             (_, Outcome::Enrolled(enrolled)) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
             }
-            (Some(Waiting::Link(change)), Outcome::Reply(Reply::Linked(linked))) => {
-                let verdict = env.oracle.persons.acknowledge(&change, &linked, disk);
+            (_, Outcome::Reply(Reply::Answer(Answer::Drafts(links)))) => {
+                officers::decide_a_draft(env, &links)
+            }
+            (
+                Some(Waiting::Previews(asked, draft)),
+                Outcome::Reply(Reply::Answer(Answer::Preview(previews, _))),
+            ) => officers::confirm(env, &asked, &previews, &draft),
+            (_, Outcome::Reply(Reply::LinkRefused(_, LinkRefusal::Decided))) => {
+                env.counts.overtaken += 1
+            }
+            (Some(Waiting::Link(call)), Outcome::Reply(Reply::Linked(linked))) => {
+                let saved = disk.recovery_log.links();
+                let verdict = env.oracle.persons.confirm(call, &linked, &saved);
                 env.oracle.require(verdict);
                 let opened = linked.erasures.iter().map(|status| status.pseudonym);
                 env.oracle.acknowledged(opened.collect(), disk);
@@ -306,10 +335,9 @@ impl SiteProcess {
                 env.oracle.confirmed[self.index] |= patients;
                 env.oracle.accountable[self.index] |= patients;
             }
-            (
-                Some(Waiting::Statuses(pseudonyms, before)),
-                Outcome::Reply(Reply::Accepted(statuses)),
-            ) => {
+            (Some(Waiting::Erasure(orders, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
+                env.oracle.persons.settle(site_id(self.index), &orders);
+                let pseudonyms = Vec::from_iter(orders.iter().map(|order| order.pseudonym));
                 env.oracle
                     .acknowledged(pseudonyms.iter().copied().collect(), disk);
                 env.oracle.answered(&pseudonyms, statuses.iter(), before);
@@ -328,7 +356,8 @@ impl SiteProcess {
     fn carry_out(&mut self, env: &mut Env, disk: &mut Disk, output: Output) {
         let brief_work_ms = env.scenario.brief_work_ms;
         match output {
-            Output::Send(message) => {
+            Output::Send(mut message) => {
+                self.note_links(env, &mut message);
                 if matches!(message, ToHub::Ask { .. } | ToHub::Offer { .. }) {
                     env.oracle.takes_part(self.index, disk);
                 }
@@ -390,6 +419,21 @@ impl SiteProcess {
                     .iter_mut()
                     .for_each(|version| version.withdrawn = true);
             }
+        }
+    }
+
+    /// Tells the oracle what a message says of links.
+    fn note_links(&mut self, env: &mut Env, message: &mut ToHub) {
+        match message {
+            ToHub::Call(id, Call::Link(change)) => {
+                env.oracle.persons.send(change);
+                self.waiting.insert(*id, Waiting::Link(change.author));
+            }
+            ToHub::Call(_, Call::Vouch { .. }) if !self.is_out_of_date(env) => {
+                let verdict = env.oracle.persons.show(&self.recalled_links);
+                env.oracle.require(verdict);
+            }
+            _ => {}
         }
     }
 

@@ -7,8 +7,8 @@ use crate::disk::Disk;
 use crate::env::{Env, Event, Node};
 use crate::hub::HubProcess;
 use crate::ledger::Ledger;
+use crate::officers;
 use crate::oracle::site_id;
-use crate::persons::draw_change;
 use crate::site::{self, SiteProcess};
 use crate::{Counts, Patients, Scenario, Violation};
 
@@ -145,9 +145,7 @@ impl<'t> World<'t> {
         let one = Patients(1 << dice.within(0..=scenario.patients - 1));
         let few = (one | Patients(dice.bits() & dice.bits() & dice.bits())) & everyone;
         let request = match dice.within(0..=19) {
-            _ if scenario.links && dice.one_in(3) => {
-                ClientRequest::Link(draw_change(dice, scenario.patients))
-            }
+            _ if scenario.links && dice.one_in(2) => officers::draw_request(&mut self.env),
             0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
             8..=11 => ClientRequest::Erase(one.pseudonyms().map(Into::into).collect()),
             12 => ClientRequest::Erase(few.pseudonyms().map(Into::into).collect()),
@@ -246,9 +244,13 @@ impl<'t> World<'t> {
                 return Err(Violation::SilentLoss(site_id(site), lost));
             }
         }
-        let members = (0..self.disks.len()).filter(|&site| oracle.ledger.belongs(site_id(site)));
-        let disks = members.map(|site| &self.disks[site]);
-        (oracle.persons).conclude(&oracle.ledger, oracle.in_ledger().accepted, disks)?;
+        let oracle = &mut self.env.oracle;
+        for (site, disk) in self.disks.iter().enumerate() {
+            if oracle.ledger.belongs(site_id(site)) {
+                oracle.persons.show(&disk.recovery_log.links())?;
+            }
+        }
+        self.env.counts += oracle.persons.counts();
         let erasures = oracle.in_ledger().complete.0.count_ones().into();
         Ok(Counts {
             simulated_ms: self.now(),

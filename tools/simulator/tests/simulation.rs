@@ -13,7 +13,13 @@ fn run_all(seeds: Range<u64>) -> Counts {
         let mut kinds = HashSet::new();
         let first_of_each_kind: String = failures
             .iter()
-            .filter(|failure| kinds.insert(discriminant(&failure.violation)))
+            .filter(|failure| {
+                let of_links = match &failure.violation {
+                    Violation::Link(violation) => Some(discriminant(violation)),
+                    _ => None,
+                };
+                kinds.insert((discriminant(&failure.violation), of_links))
+            })
             .map(|failure| format!("{failure}\n"))
             .collect();
         panic!(
@@ -31,6 +37,10 @@ fn ten_thousand_seeds_with_linked_identifiers_keep_every_promise() {
     let counts = run_all(10_000..20_000);
     assert!(
         counts.linked > 10_000 && counts.recoveries > 1_000,
+        "{counts:?}"
+    );
+    assert!(
+        counts.approvals > 1_000 && counts.overtaken > 1_000,
         "{counts:?}"
     );
 }
