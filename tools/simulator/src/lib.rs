@@ -81,7 +81,7 @@ pub struct Counts {
     pub misordered_erasures: u64,
     /// Runs in which a restoration overruled a truly later withdrawal, which takes both too.
     pub misordered_withdrawals: u64,
-    /// Links that ended in a draft though they were truly before the request, because the clock or
+    /// Identifiers that waited in a draft though their link was truly before the request, because the clock or
     /// the epoch went back between two histories.
     pub misordered_drafts: u64,
     /// Runs in which a withdrawal overruled a truly later restoration, for the same reason.

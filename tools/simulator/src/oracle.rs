@@ -254,7 +254,8 @@ impl Oracle {
             )
         };
         if entry.events.iter().any(bears_on_drafts) {
-            self.require(self.persons.check_drafts(&self.ledger));
+            let verdict = self.persons.check_drafts(&self.ledger);
+            self.require(verdict);
         }
         self.forbid(before.fenced - after.fenced, Violation::WrongStatus);
         // An erasure that has gained a holder is open again. Only a rollback can have hidden one.

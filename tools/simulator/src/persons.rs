@@ -87,6 +87,8 @@ pub(crate) struct Persons {
     /// Those whose person a restored link enlarged after they were fenced. They stay fenced, and
     /// only their completion waits for the new identifiers.
     grown: Patients,
+    /// Those who have waited in a draft only for want of a clear order.
+    misordered: Patients,
     counts: Counts,
 }
 
@@ -293,8 +295,10 @@ impl Persons {
 
     /// The members' offices must list the links that have one erased end, and no others. The status
     /// of every erased identifier of that person must say that a draft waits.
-    pub fn check_drafts(&self, ledger: &State) -> Verdict {
+    pub fn check_drafts(&mut self, ledger: &State) -> Verdict {
         let erased = self.all_erased();
+        let blurred = self.due_ways(Moment::is_blurred_with).into_iter();
+        self.misordered |= blurred.map(|[_, to]| to).collect::<Patients>() - erased;
         let members = ledger.members().map(|(site, _)| site);
         let listed: BTreeMap<SiteId, Vec<Ends>> = members
             .filter(|&site| ledger.belongs(site))
@@ -331,10 +335,8 @@ impl Persons {
 
     /// What happened, and which allowances the run needed.
     pub fn counts(&self) -> Counts {
-        let erased = self.all_erased();
-        let blurred = self.due_ways(Moment::is_blurred_with).into_iter();
         Counts {
-            misordered_drafts: blurred.filter(|&[_, to]| !erased.has(to)).count() as u64,
+            misordered_drafts: self.misordered.0.count_ones().into(),
             misordered_restorations: self.links.lost_restoration.into(),
             misordered_withdrawals: self.links.lost_withdrawal.into(),
             ..self.counts
