@@ -115,14 +115,31 @@ impl Erasures {
     }
 
     /// These identifiers have gained links, so those that are erased may have more to wait for.
-    pub(super) fn doubt_persons(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
-        let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
-        let doubted = self.persons.dependents(erased.map(|index| index as usize));
-        let is_fenced = |&index: &usize| self.stage(self.all[index].0) >= Some(Stage::Fenced);
-        let fenced: Vec<usize> = doubted.iter().copied().filter(is_fenced).collect();
-        self.grown_since_fenced.extend(fenced);
+    /// Only those in `fenced` stay fenced meanwhile.
+    pub(super) fn doubt_persons(
+        &mut self,
+        pseudonyms: impl Iterator<Item = Pseudonym>,
+        fenced: &BTreeSet<usize>,
+    ) {
+        let doubted = self.waiting_for_any(pseudonyms);
+        self.grown_since_fenced.extend(doubted.intersection(fenced));
         doubted.iter().for_each(|&index| self.persons.doubt(index));
         self.reopen(&doubted);
+    }
+
+    /// The indexes of the fenced erasures that wait for any of these identifiers.
+    pub(super) fn fenced_with(
+        &self,
+        pseudonyms: impl Iterator<Item = Pseudonym>,
+    ) -> BTreeSet<usize> {
+        let mut indexes = self.waiting_for_any(pseudonyms);
+        indexes.retain(|&index| self.stage(self.all[index].0) >= Some(Stage::Fenced));
+        indexes
+    }
+
+    fn waiting_for_any(&self, pseudonyms: impl Iterator<Item = Pseudonym>) -> BTreeSet<usize> {
+        let erased = pseudonyms.filter_map(|pseudonym| self.indexes.get(pseudonym));
+        self.persons.dependents(erased.map(|index| index as usize))
     }
 
     pub(super) fn resolve(&mut self, log_index: LogIndex, identifiers: &[Pseudonym]) {

@@ -123,6 +123,14 @@ impl State {
         let log_index = self.last_index() + 1;
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
+        // A link that comes back may not undo a `fenced` that a client could have been told. No
+        // client sees the steps within one entry.
+        let links = entry.events.iter().flat_map(|event| match event {
+            Event::Link(links) => &links[..],
+            _ => &[],
+        });
+        let ends = links.filter(|link| !link.late).flat_map(|link| link.ends);
+        let fenced = self.erasures.fenced_with(ends);
         for event in &entry.events {
             if matches!(
                 event,
@@ -130,7 +138,7 @@ impl State {
             ) {
                 rosters = None;
             }
-            self.apply_event(log_index, event);
+            self.apply_event(log_index, event, &fenced);
         }
         let facts = entry.facts();
         let fact_tree: Tree = facts.iter().map(Fact::leaf).collect();
@@ -159,7 +167,7 @@ impl State {
         }
     }
 
-    fn apply_event(&mut self, log_index: LogIndex, event: &Event) {
+    fn apply_event(&mut self, log_index: LogIndex, event: &Event, fenced: &BTreeSet<usize>) {
         match event {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
@@ -199,7 +207,7 @@ impl State {
                 }
             }
             Event::Person(identifiers) => self.erasures.resolve(log_index, identifiers),
-            Event::Link(links) => self.link(log_index, links),
+            Event::Link(links) => self.link(log_index, links, fenced),
             Event::ShowDrafts { site, links } => {
                 for &ends in links {
                     let link = self.links.get(ends).expect("only known links are drafts");
@@ -257,7 +265,7 @@ impl State {
         }
     }
 
-    fn link(&mut self, log_index: LogIndex, links: &[PatientLink]) {
+    fn link(&mut self, log_index: LogIndex, links: &[PatientLink], fenced: &BTreeSet<usize>) {
         let mut overtaken = Vec::new();
         for &link in links {
             let before = self.links.get(link.ends);
@@ -275,7 +283,7 @@ impl State {
             self.last_position = self.last_position.join(link.position);
             self.file_draft(link.author.site, link);
         }
-        self.erasures.doubt_persons(overtaken.into_iter());
+        self.erasures.doubt_persons(overtaken.into_iter(), fenced);
     }
 
     fn publish(&mut self, log_index: LogIndex, publication: &Publication) {

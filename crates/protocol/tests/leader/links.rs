@@ -265,6 +265,21 @@ fn an_identifier_that_was_fenced_before_a_link_came_back_lends_that_to_no_other(
 }
 
 #[test]
+fn an_erasure_is_not_fenced_by_the_very_entry_that_brings_a_link_back() {
+    let mut lost = with_alias();
+    lost.call(HOLDER, add(&[&[UNHELD, ALIAS]]));
+    let mut script = with_alias();
+    script.pass(1_000, &[HOLDER, BYSTANDER]);
+    let link = Call::RestoreRequests(lost.receipts(HOLDER));
+    for call in [Call::erase([UNHELD]), link] {
+        let message = ToHub::Call(0, call);
+        script.hub.receive(script.now, HOLDER.into(), message);
+    }
+    script.write_once();
+    assert_eq!(script.status(UNHELD).unwrap().stage, Stage::Accepted);
+}
+
+#[test]
 fn a_link_between_two_erased_identifiers_opens_nothing_however_often_it_is_sent() {
     let mut script = with_alias();
     script.erase();
