@@ -55,6 +55,7 @@ They do so only if the earlier request comes back too, and the site that holds t
 
 Two copies of a link are now ranked, where the later revision used to win. A withdrawal or a restoration beats any plain link, and the *first* plain link
 beats a repeat. That one ranking keeps a withdrawn link withdrawn, and gives a repeated link its old place back.
+[A reference model](a-reference-model-of-who-is-erased.md) later overturned the ranking of a withdrawal against a restoration.
 
 ## What does `complete` say of the person?
 
