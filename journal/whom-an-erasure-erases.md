@@ -53,7 +53,7 @@ One case rests on the clocks alone: two histories of one epoch, which only a rol
 A link also keeps one bit of its own history: whether an end was erased when it was made. Our first sketch dropped that bit, since the positions imply it.
 They do so only if the earlier request comes back too, and the site that holds the link's other end has no copy of that request.
 
-Two copies of a link are now ranked, where the later revision used to win. A withdrawal or a restoration beats any plain link, and the *first* plain link
+Two copies of a link are now ranked ([the reference model](a-reference-model-of-who-is-erased.md) then found two holes in the ranking), where the later revision used to win. A withdrawal or a restoration beats any plain link, and the *first* plain link
 beats a repeat. That one ranking keeps a withdrawn link withdrawn, and gives a repeated link its old place back.
 [A reference model](a-reference-model-of-who-is-erased.md) later overturned the ranking of a withdrawal against a restoration.
 
@@ -64,6 +64,12 @@ are left, and the hub signs the same in each certificate. No ledger entry can pr
 
 A late link's request said `not_found` for a person who had been held, because its list of identifiers left out those that were complete already.
 We deleted that filter, and the certificate now proves the whole person.
+
+## What the chaos test found
+
+On an overloaded machine, a withdrawal got 409 although the erasure that raced it had not followed the link. We read the record so: the withdrawal was written, the
+leader changed, and the site sent it again after the erasure. The caller then believes that both ends are erased. A site now marks what it sends again, and the hub
+confirms a repeated withdrawal that it has already made. The bug was older than this design.
 
 ## What it costs
 

@@ -161,6 +161,8 @@ pub struct LinkChange {
     pub author: Tag,
     /// What to do.
     pub action: LinkAction,
+    /// Whether the site sent it to an earlier leader, whose reply it never heard.
+    pub is_repeat: bool,
 }
 
 /// The kinds of [`LinkChange`]. Each list of identifiers is one person.
@@ -178,6 +180,15 @@ pub enum LinkAction {
 }
 
 impl LinkChange {
+    /// A change that has not been sent before.
+    pub fn new(author: Tag, action: LinkAction) -> Self {
+        Self {
+            author,
+            action,
+            is_repeat: false,
+        }
+    }
+
     /// How many links a list of identifiers stands for.
     pub fn links_in(person: &[Identifier]) -> usize {
         person.len() * person.len().saturating_sub(1) / 2

@@ -98,7 +98,7 @@ impl Site {
 
     async fn send_links(&self, who: &str, action: LinkAction) -> Result<Linked, Error> {
         let author = self.config.pseudonym_key.tag(who);
-        let change = LinkChange { author, action };
+        let change = LinkChange::new(author, action);
         match self.call(ClientRequest::Link(change)).await? {
             Reply::Linked(linked) => Ok(linked),
             other => Err(other.into()),

@@ -80,7 +80,7 @@ pub(crate) fn confirm(
 
 fn change(action: LinkAction) -> ClientRequest {
     let author = Tag::default();
-    ClientRequest::Link(LinkChange { author, action })
+    ClientRequest::Link(LinkChange::new(author, action))
 }
 
 /// At any site, unless the clients have gone home by then.

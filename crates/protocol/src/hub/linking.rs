@@ -41,7 +41,7 @@ impl<'a> EntryBuilder<'a> {
         match &change.action {
             LinkAction::Add(lists) => self.link(quotas, author, lists, false),
             LinkAction::Restore(lists) => self.link(quotas, author, lists, true),
-            LinkAction::Withdraw(lists) => self.withdraw(quotas, author, lists),
+            LinkAction::Withdraw(lists) => self.withdraw(quotas, author, lists, change.is_repeat),
             LinkAction::Cancel(links) => self.cancel(quotas, author, links),
         }
     }
@@ -133,14 +133,23 @@ impl<'a> EntryBuilder<'a> {
         quotas: &mut Quotas,
         author: Author,
         lists: &[Vec<Identifier>],
+        is_repeat: bool,
     ) -> Result<LinkReply, Reply> {
+        let links = lists.iter().flat_map(|list| self.links_in(list, author));
+        let links = links.collect_vec();
+        // An erasure may have come between a withdrawal and its repeat. A refusal would then tell the
+        // caller that the erasure had followed the link.
+        let is_done = |link: &PatientLink| {
+            let known = self.links.get(link.ends);
+            known.is_some_and(|known| !known.holds() && known.author == author)
+        };
         let has_erased =
             |list: &Vec<Identifier>| list.iter().any(|end| self.is_erased(end.pseudonym));
-        if let Some(row) = lists.iter().position(has_erased) {
+        if let Some(row) = lists.iter().position(has_erased)
+            && !(is_repeat && links.iter().all(is_done))
+        {
             return refuse(row, LinkRefusal::Erased);
         }
-        let links = lists.iter().flat_map(|list| self.links_in(list, author));
-        let links = links.collect();
         let mut reply = self.withdraw_all(quotas, author, links)?;
         // Each identifier's person is named by its least identifier, and found only once.
         let mut names = BTreeMap::new();

@@ -15,14 +15,18 @@ impl Session {
     /// Sends every client request that this session has not sent yet.
     pub(super) fn send_requests(&mut self, core: &mut Core) {
         let mut calls = Vec::new();
-        for (&id, pending) in core.requests.range(self.requests_sent + 1..) {
-            calls.push(match &pending.request {
+        for (&id, pending) in core.requests.range_mut(self.requests_sent + 1..) {
+            calls.push(match &mut pending.request {
                 ClientRequest::Enrol(_) => continue,
                 ClientRequest::Confirm(holdings) => {
                     (id, Call::Confirm(core.holdings.confirm(holdings)))
                 }
                 ClientRequest::Erase(orders) => (id, Call::Erase(orders.clone())),
-                ClientRequest::Link(change) => (id, Call::Link(change.clone())),
+                ClientRequest::Link(change) => {
+                    let call = Call::Link(change.clone());
+                    change.is_repeat = true;
+                    (id, call)
+                }
                 ClientRequest::Query(query) => (id, Call::Query(query.clone())),
                 ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
                 ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),

@@ -22,7 +22,7 @@ pub fn change<List: AsRef<[Pseudonym]>>(
 
 pub fn by_somebody(action: LinkAction) -> Call {
     let author = Tag::default();
-    Call::Link(LinkChange { author, action })
+    Call::Link(LinkChange::new(author, action))
 }
 
 pub fn add(persons: &[&[Pseudonym]]) -> Call {
@@ -152,6 +152,25 @@ fn a_link_can_be_withdrawn_until_an_end_is_erased() {
         script.call(HOLDER, withdraw(&[PATIENT, UNHELD])),
         Some(Reply::LinkRefused(0, LinkRefusal::Erased))
     );
+}
+
+#[test]
+fn a_withdrawal_that_took_effect_is_not_refused_when_the_site_repeats_it_after_an_erasure() {
+    for took_effect in [true, false] {
+        let mut script = with_alias();
+        script.call(HOLDER, add(&[&[PATIENT, ALIAS]]));
+        let Call::Link(mut withdrawal) = withdraw(&[PATIENT, ALIAS]) else {
+            unreachable!();
+        };
+        if took_effect {
+            script.call(HOLDER, Call::Link(withdrawal.clone()));
+        }
+        script.erase();
+        withdrawal.is_repeat = true;
+        let reply = script.call(HOLDER, Call::Link(withdrawal));
+        assert_eq!(matches!(reply, Some(Reply::Linked(_))), took_effect);
+        assert_eq!(script.status(ALIAS).is_none(), took_effect);
+    }
 }
 
 #[test]
