@@ -51,12 +51,18 @@ impl Cluster {
 
     /// Copies all that a stopped or paused node has written, and says where to.
     pub fn backup(&self, node: &str) -> Result<PathBuf> {
-        let backup = tempfile::Builder::new()
-            .prefix("backup-")
-            .tempdir_in(self.scratch())?
-            .keep();
-        copy(&self.data(node), &backup)?;
-        Ok(backup)
+        let attempt = || {
+            let backup = tempfile::Builder::new()
+                .prefix("backup-")
+                .tempdir_in(self.scratch())?;
+            copy(&self.data(node), backup.path()).map(|()| backup.keep())
+        };
+        // A thread stops only once its system call returns, so a node that was just paused can still
+        // delete a file.
+        match attempt() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(attempt()?),
+            outcome => Ok(outcome?),
+        }
     }
 
     /// Replaces all that a stopped node has written by a [backup](Self::backup).
