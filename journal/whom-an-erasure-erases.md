@@ -71,6 +71,22 @@ On an overloaded machine, a withdrawal got 409 although the erasure that raced i
 leader changed, and the site sent it again after the erasure. The caller then believes that both ends are erased. A site now marks what it sends again, and the hub
 confirms a repeated withdrawal that it has already made. The bug was older than this design.
 
+## What the first reader found
+
+A reader who had seen none of this reproduced seven bugs within ten minutes, and one that the reference model had found too.
+
+| bug | rule that now holds |
+|---|---|
+| An officer asked with an empty review, and approved what was left as the second person to the index's feed. | The first person of a draft is whoever caused it. For a link that was not late, that is the requester. |
+| An officer linked strangers *before* a colleague's request, and approved that request. We had exempted old links, assuming that the colleague had seen them. | No exemption. |
+| Cancelling `[gone, right, stranger]` left `right` linked to `stranger`. | A cancellation withdraws the whole list. |
+| A holder gave back a request without the earlier one beside it, so the recovery crossed that identifier into a draft. | Whoever keeps a request keeps the earlier requests of its person. |
+| The 202, and an open status, did not name a later request for the same person. | Every form of a status names it. |
+| An officer's losing cancellation retracted her winning approval from the register. | The trail says which of the two lost. |
+| A lost request that was asked for again kept the later deadline. | The earlier time of acceptance stands. |
+
+What they had in common: the design treated a leftover link as if it were a late one, and a list as if it were its pairs.
+
 ## What it costs
 
 A request is 6 to 12 bytes longer in the ledger, so a site's daily quota holds about 1.6 million where it held 1.7. A hub keeps 16 more bytes for each

@@ -72,6 +72,9 @@ impl Question {
                 state.previews(pseudonyms),
                 state.erasures().unknown_rosters().iter().copied().collect(),
             ))),
+            Query::LinksOfDraft(position) => {
+                Ok(Some(Answer::LinksOfDraft(state.links_of_draft(*position))))
+            }
             Query::Drafts(None) => Ok(Some(Answer::Drafts(state.waiting_links(self.site)))),
             Query::Drafts(Some(position)) => Ok(Some(Answer::Drafts(state.draft(*position)))),
             Query::Proof(_) => unreachable!("the prover's queue takes these"),

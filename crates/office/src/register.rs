@@ -53,6 +53,9 @@ pub(crate) struct Register {
     later: HashMap<Pseudonym, Vec<Arc<Request>>>,
     /// When each person lately erased patients with no approval, and how many.
     erased_alone: HashMap<String, VecDeque<(Timestamp, u64)>>,
+    /// Those whose first request was the approval of a link's draft. The ledger may never have heard
+    /// of it, and another site may have cancelled the draft since, so they still count against limits.
+    uncounted: HashSet<Pseudonym>,
     pub lists: BTreeMap<String, List>,
     /// What each person was called when they last signed in.
     pub people: BTreeMap<String, String>,
@@ -84,8 +87,8 @@ impl Register {
         let list = (event.draft.as_ref()).and_then(|id| self.lists.get_mut(id));
         match (event.action, list) {
             (Action::ErasureRequested, _) => {
-                let new = self.attribute(&event.pseudonyms, Arc::new(request()));
-                self.count_against(who, event.at, new);
+                self.count_against(who, event.at, &event.pseudonyms);
+                self.attribute(&event.pseudonyms, Arc::new(request()));
             }
             (Action::DraftOpened, None) => {
                 let list = List {
@@ -102,7 +105,7 @@ impl Register {
                 self.attribute(&event.pseudonyms, request);
             }
             (Action::DraftApproved, None) => self.approve_links(event, request()),
-            (Action::DecisionOvertaken, None) => self.retract_approval(event),
+            (Action::ApprovalOvertaken, None) => self.retract_approval(event),
             (Action::DraftSubmitted, Some(list)) => list.stage = ListStage::Submitted,
             (Action::DraftCancelled, Some(list)) => {
                 (list.stage, list.patients) = (ListStage::Cancelled, Patients::default());
@@ -119,10 +122,12 @@ impl Register {
             request.approved_by = Some(std::mem::replace(&mut request.requested_by, author));
         }
         let request = Arc::new(request);
-        let new = self.attribute(&event.pseudonyms, Arc::clone(&request));
         if request.approved_by.is_none() {
-            self.count_against(&request.requested_by, event.at, new);
+            self.count_against(&request.requested_by, event.at, &event.pseudonyms);
+        } else {
+            self.uncounted.extend(self.new_among(&event.pseudonyms));
         }
+        self.attribute(&event.pseudonyms, Arc::clone(&request));
         if let Some(id) = event.draft.clone() {
             let approval = self.approved_links.entry(id);
             approval.or_insert((Patients::of(event), request));
@@ -166,11 +171,16 @@ impl Register {
         let Some(approval) = self.approval else {
             return false;
         };
-        let new = list.iter().filter(|each| !self.first.contains_key(each));
-        let new = new.collect::<HashSet<_>>().len() as u64;
+        let new = self.new_among(list).len() as u64;
         let lately = self.erased_alone.get(who).into_iter().flatten();
         let lately = lately.filter(|(at, _)| is_within(approval, *at, now));
         new > 0 && new + lately.map(|(_, count)| count).sum::<u64>() > approval.above
+    }
+
+    fn new_among(&self, list: &[Pseudonym]) -> HashSet<Pseudonym> {
+        let is_new =
+            |each: &Pseudonym| !self.first.contains_key(each) || self.uncounted.contains(each);
+        list.iter().copied().filter(is_new).collect()
     }
 
     /// The lists that still need somebody, oldest first.
@@ -178,12 +188,10 @@ impl Register {
         self.lists.iter().filter(|(_, list)| list.is_open())
     }
 
-    /// Returns for how many this was the first request.
-    fn attribute(&mut self, pseudonyms: &[Pseudonym], request: Arc<Request>) -> u64 {
+    fn attribute(&mut self, pseudonyms: &[Pseudonym], request: Arc<Request>) {
         let is_repeat = |earlier: &Arc<Request>| {
             earlier.requested_by == request.requested_by && earlier.reference == request.reference
         };
-        let before = self.first.len();
         for &pseudonym in pseudonyms {
             match self.first.entry(pseudonym) {
                 Entry::Vacant(first) => _ = first.insert(request.clone()),
@@ -196,15 +204,19 @@ impl Register {
                 }
             }
         }
-        (self.first.len() - before) as u64
     }
 
-    fn count_against(&mut self, who: &str, now: Timestamp, patients: u64) {
-        let Some(approval) = self.approval.filter(|_| patients > 0) else {
+    fn count_against(&mut self, who: &str, now: Timestamp, list: &[Pseudonym]) {
+        let Some(approval) = self.approval else {
             return;
         };
+        let new = self.new_among(list);
+        if new.is_empty() {
+            return;
+        }
+        self.uncounted.retain(|pseudonym| !new.contains(pseudonym));
         let lately = self.erased_alone.entry(who.into()).or_default();
-        lately.push_back((now, patients));
+        lately.push_back((now, new.len() as u64));
         while (lately.pop_front_if(|(at, _)| !is_within(approval, *at, now))).is_some() {}
     }
 }
@@ -234,5 +246,22 @@ mod tests {
         assert!(!needs("ann", &[3, 4, 5], 1000));
         assert!(!needs("bob", &[3, 4, 5], 0));
         assert!(needs("bob", &[3, 4, 5, 6], 0));
+    }
+
+    #[test]
+    fn an_approval_of_a_links_draft_lifts_no_limit_and_only_its_own_failure_retracts_it() {
+        let within = Duration::from_secs(1);
+        let mut register = Register::new(Some(Approval { above: 0, within }));
+        let patient = Pseudonym([1; 16]);
+        let event = |action| Event::new(action, "ann").of_draft("link-0-1");
+        register.apply(&Event {
+            draft_author: Some("feed".into()),
+            ..event(Action::DraftApproved).about(vec![patient])
+        });
+        assert!(register.needs_approval("ann", &[patient], Timestamp(0)));
+        register.apply(&event(Action::CancellationOvertaken));
+        assert_eq!(register.requests(patient).count(), 1);
+        register.apply(&event(Action::ApprovalOvertaken));
+        assert_eq!(register.requests(patient).count(), 0);
     }
 }

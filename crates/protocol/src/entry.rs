@@ -276,6 +276,11 @@ pub struct ErasureRequest {
 }
 
 impl ErasureRequest {
+    /// Whether it was accepted before `other`, by the order of requests and by the clock.
+    pub(crate) fn is_earlier_than(&self, other: Self) -> bool {
+        self.accepted_ms < other.accepted_ms && self.position.precedes(other.position)
+    }
+
     /// What somebody asked for a patient who has one identifier.
     pub fn new(pseudonym: Pseudonym, accepted_ms: u64) -> Self {
         Self {

@@ -116,6 +116,8 @@ pub struct WaitingLink {
     pub link: PatientLink,
     /// The end that is erased.
     pub erased: Pseudonym,
+    /// The site that took the request for that end.
+    pub asked_at: SiteId,
 }
 
 impl WaitingLink {
@@ -253,7 +255,7 @@ pub enum LinkRefusal {
 pub struct Remainder {
     /// The first few drafts in which a linked identifier waits.
     pub drafts: Vec<Position>,
-    /// The first few linked identifiers whose erasures are not complete.
+    /// The first few linked identifiers that other requests are still erasing.
     pub unfinished: Vec<Pseudonym>,
     /// Whether a hospital held any of the erased identifiers, and has retrained without it.
     pub found: bool,

@@ -10,8 +10,8 @@ use crate::overview::{Backlog, Bookmark, Feed, Network, Received};
 use crate::sealing::{Sample, Sampling};
 use crate::trail::{TrailPage, TrailPlace};
 use crate::{
-    Digest, ErasureStatus, LogIndex, Manifest, Millis, Position, Preview, Pseudonym, SiteId, Stage,
-    WaitingLink,
+    Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
+    SiteId, Stage, WaitingLink,
 };
 
 /// How far a site has come with a candidate.
@@ -39,6 +39,8 @@ pub enum Query {
     Preview(Vec<Pseudonym>),
     /// The links that wait in the asking site's drafts, or in the one draft with this position.
     Drafts(Option<Position>),
+    /// The links that cancelling the draft with this position withdraws.
+    LinksOfDraft(Position),
     /// The contributions in a version.
     Version(Digest),
     /// The manifest of one of the asking site's contributions.
@@ -112,6 +114,8 @@ pub enum Answer {
     Preview(Vec<Preview>, Vec<SiteId>),
     /// Oldest first.
     Drafts(Vec<WaitingLink>),
+    /// None if the draft has been decided.
+    LinksOfDraft(Vec<PatientLink>),
     /// In order of site.
     Version(Vec<(SiteId, Digest)>),
     /// What the contribution was made from.

@@ -38,7 +38,7 @@ pub struct ErasureStatus {
     pub identifiers: u32,
     /// The first few drafts in which a linked identifier waits, and so is not erased.
     pub drafts: Vec<Position>,
-    /// Once it is complete, the first few linked identifiers that later requests are still erasing.
+    /// The first few linked identifiers that later requests are still erasing.
     pub unfinished: Vec<Pseudonym>,
     /// The sites that may hold the patient, and have not attested their retraining.
     pub waiting_for: Vec<SiteId>,

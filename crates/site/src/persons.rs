@@ -4,8 +4,7 @@ use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Answer, Author, Identifier, LinkAction, LinkChange, LinkRefusal, Linked,
-    PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, Reply, SiteId,
-    WaitingLink,
+    PERSON_IDENTIFIERS_MAX, Position, Preview, Pseudonym, Query, Reply, SiteId, WaitingLink,
 };
 
 use crate::{Error, Site};
@@ -61,18 +60,28 @@ impl Site {
         }
     }
 
-    /// Withdraws the links of a draft, unless somebody has approved it first.
-    pub async fn cancel_draft(&self, who: &str, links: Vec<PatientLink>) -> Result<(), Error> {
+    /// Withdraws the list that a draft came from, unless somebody has decided the draft first.
+    pub async fn cancel_draft(&self, who: &str, draft: Position) -> Result<(), Error> {
+        let links = match self.ask(Query::LinksOfDraft(draft)).await? {
+            Answer::LinksOfDraft(links) => links,
+            other => return Err(other.into()),
+        };
+        if links.is_empty() {
+            let refusal = LinkRefusal::Decided;
+            return Err(Error::Link { row: 0, refusal });
+        }
         self.send_links(who, LinkAction::Cancel(links)).await?;
         Ok(())
     }
 
     /// Whether `author` is the caller whom this hospital knows as `who`.
     pub fn is_author(&self, author: Author, who: &str) -> bool {
-        author.name == self.config.pseudonym_key.tag(who)
-            && self
-                .known_systems()
-                .is_same_hospital(author.site, self.config.id)
+        author.name == self.config.pseudonym_key.tag(who) && self.is_this_hospital(author.site)
+    }
+
+    /// Whether `site` is this one, or one that it has succeeded.
+    pub fn is_this_hospital(&self, site: SiteId) -> bool {
+        self.known_systems().is_same_hospital(site, self.config.id)
     }
 
     /// What erasing these identifiers would find, and the sites that may hold anyone because their

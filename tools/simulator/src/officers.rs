@@ -2,8 +2,8 @@
 
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
-    ErasureOrder, Identifier, LinkAction, LinkChange, Millis, Preview, Pseudonym, Query, Tag,
-    WaitingLink,
+    ErasureOrder, Identifier, LinkAction, LinkChange, Millis, PatientLink, Preview, Pseudonym,
+    Query, Tag, WaitingLink,
 };
 
 use crate::Patients;
@@ -48,11 +48,17 @@ pub(crate) fn decide_a_draft(env: &mut Env, links: &[WaitingLink]) {
     draft.retain(|waiting| waiting.link.position == position);
     let (approves, cancels) = env.dice.pick(&[(true, false), (false, true), (true, true)]);
     if cancels {
-        let links = draft.iter().map(|waiting| waiting.link).collect();
-        later(env, Input::Submit(change(LinkAction::Cancel(links))));
+        let query = ClientRequest::Query(Query::LinksOfDraft(position));
+        later(env, Input::Submit(query));
     }
     if approves {
         later(env, Input::OpenDraft(draft));
+    }
+}
+
+pub(crate) fn cancel(env: &mut Env, links: Vec<PatientLink>) {
+    if !links.is_empty() {
+        later(env, Input::Submit(change(LinkAction::Cancel(links))));
     }
 }
 

@@ -314,6 +314,9 @@ impl SiteProcess {
             (_, Outcome::Enrolled(enrolled)) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Load(enrolled))
             }
+            (_, Outcome::Reply(Reply::Answer(Answer::LinksOfDraft(links)))) => {
+                officers::cancel(env, links)
+            }
             (_, Outcome::Reply(Reply::Answer(Answer::Drafts(links)))) => {
                 officers::decide_a_draft(env, &links)
             }

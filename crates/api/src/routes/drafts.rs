@@ -1,7 +1,7 @@
 //! Erasures that wait for a person: long lists, which this site keeps, and links to erased people,
 //! which the ledger keeps.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::Json;
@@ -150,22 +150,17 @@ async fn approve_list(
     let list = app.office.list(id).ok_or(Error::UnknownDraft)?;
     let current = review_list(app, &list).await;
     if let (ListStage::Waiting, Ok(review)) = (list.stage, &current) {
-        let named: HashSet<_> = list.patients.all().iter().collect();
-        let mut added = review.linked();
-        added.retain(|(identifier, _)| !named.contains(&identifier.pseudonym));
-        if added
-            .iter()
-            .any(|&(_, author)| app.site.is_author(author, who))
-        {
+        if has_added_to(app, who, review) {
             return Err(Error::OwnDraft.into());
         }
         shown.confirm(id, list.patients.all(), &review.patients())?;
         app.office.approve_list(id, who, review.patients())?;
-    } else if shown
-        .confirm(id, list.patients.all(), &list.patients)
-        .is_ok()
+    } else if list.patients.asked() == list.patients.all()
+        && shown
+            .confirm(id, list.patients.all(), &list.patients)
+            .is_ok()
     {
-        // While no hub answers, the list can be approved as it was sent. A repeat then submits it.
+        // While no hub answers, a list that follows no link can be approved. A repeat submits it.
         app.office.approve_list(id, who, list.patients.clone())?;
     }
     app.office.sync().await?;
@@ -186,20 +181,17 @@ async fn approve_links(
 ) -> Result<Response> {
     let id = link_draft_id(position);
     let links = app.site.waiting_links(Some(position)).await?;
-    let Some(first) = links.first() else {
+    if links.is_empty() {
         return repeat_approval(app, &id, options).await;
-    };
+    }
     let waiting = waiting_ends(&links);
     let review = Review::of(app, waiting.clone()).await?;
-    let added = review.linked().into_iter().map(|(_, author)| author);
-    let mut authors = added.chain([first.link.author]);
-    let second_to = match authors.any(|author| app.site.is_author(author, who)) {
-        true => None,
-        false => {
-            let name = Names::new(app).author(first.link.author);
-            Some(name.unwrap_or_else(|| first.link.author.site.to_string()))
-        }
-    };
+    let first_persons: Option<Vec<String>> = links
+        .iter()
+        .map(|each| first_person(app, who, each))
+        .collect();
+    let second_to = first_persons.and_then(|names| names.into_iter().next());
+    let second_to = second_to.filter(|_| !has_added_to(app, who, &review));
     if second_to.is_none() && app.office.needs_approval(who, review.patients().all()) {
         return Err(Error::OwnDraft.into());
     }
@@ -208,7 +200,33 @@ async fn approve_links(
         .approve_links(&id, who, second_to, review.patients())?;
     app.office.sync().await?;
     let reply = acknowledge(app, approving(&review, &links), options).await;
-    conclude(app, &id, who, reply).await
+    let overtaken = Event::new(Action::ApprovalOvertaken, who).of_draft(&id);
+    conclude(app, overtaken, reply).await
+}
+
+/// Whether a link of `who` brings an identifier into `review`.
+fn has_added_to(app: &App, who: &str, review: &Review) -> bool {
+    let mut authors = review.linked().into_iter().map(|(_, author)| author);
+    authors.any(|author| app.site.is_author(author, who))
+}
+
+/// Who, other than `who`, has caused a link to wait: its sender if it came late, and otherwise
+/// whoever asked for its erased end. Nothing if `who` has a part in it, or might have.
+fn first_person(app: &App, who: &str, waiting: &WaitingLink) -> Option<String> {
+    let author = waiting.link.author;
+    if app.site.is_author(author, who) {
+        None
+    } else if waiting.link.late {
+        let name = Names::new(app).author(author);
+        Some(name.unwrap_or_else(|| author.site.to_string()))
+    } else if app.site.is_this_hospital(waiting.asked_at) {
+        let requests = app.office.requests(waiting.erased).into_iter();
+        let names = requests.map(|request| request.requested_by).collect_vec();
+        let is_stranger = !names.iter().any(|name| name == who);
+        names.into_iter().next().filter(|_| is_stranger)
+    } else {
+        Some(waiting.asked_at.to_string())
+    }
 }
 
 /// Once approved, a draft is gone from the ledger. A repeat must still get its receipts.
@@ -227,7 +245,8 @@ async fn repeat_approval(app: &App, id: &str, options: Options) -> Result<Respon
 
 /// Cancel a draft. Nobody is erased because of it
 ///
-/// Cancelling a link's draft withdraws that link and no other. It stays withdrawn if it is sent again.
+/// Cancelling a link's draft withdraws the list of identifiers that it came from, and no other. That
+/// list stays withdrawn if it is sent again.
 #[utoipa::path(
     post, path = "/v1/drafts/{id}/cancel", tag = "drafts", params(("id" = String, Path)),
     responses(
@@ -263,20 +282,20 @@ async fn cancel_links(app: &App, who: &str, position: Position) -> Result<()> {
     }
     let event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
     app.office.record(event.of_draft(&id)).await?;
-    let links = links.iter().map(|waiting| waiting.link).collect();
-    let outcome = app.site.cancel_draft(who, links).await;
-    conclude(app, &id, who, outcome.map_err(Refusal::from)).await
+    let outcome = app.site.cancel_draft(who, position).await;
+    let overtaken = Event::new(Action::CancellationOvertaken, who).of_draft(&id);
+    conclude(app, overtaken, outcome.map_err(Refusal::from)).await
 }
 
 /// A decision is in the audit trail before the ledger hears of it. If the ledger then refuses it,
 /// because another came first, the trail says that too.
-async fn conclude<T>(app: &App, id: &str, who: &str, outcome: Result<T>) -> Result<T> {
+async fn conclude<T>(app: &App, overtaken: Event, outcome: Result<T>) -> Result<T> {
     _ = refresh(app).await;
     if let Err(Refusal::Site(tamsin_site::Error::Link { refusal, .. })) = outcome
         && refusal == LinkRefusal::Decided
     {
-        let event = Event::new(Action::DecisionOvertaken, who).of_draft(id);
-        app.office.record(event).await?;
+        let at = Timestamp::now();
+        app.office.record(Event { at, ..overtaken }).await?;
         return Err(Refusal::DraftDecided);
     }
     outcome
@@ -365,7 +384,7 @@ pub fn of_list(id: &str, list: &List) -> Draft {
 }
 
 fn of_links(names: &Names, links: &[WaitingLink]) -> Option<Draft> {
-    let &WaitingLink { link, erased } = links.first()?;
+    let &WaitingLink { link, erased, .. } = links.first()?;
     let waiting = links
         .iter()
         .map(WaitingLink::waiting)

@@ -108,6 +108,7 @@ pub fn receipt(status: &ErasureStatus) -> Receipt {
         id: status.pseudonym,
         state: status.stage.into(),
         drafts: status.drafts.iter().copied().map(link_draft_id).collect(),
+        unfinished: status.unfinished.clone(),
     }
 }
 

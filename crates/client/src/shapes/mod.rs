@@ -208,6 +208,10 @@ pub struct Receipt {
     /// The first few drafts in which a linked identifier waits, and so is NOT erased.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drafts: Vec<String>,
+    /// The first few later erasures of the person's further identifiers that are not complete yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub unfinished: Vec<Pseudonym>,
 }
 
 /// The acknowledgement of a request to erase.
@@ -253,7 +257,7 @@ pub struct Erasure {
     /// NOT erased, whatever `state` says. Any site can open the draft by this id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drafts: Vec<String>,
-    /// Once it is complete: the first few erasures of the person's further identifiers that were
+    /// The first few erasures of the person's further identifiers that were
     /// requested later, and are not complete yet.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]

@@ -147,8 +147,10 @@ pub enum Action {
     DraftSubmitted,
     /// A draft was cancelled.
     DraftCancelled,
-    /// This person's approval or cancellation did nothing, because another had come first.
-    DecisionOvertaken,
+    /// This person's approval did nothing, because another decision had come first.
+    ApprovalOvertaken,
+    /// This person's cancellation did nothing, because another decision had come first.
+    CancellationOvertaken,
     /// A certificate was given out.
     CertificateIssued,
     /// The requests of a period, or the trail itself, were exported.

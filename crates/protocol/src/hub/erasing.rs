@@ -156,6 +156,12 @@ impl EntryBuilder<'_> {
             self.position = self.position.join(request.position);
             match self.request_for(&batch, request.pseudonym) {
                 None => batch.push(request),
+                // Somebody asked again while this request was lost. The first deadline stands.
+                Some(again) if request.is_earlier_than(again) => batch.push(ErasureRequest {
+                    accepted_ms: request.accepted_ms,
+                    asked: request.asked || again.asked,
+                    ..again
+                }),
                 Some(earlier) if request.asked => batch.ask_by_name(earlier),
                 Some(_) => {}
             }

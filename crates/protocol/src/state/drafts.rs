@@ -21,14 +21,18 @@ impl State {
         let ends = link.ends.into_iter();
         let erased = ends.filter(|&end| self.erasures.get(end).is_some());
         let erased = erased.exactly_one().ok().filter(|_| link.holds())?;
-        Some(WaitingLink { link, erased })
+        let asked_at = self.erasures.get(erased)?.asked_at;
+        Some(WaitingLink {
+            link,
+            erased,
+            asked_at,
+        })
     }
 
     /// If `link` waits, shows its draft at `site`, and at the site that took the erased end's request.
     pub(super) fn file_draft(&mut self, site: SiteId, link: PatientLink) {
-        let erasure = self.as_waiting(link).map(|waiting| waiting.erased);
-        if let Some(erasure) = erasure.and_then(|erased| self.erasures.get(erased)) {
-            for site in [site, erasure.taken_at] {
+        if let Some(waiting) = self.as_waiting(link) {
+            for site in [site, waiting.asked_at] {
                 self.drafts.insert(key(site, link), ());
             }
         }
@@ -79,6 +83,15 @@ impl State {
         let sites = sites.filter(|&whose| whose == site || !self.belongs(whose));
         let links = self.filed_at(sites, Position::default());
         links.take(SHOWN_MAX).collect()
+    }
+
+    /// The links that cancelling a draft withdraws: those that wait, and the others that the same list
+    /// made to the waiting identifiers. If the list was wrong, none of them can be trusted.
+    pub fn links_of_draft(&self, position: Position) -> Vec<PatientLink> {
+        let waiting = self.draft(position).into_iter();
+        let links = self.links_of(waiting.map(|each| each.waiting().pseudonym).unique());
+        let of_the_list = links.filter(|link| link.position == position);
+        of_the_list.unique_by(|link| link.ends).collect()
     }
 
     /// The links of one draft, wherever it is filed. None if it has been decided.

@@ -190,6 +190,8 @@ impl Erasures {
         request: ErasureRequest,
     ) {
         if let Some(index) = self.indexes.get(request.pseudonym) {
+            let accepted_ms = &mut self.all[index as usize].1.accepted_ms;
+            *accepted_ms = request.accepted_ms.min(*accepted_ms);
             return self.list_if_asked(index as usize, request);
         }
         let index = self.all.len();

@@ -27,14 +27,19 @@ impl<'a> Remainders<'a> {
         Self { state, found }
     }
 
-    /// The remainder of the person whom these `erased` identifiers belong to.
+    /// What is left of the person beyond these `erased` identifiers.
     pub(super) fn of(&mut self, erased: impl Iterator<Item = Pseudonym>) -> Remainder {
-        let links = &self.state.links;
-        let linked = erased.filter(|&pseudonym| links.neighbours(pseudonym).next().is_some());
+        let (links, own) = (&self.state.links, erased.collect_vec());
+        let linked = own
+            .iter()
+            .copied()
+            .filter(|&pseudonym| links.neighbours(pseudonym).next().is_some());
         let parts = linked.map(|pseudonym| self.around(pseudonym)).collect_vec();
+        let distinct = parts.iter().unique_by(|part| Rc::as_ptr(part));
+        let open = distinct.flat_map(|part| part.unfinished.iter().copied());
         Remainder {
             drafts: first_few(parts.iter().flat_map(|part| part.drafts.clone())),
-            unfinished: first_few(parts.iter().flat_map(|part| part.unfinished.clone())),
+            unfinished: first_few(open.filter(|member| !own.contains(member))),
             found: parts.iter().any(|part| part.found),
         }
     }
@@ -53,7 +58,7 @@ impl<'a> Remainders<'a> {
         let was_held = |member: &Pseudonym| erasures.attestations(*member).next().is_some();
         let remainder = Rc::new(Remainder {
             drafts: first_few(drafts.into_iter()),
-            unfinished: first_few(erased.iter().copied().filter(is_open)),
+            unfinished: erased.iter().copied().filter(is_open).collect(),
             found: erased.iter().any(was_held),
         });
         let shared = erased

@@ -113,6 +113,18 @@ impl State {
         subjects
     }
 
+    /// The earlier erasures in the persons of these `requests`. A request that comes back without
+    /// them would follow its links through those identifiers, into the drafts that they have left.
+    pub(crate) fn earlier_requests(&self, requests: &[ErasureRequest]) -> Vec<Subject> {
+        let linked = requests.iter().filter(|request| request.linked);
+        let earlier = linked.flat_map(|request| {
+            let person = self.erasures.requests_with(request.pseudonym);
+            person.filter(|other| other.position != request.position)
+        });
+        let earlier = earlier.unique_by(|request| request.pseudonym);
+        earlier.map(Subject::Request).collect()
+    }
+
     pub(crate) fn links_of(
         &self,
         pseudonyms: impl Iterator<Item = Pseudonym>,

@@ -64,11 +64,7 @@ impl State {
             outcome: (!is_open).then_some(finding),
             identifiers: person.count() as u32,
             drafts: remainder.drafts,
-            unfinished: if is_open {
-                Vec::new()
-            } else {
-                remainder.unfinished
-            },
+            unfinished: remainder.unfinished,
             removed: removed.copied().collect(),
             unknown,
             waiting_for,

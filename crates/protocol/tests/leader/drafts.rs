@@ -137,6 +137,58 @@ fn cancelling_one_late_link_leaves_another_to_the_same_identifier() {
 }
 
 #[test]
+fn cancelling_a_draft_withdraws_its_whole_list() {
+    let mut script = with_alias();
+    script.erase();
+    script.call(HOLDER, add(&[&[ALIAS, UNHELD]]));
+    let draft = script.link_late(HOLDER, &[PATIENT, ALIAS, STRANGER]);
+    let links = script.hub.state().links_of_draft(draft.link.position);
+    script.call(HOLDER, by_somebody(LinkAction::Cancel(links)));
+    script.call(HOLDER, Call::erase([ALIAS]));
+    assert_eq!(
+        [UNHELD, STRANGER].map(|id| script.status(id).is_some()),
+        [true, false]
+    );
+}
+
+#[test]
+fn an_open_request_names_a_later_one_for_the_same_person() {
+    let mut script = with_alias();
+    script.erase();
+    let draft = script.link_late(HOLDER, &[PATIENT, ALIAS]);
+    script.call(HOLDER, approve(draft, &[]));
+    let unfinished = [PATIENT, ALIAS].map(|id| script.status(id).unwrap().unfinished);
+    assert_eq!(
+        unfinished,
+        [vec![ALIAS], vec![]],
+        "the later one waits for the first"
+    );
+}
+
+#[test]
+fn a_request_that_its_holder_gives_back_does_not_cross_an_earlier_one_into_a_draft() {
+    let mut lost = Script::founded(3);
+    lost.enrol(BYSTANDER, ALIAS);
+    lost.call(BYSTANDER, add(&[&[UNHELD, ALIAS], &[UNHELD, STRANGER]]));
+    lost.call(3, erase_reviewed(UNHELD, &[]));
+    lost.call(3, Call::erase([ALIAS]));
+    let mut kept = lost.receipts(BYSTANDER);
+    for said in &lost.said {
+        if let (BYSTANDER, ToSite::Erase { requests, .. }) = said {
+            kept.extend(requests);
+        }
+    }
+
+    let mut script = Script::founded(3);
+    script.call(BYSTANDER, Call::RestoreRequests(kept));
+    assert!(script.status(ALIAS).is_some());
+    assert_eq!(
+        (script.status(STRANGER), script.waiting(BYSTANDER)),
+        (None, vec![STRANGER])
+    );
+}
+
+#[test]
 fn a_withdrawn_link_stays_withdrawn_until_it_is_restored() {
     let mut script = with_alias();
     script.call(BYSTANDER, withdraw(&[PATIENT, ALIAS]));
@@ -246,6 +298,15 @@ fn a_request_that_returns_follows_no_link_that_was_made_after_it() {
     script.call(HOLDER, lost(Call::erase([PATIENT])));
     assert_eq!(script.status(ALIAS), None);
     assert_eq!(script.waiting(BYSTANDER), [ALIAS]);
+}
+
+#[test]
+fn a_request_that_returns_keeps_its_deadline_though_somebody_has_asked_again() {
+    let mut script = later_history();
+    script.erase();
+    let asked_again_ms = script.status(PATIENT).unwrap().accepted_ms;
+    script.call(HOLDER, lost(Call::erase([PATIENT])));
+    assert!(script.status(PATIENT).unwrap().accepted_ms < asked_again_ms);
 }
 
 #[test]

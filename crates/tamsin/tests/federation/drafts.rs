@@ -143,6 +143,57 @@ async fn a_limit_counts_linked_identifiers_and_an_approval_covers_only_those_sho
 }
 
 #[tokio::test]
+async fn nobody_passes_her_limit_by_leaving_links_out_of_a_review_and_approving_them() -> Result<()>
+{
+    let cluster = hospitals(2, Some(1)).await?;
+    let feed = caller(&cluster, 1, "feed", Role::Load)?;
+    let mallory = caller(&cluster, 1, "mallory", Role::Erase)?;
+    link(&feed, &["A", "site-2|A", "site-2|B"]).await?;
+    let patients = ids(&["A"]);
+    let erasure = mallory.erase_under(None, &patients, Some(&[]), State::Complete);
+    let draft = erasure.await?.remove(0).drafts.remove(0);
+    assert_eq!(
+        refusal(mallory.approve_draft(&draft, None).await),
+        "own-draft"
+    );
+
+    let bob = caller(&cluster, 1, "bob", Role::Erase)?;
+    approve(&bob, &draft, None).await?;
+    let erasure = bob.find(&ids(&["site-2|B"])).await?.remove(0).unwrap();
+    assert_eq!(
+        [erasure.requested_by, erasure.approved_by].map(Option::unwrap),
+        ["mallory", "bob"]
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn nobody_approves_a_list_that_her_earlier_link_adds_to_even_while_no_hub_answers()
+-> Result<()> {
+    let cluster = hospitals(2, Some(0)).await?;
+    let mallory = caller(&cluster, 1, "mallory", Role::Erase)?;
+    link(&mallory, &["A", "site-2|B"]).await?;
+    let refused = cluster
+        .site(1)
+        .erase(&ids(&["A"]), State::Accepted)
+        .await
+        .unwrap_err();
+    let id = refused.draft().unwrap();
+    assert_eq!(refusal(mallory.approve_draft(id, None).await), "own-draft");
+    cluster.kill("hub-1");
+    assert_eq!(
+        refusal(mallory.approve_draft(id, None).await),
+        "unavailable"
+    );
+    cluster.start("hub-1")?;
+    assert_eq!(
+        retry(PATIENCE, || mallory.drafts()).await?[0].approved_by,
+        None
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_link_draft_that_has_grown_is_approved_only_as_it_is_now() -> Result<()> {
     let cluster = hospitals(2, None).await?;
     let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Load)?);

@@ -76,6 +76,7 @@ impl LeaderState {
         let log_index = state.last_index();
         for (site, requests) in state.erasures().pending_at(log_index) {
             self.slots.assign(now, site, log_index);
+            self.tell_receipts(state, outputs, site, state.earlier_requests(&requests));
             let requests = requests
                 .iter()
                 .map(|&request| self.receipt_key.issue(request))

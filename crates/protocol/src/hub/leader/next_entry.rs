@@ -204,6 +204,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         Call::Query(
             Query::Backlog
             | Query::Drafts(_)
+            | Query::LinksOfDraft(_)
             | Query::Network
             | Query::Proposals
             | Query::Sampling(Sampling::Fetch(_))
