@@ -26,6 +26,7 @@ const ACTIONS = {
   certificate_issued: ["Opened or took a certificate", true],
   exported: ["Exported"],
   written_off: ["Gave up missing records"],
+  stays_replaced: ["Replaced stored stays", true],
   proposed: ["Proposed a change to the federation"],
   proposal_approved: ["Approved another hospital's proposal"],
   proposal_withdrawn: ["Withdrew a proposal"],

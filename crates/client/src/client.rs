@@ -173,7 +173,7 @@ impl Client {
     }
 
     /// Has each of these stays take the place of the stored one. Unless `replace`, the site refuses
-    /// a stay that lacks a stored value and does not withdraw it.
+    /// a stay that would change a stored value whose past it does not show.
     pub async fn load_whole_stays(
         &self,
         stays: &[Stay],

@@ -1,6 +1,7 @@
-//! A FHIR bulk export (NDJSON) and a file of labels, as stays to load.
+//! A series of FHIR bulk exports (NDJSON) and a file of labels, as stays to load.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -10,11 +11,16 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use tamsin_records::{PatientId, Row, Stay};
 
-use crate::chart::{Chart, Readings, label};
+use crate::chart::{Chart, label};
 use crate::error::ChartError;
-use crate::identity::{Doubts, Identity, Located, identities};
+use crate::identity::{Doubts, Identity, identities};
 use crate::mapping::Mapping;
-use crate::resources::{Observation, Patient, Resource};
+use crate::resources::Patient;
+use crate::server::Server;
+use crate::version::Version;
+
+/// Records filed under the wrong patient would outlive that patient's erasure.
+const MISFILED: &str = "the labels give this encounter to another patient";
 
 /// Why an export cannot be loaded. The text names a file and a line, never a patient or a value.
 #[derive(Debug, thiserror::Error)]
@@ -36,14 +42,14 @@ pub enum ExportError {
 
 /// What an export held.
 pub struct Export {
-    /// One for each labelled encounter. A value that was taken back is [`Row::WITHDRAWN`], and an
-    /// encounter without observations has one empty row, so that a site can check every stay
-    /// against what it holds.
+    /// One for each labelled encounter, and one for each Patient whom it was moved away from. An
+    /// hour has a row for each version that the exports gave it, oldest first, so that a site can
+    /// check the stay against what it holds. A stay that never had a value has one empty row.
     pub stays: Vec<Stay>,
     /// For each stay, its line in the file of labels.
     pub label_lines: Vec<usize>,
-    /// Observations left out because the labels do not list their encounter.
-    pub unlabelled_observations: u64,
+    /// What else was left out.
+    pub skipped: Skipped,
     /// How many values were left out under each code, because the mapping lacks it or they are not
     /// numbers.
     pub skipped_codes: BTreeMap<String, u64>,
@@ -61,206 +67,233 @@ struct Label {
     sepsis_onset: String,
 }
 
-/// A labelled encounter, as its resources turn up.
-struct LabelledStay {
-    label_line: usize,
-    patient: PatientId,
-    onset: Option<Timestamp>,
-    admitted: Option<Timestamp>,
+/// Why a resource or a reading was left out.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum Skip {
+    Unused(String),
+    UnlabelledEncounter,
+    UnlabelledObservation,
+    BeforeAdmission,
+    UnlabelledChange,
+    RetractionWithoutId,
+    DeletedPatient,
 }
 
-/// One version of an Observation. A series of exports may have several.
-struct Version {
-    /// Of two versions, the one with the higher rank counts, or else the one that was read later.
-    /// The rank is when the server last changed it, and then whether it is withdrawn.
-    rank: (Option<Timestamp>, bool),
-    /// `None` if its encounter has no label.
-    label_line: Option<usize>,
-    readings: Readings,
-    path: Arc<Path>,
+impl fmt::Display for Skip {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Unused(kind) => return write!(f, "resources of the type {kind}"),
+            Self::UnlabelledEncounter => "Encounters that have no label",
+            Self::UnlabelledObservation => "observations of encounters that have no label",
+            Self::BeforeAdmission => "readings from before their encounter began",
+            Self::UnlabelledChange => {
+                "retractions and moves out of encounters that have no label or are not in these \
+                 exports; if those were loaded, label them and name their exports too"
+            }
+            Self::RetractionWithoutId => "retractions that have no id, and so take nothing back",
+            Self::DeletedPatient => "deletions of Patients; only `tamsin erase` removes a patient",
+        })
+    }
+}
+
+/// How many were left out, by reason.
+pub type Skipped = BTreeMap<Skip, u64>;
+
+pub(crate) struct LabelledStay {
     line: usize,
+    pub patient: PatientId,
+    encounter: String,
+    onset: Option<Timestamp>,
 }
 
-/// Reads `files` of Patients, Encounters and Observations. They may be those of a full export and
-/// then of its increments, oldest first: only a resource's newest version counts.
+#[derive(Default)]
+pub(crate) struct Labels {
+    pub stays: Vec<LabelledStay>,
+    by_encounter: HashMap<String, usize>,
+}
+
+impl Labels {
+    pub fn index_of(&self, encounter: &str) -> Option<usize> {
+        self.by_encounter.get(encounter).copied()
+    }
+}
+
+/// One encounter's hours under each Patient who has had it, and each hour's versions.
+type Past = BTreeMap<PatientId, BTreeMap<u32, Vec<Row>>>;
+
+/// Reads `exports`, each a list of files: a full export and then its increments, oldest first.
 ///
-/// `labels` is a CSV file of `patient_id,encounter_id,sepsis_onset`, the last a time or empty. Only
-/// the encounters in it are read: one that nobody has labelled is not thereby free of sepsis.
+/// `labels_file` is a CSV file of `patient_id,encounter_id,sepsis_onset`, the last a time or empty.
+/// Only the encounters in it are read: one that nobody has labelled is not thereby free of sepsis.
 pub fn read_export(
-    files: &[PathBuf],
-    labels: &Path,
+    exports: &[Vec<PathBuf>],
+    labels_file: &Path,
     mapping: &Mapping,
 ) -> Result<Export, ExportError> {
-    let mut reader = Reader {
-        mapping,
-        labelled: read_labels(labels)?,
-        patients: BTreeMap::new(),
-        versions: Vec::new(),
-        newest: HashMap::new(),
-    };
-    for path in files {
-        let shared: Arc<Path> = path.as_path().into();
-        for (index, line) in open(path)?.lines().enumerate() {
-            let line = line.map_err(|error| ExportError::Read(path.clone(), error))?;
-            if !line.trim().is_empty() {
-                reader
-                    .take(&line, &shared, index + 1)
-                    .map_err(|reason| bad_line(path, index + 1, reason))?;
+    let labels = read_labels(labels_file)?;
+    let mut server = Server::new(mapping, &labels);
+    let mut pasts = vec![Past::new(); labels.stays.len()];
+    for (number, files) in exports.iter().enumerate() {
+        for path in files {
+            let shared: Arc<Path> = path.as_path().into();
+            for (text, line) in open(path)?.lines().zip(1..) {
+                let text = text.map_err(|error| ExportError::Read(path.clone(), error))?;
+                if !text.trim().is_empty() {
+                    let taken = server.take(&text, Version::new(&shared, line, number, &text));
+                    taken.map_err(|reason| bad_line(path, line, reason))?;
+                }
             }
         }
+        add_versions(&server, &labels, &mut pasts);
     }
 
-    let (mut unlabelled_observations, mut skipped_codes) = (0, BTreeMap::new());
-    let mut charts = HashMap::<usize, Chart>::new();
-    for mut version in reader.versions {
-        let Some(label_line) = version.label_line else {
-            unlabelled_observations += 1;
-            continue;
-        };
-        // A result that is not a quantity is valid FHIR, and is reported among the skipped codes.
-        let is_fatal = |error: &&ChartError| !matches!(error, ChartError::NotQuantity(_));
-        if let Some(error) = version.readings.errors.iter().find(is_fatal) {
-            return Err(bad_line(&version.path, version.line, error.to_string()));
-        }
-        for code in version.readings.skipped.drain(..) {
-            *skipped_codes.entry(code).or_default() += 1;
-        }
-        charts
-            .entry(label_line)
-            .or_default()
-            .extend(version.readings);
-    }
-
-    let (mut stays, mut label_lines, nobody) = (Vec::new(), Vec::new(), Patient::default());
-    for (encounter, stay) in reader.labelled {
-        let LabelledStay {
-            label_line,
-            patient,
-            onset,
-            admitted,
-        } = stay;
-        // Counting from the first observation instead would shift every hour when an earlier one
-        // turned up.
-        let admitted = admitted.ok_or_else(|| {
-            bad_line(
-                labels,
-                label_line,
-                "the export has no such Encounter with a period.start",
-            )
-        })?;
-        let person = reader.patients.get(patient.expose());
-        let person = person.map_or(&nobody, |located| &located.patient);
-        let chart = charts.remove(&label_line).unwrap_or_default();
-        let mut rows = chart.into_rows(Some(admitted), person);
-        if rows.is_empty() {
-            rows.push(Row::empty(1));
-        }
-        label(&mut rows, admitted, onset);
-        stays.push(Stay {
-            patient,
-            encounter,
-            rows,
-        });
-        label_lines.push(label_line);
-    }
-    let (identities, doubts) = identities(&reader.patients);
-    Ok(Export {
-        stays,
-        label_lines,
-        unlabelled_observations,
-        skipped_codes,
+    let (identities, doubts) = identities(&server.patients);
+    let mut export = Export {
+        stays: Vec::new(),
+        label_lines: Vec::new(),
+        skipped: std::mem::take(&mut server.skipped),
+        skipped_codes: BTreeMap::new(),
         identities,
         doubts,
-    })
-}
-
-struct Reader<'a> {
-    mapping: &'a Mapping,
-    labelled: BTreeMap<String, LabelledStay>,
-    patients: BTreeMap<String, Located>,
-    versions: Vec<Version>,
-    /// For each Observation's id, an index into `versions`.
-    newest: HashMap<String, usize>,
-}
-
-impl Reader<'_> {
-    fn take(&mut self, text: &str, path: &Arc<Path>, line: usize) -> Result<(), String> {
-        match serde_json::from_str(text).map_err(|_| "not a well-formed FHIR resource")? {
-            Resource::Patient(patient) => {
-                if let Some(id) = patient.id.clone() {
-                    let path = Arc::clone(path);
-                    self.patients.insert(
-                        id,
-                        Located {
-                            path,
-                            line,
-                            patient,
-                        },
-                    );
-                }
+    };
+    check_observations(&server, &mut export)?;
+    for (index, (stay, mut past)) in labels.stays.iter().zip(pasts).enumerate() {
+        let admitted = check_stay(&server, index, stay, labels_file)?;
+        past.entry(stay.patient.clone()).or_default();
+        for (patient, hours) in past {
+            let mut rows = Vec::from_iter(hours.into_values().flatten());
+            if rows.is_empty() {
+                rows.push(Row::empty(1));
             }
-            Resource::Encounter(encounter) => {
-                if let Some(stay) =
-                    self.stay_of(encounter.id.as_deref(), encounter.subject.id_of("Patient"))?
-                {
-                    stay.admitted = encounter.start();
-                }
-            }
-            Resource::Observation(observation) => self.observe(*observation, path, line)?,
-            Resource::Bundle(_) | Resource::OperationOutcome | Resource::Other => {}
+            label(&mut rows, admitted, stay.onset);
+            export.stays.push(Stay {
+                patient,
+                encounter: stay.encounter.clone(),
+                rows,
+            });
+            export.label_lines.push(stay.line);
         }
-        Ok(())
     }
+    Ok(export)
+}
 
-    /// Keeps a version of an Observation, and withdraws whichever version is now out of date.
-    fn observe(
-        &mut self,
-        observation: Observation,
-        path: &Arc<Path>,
-        line: usize,
-    ) -> Result<(), String> {
-        let stay = self.stay_of(observation.encounter(), observation.patient())?;
-        let label_line = stay.map(|stay| stay.label_line);
-        let readings = label_line.map(|_| Readings::of(self.mapping, &observation));
-        let mut added = self.versions.len();
-        self.versions.push(Version {
-            rank: (observation.updated(), observation.is_withdrawn()),
-            label_line,
-            readings: readings.unwrap_or_default(),
-            path: Arc::clone(path),
-            line,
-        });
-        let Some(id) = observation.id else {
-            return Ok(());
+/// Adds to `pasts` each hour that the export which was read last has changed.
+fn add_versions(server: &Server, labels: &Labels, pasts: &mut [Past]) {
+    let mut charts = Vec::from_iter(pasts.iter().map(|_| Chart::default()));
+    for observed in &server.observations {
+        if let Some(stay) = observed.stay {
+            charts[stay].extend(&observed.readings);
+        }
+    }
+    for (index, (chart, past)) in charts.into_iter().zip(pasts).enumerate() {
+        let mut present = BTreeMap::new();
+        if let Some(admission) = server.admissions.get(&index)
+            && admission.start.is_some()
+            && !admission.version.is_withdrawn
+        {
+            let named = admission.patient.as_deref().and_then(PatientId::new);
+            let patient = named.unwrap_or_else(|| labels.stays[index].patient.clone());
+            let (located, nobody) = (server.patients.get(patient.expose()), Patient::default());
+            let person = located.map_or(&nobody, |located| &located.patient);
+            let rows = chart.into_rows(admission.start, person);
+            let hours = past.entry(patient.clone()).or_default();
+            for row in &rows {
+                hours.entry(row.hour).or_default();
+            }
+            let by_hour = rows.into_iter().map(|row| (row.hour, row));
+            present.insert(patient, BTreeMap::from_iter(by_hour));
+        }
+        for (patient, hours) in past {
+            for (hour, versions) in hours {
+                let row = present.get(patient).and_then(|rows| rows.get(hour));
+                let row = row.copied().unwrap_or(Row::empty(*hour));
+                if versions.last() != Some(&row) {
+                    versions.push(row);
+                }
+            }
+        }
+    }
+}
+
+/// Counts what is left out of the Observations' newest versions, and refuses any that cannot be read.
+fn check_observations(server: &Server, export: &mut Export) -> Result<(), ExportError> {
+    for observed in &server.observations {
+        let (version, readings) = (&observed.version, &observed.readings);
+        let (skip, count) = match observed.stay {
+            None => (
+                Skip::UnlabelledObservation,
+                u64::from(!version.is_withdrawn),
+            ),
+            Some(stay) => {
+                let admission = server.admissions.get(&stay);
+                if admission.is_some_and(|admission| admission.version.is_withdrawn) {
+                    continue;
+                }
+                let start = admission.and_then(|admission| admission.start);
+                (
+                    Skip::BeforeAdmission,
+                    start.map_or(0, |start| readings.before(start)),
+                )
+            }
         };
-        let newest = self.newest.entry(id).or_insert(added);
-        if *newest != added {
-            if self.versions[added].rank >= self.versions[*newest].rank {
-                std::mem::swap(newest, &mut added);
-            }
-            self.versions[added].readings.withdraw();
+        if count > 0 {
+            *export.skipped.entry(skip).or_default() += count;
         }
-        Ok(())
+        if observed.is_misfiled {
+            return Err(bad_line(&version.path, version.line, MISFILED));
+        }
+        // A result that is not a quantity is valid FHIR, and is reported among the skipped codes.
+        let is_fatal = |error: &&ChartError| !matches!(error, ChartError::NotQuantity(_));
+        if let Some(error) = readings.errors.iter().find(is_fatal) {
+            return Err(bad_line(&version.path, version.line, error.to_string()));
+        }
+        for code in &readings.skipped {
+            *export.skipped_codes.entry(code.clone()).or_default() += 1;
+        }
     }
+    Ok(())
+}
 
-    /// Records filed under the wrong patient would outlive that patient's erasure, so a mismatch is
-    /// an error.
-    fn stay_of(
-        &mut self,
-        encounter: Option<&str>,
-        patient: Option<&str>,
-    ) -> Result<Option<&mut LabelledStay>, String> {
-        match encounter.and_then(|id| self.labelled.get_mut(id)) {
-            Some(stay) if patient.is_some_and(|id| id != stay.patient.expose()) => {
-                Err("the labels give this encounter to another patient".into())
-            }
-            stay => Ok(stay),
+/// Requires that the exports have a labelled stay's Encounter and Patient. Returns when it began.
+fn check_stay(
+    server: &Server,
+    index: usize,
+    stay: &LabelledStay,
+    labels_file: &Path,
+) -> Result<Timestamp, ExportError> {
+    let lacks = |what| {
+        let advice = "name the export that has it too, or take this line out";
+        let reason = format!("the export has no such {what}; {advice}");
+        bad_line(labels_file, stay.line, reason)
+    };
+    let admission = server.admissions.get(&index);
+    if admission.is_some_and(|admission| admission.version.is_withdrawn) {
+        // No hour of it has a value left to label.
+        return Ok(Timestamp::UNIX_EPOCH);
+    }
+    // Counting from the first observation instead would shift every hour when an earlier one turned
+    // up.
+    let Some((admission, start)) = admission.zip(admission.and_then(|known| known.start)) else {
+        return Err(lacks("Encounter with a period.start"));
+    };
+    let (labelled, version) = (stay.patient.expose(), &admission.version);
+    if admission.patient.as_ref().is_some_and(|id| id != labelled) {
+        return Err(bad_line(&version.path, version.line, MISFILED));
+    }
+    match server.patients.get(labelled) {
+        None => Err(lacks("Patient")),
+        Some(located) if located.version.is_withdrawn => {
+            let reason = "the server has deleted this Patient, but not the Encounter; erase the \
+                          patient, and take this line out";
+            Err(bad_line(labels_file, stay.line, reason))
         }
+        Some(_) => Ok(start),
     }
 }
 
-fn read_labels(path: &Path) -> Result<BTreeMap<String, LabelledStay>, ExportError> {
-    let mut labelled = BTreeMap::new();
+fn read_labels(path: &Path) -> Result<Labels, ExportError> {
+    let mut labels = Labels::default();
     for (label, line) in csv::Reader::from_reader(open(path)?)
         .into_deserialize::<Label>()
         .zip(2..)
@@ -276,17 +309,22 @@ fn read_labels(path: &Path) -> Result<BTreeMap<String, LabelledStay>, ExportErro
             .transpose();
         let onset = onset
             .map_err(|_| bad("sepsis_onset must be empty, or a time like 2026-03-01T14:00:00Z"))?;
-        let stay = LabelledStay {
-            label_line: line,
-            patient,
-            onset,
-            admitted: None,
-        };
-        if labelled.insert(label.encounter_id, stay).is_some() {
+        let (encounter, index) = (label.encounter_id, labels.stays.len());
+        if labels
+            .by_encounter
+            .insert(encounter.clone(), index)
+            .is_some()
+        {
             return Err(bad("this encounter is labelled twice"));
         }
+        labels.stays.push(LabelledStay {
+            line,
+            patient,
+            encounter,
+            onset,
+        });
     }
-    Ok(labelled)
+    Ok(labels)
 }
 
 fn open(path: &Path) -> Result<BufReader<File>, ExportError> {

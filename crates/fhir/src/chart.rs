@@ -11,6 +11,7 @@ use crate::resources::{Observation, Patient};
 /// The label turns 1 this long before onset.
 const WARNING_HOURS: i64 = 6;
 
+#[derive(Clone, Copy)]
 struct Reading {
     time: Timestamp,
     column: usize,
@@ -35,11 +36,7 @@ impl Readings {
                 readings.skipped.push(given.code.name());
                 continue;
             };
-            let value = if observation.is_withdrawn() {
-                Ok(Row::WITHDRAWN)
-            } else {
-                rule.convert(given.quantity)
-            };
+            let value = rule.convert(given.quantity);
             match (value, observation.time()) {
                 (Ok(value), Some(time)) => readings.usable.push(Reading {
                     time,
@@ -57,18 +54,13 @@ impl Readings {
                 (Err(error), _) => readings.errors.push(error),
             }
         }
-        if observation.is_withdrawn() {
-            readings.withdraw();
-        }
         readings
     }
 
-    /// Keeps only which measurements it had, and when.
-    pub fn withdraw(&mut self) {
-        for reading in &mut self.usable {
-            reading.value = Row::WITHDRAWN;
-        }
-        (self.errors, self.skipped) = Default::default();
+    /// How many are from before `admitted`, and so fall in no hour.
+    pub fn before(&self, admitted: Timestamp) -> u64 {
+        let is_early = |reading: &&Reading| reading.time < admitted;
+        self.usable.iter().filter(is_early).count() as u64
     }
 }
 
@@ -90,9 +82,9 @@ impl Chart {
         readings.errors
     }
 
-    /// Takes readings for a load, which keeps those that are withdrawn too.
-    pub(crate) fn extend(&mut self, readings: Readings) {
-        self.readings.extend(readings.usable);
+    /// Takes readings for a load.
+    pub(crate) fn extend(&mut self, readings: &Readings) {
+        self.readings.extend(&readings.usable);
     }
 
     /// The time of the newest reading.
@@ -100,8 +92,7 @@ impl Chart {
         self.readings.iter().map(|reading| reading.time).max()
     }
 
-    /// A row for each hour that has a reading, with the hour's last value of each measurement. That
-    /// is [`Row::WITHDRAWN`] only if all of the hour's values of it are.
+    /// A row for each hour that has a reading, with the hour's last value of each measurement.
     ///
     /// Hour 1 begins at `admitted`, or else at the first reading; anything before it is dropped.
     pub fn into_rows(mut self, admitted: Option<Timestamp>, patient: &Patient) -> Vec<Row> {
@@ -122,19 +113,14 @@ impl Chart {
             let mut row = rows
                 .pop_if(|row| row.hour == hour)
                 .unwrap_or(Row::empty(hour));
-            let cell = &mut row.values[reading.column];
-            if reading.value != Row::WITHDRAWN || cell.is_nan() {
-                *cell = reading.value;
-            }
+            row.values[reading.column] = reading.value;
             rows.push(row);
         }
         let demographics = demographics(patient, admitted);
         for row in &mut rows {
-            // Age and sex alone make no record, so they go with the hour's last reading.
-            let is_withdrawn = !row.has_values();
             for (cell, known) in row.values.iter_mut().zip(demographics) {
-                if !cell.is_finite() && !known.is_nan() {
-                    *cell = if is_withdrawn { Row::WITHDRAWN } else { known };
+                if cell.is_nan() {
+                    *cell = known;
                 }
             }
         }

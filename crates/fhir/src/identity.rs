@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::resources::{self, Patient, PatientLink};
+use crate::version::Version;
 
 /// The types in HL7's table 0203 that number an account, a visit, an order, a guarantor, an
 /// employer or an insurance policy. A family may share those.
@@ -42,6 +43,9 @@ pub struct Identity {
     /// Those of its identifiers that are this person's alone. Former ones are among them, since
     /// records may still lie under a number that a merge has retired.
     pub identifiers: Vec<Identifier>,
+    /// The Patient's other versions, as far as they have ids or identifiers that this one lacks, and
+    /// with only those. An earlier load may have linked them.
+    pub dropped: Vec<Identity>,
 }
 
 /// Why an identifier or a link is not used.
@@ -74,9 +78,10 @@ pub type Doubts = BTreeMap<(Doubt, String), u64>;
 
 /// A Patient, and where in the export it lies.
 pub(crate) struct Located {
-    pub path: Arc<Path>,
-    pub line: usize,
+    pub version: Version,
     pub patient: Patient,
+    /// The versions that it has superseded.
+    pub former: Vec<Located>,
 }
 
 /// The identities of `patients`, which are keyed by their ids.
@@ -108,11 +113,12 @@ pub(crate) fn identities(patients: &BTreeMap<String, Located>) -> (Vec<Identity>
 
 fn identity(id: &str, located: &Located, doubts: &mut Doubts) -> Identity {
     let mut identity = Identity {
-        path: Arc::clone(&located.path),
-        line: located.line,
+        path: Arc::clone(&located.version.path),
+        line: located.version.line,
         id: id.into(),
         same_as: Vec::new(),
         identifiers: Vec::new(),
+        dropped: Vec::new(),
     };
     let mut given: Vec<_> = located.patient.identifier.iter().collect();
     for PatientLink { other, kind } in &located.patient.link {
@@ -134,6 +140,18 @@ fn identity(id: &str, located: &Located, doubts: &mut Doubts) -> Identity {
             Ok(personal) if identity.identifiers.contains(&personal) => {}
             Ok(personal) => identity.identifiers.push(personal),
             Err(doubt) => count(doubts, doubt, identifier.system.as_deref().unwrap_or("")),
+        }
+    }
+    for former in &located.former {
+        let mut former = self::identity(id, former, &mut Doubts::new());
+        for later in identity.dropped.iter().chain([&identity]) {
+            former.same_as.retain(|id| !later.same_as.contains(id));
+            former
+                .identifiers
+                .retain(|id| !later.identifiers.contains(id));
+        }
+        if !former.same_as.is_empty() || !former.identifiers.is_empty() {
+            identity.dropped.push(former);
         }
     }
     identity

@@ -9,8 +9,10 @@ mod error;
 mod identity;
 mod mapping;
 mod resources;
+mod server;
+mod version;
 
-pub use bulk::{Export, ExportError, read_export};
+pub use bulk::{Export, ExportError, Skip, Skipped, read_export};
 pub use chart::Chart;
 pub use error::ChartError;
 pub use identity::{Doubt, Doubts, Identifier, Identity, is_placeholder};

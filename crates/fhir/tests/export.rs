@@ -50,7 +50,7 @@ fn read(mapping: &Mapping, labels: &str, observations: &[Value]) -> Result<Vec<S
         .and_then(|()| fs::write(&labels_file, labels))
         .expect("the folder is writable");
     let shorten = |error: String| error.replace(&format!("{}/", dir.path().display()), "");
-    let export = read_export(&[export], &labels_file, mapping)
+    let export = read_export(&[vec![export]], &labels_file, mapping)
         .map_err(|error| shorten(error.to_string()))?;
     let rows = export.stays.iter().flat_map(|stay| &stay.rows);
     let rows = rows.filter(|row| row.has_values()).map(|row| {
@@ -225,6 +225,18 @@ fn nothing_is_guessed() {
         with(pulse, "subject", json!({"reference": "Patient/p2"})),
         "the labels give this encounter to another patient",
     );
+    let named = |value| {
+        with(
+            observation("08:00", &["8867-4"], value, "/min"),
+            "id",
+            json!("o1"),
+        )
+    };
+    let error = read(&Mapping::default(), HEALTHY, &[named(80.0), named(90.0)]).unwrap_err();
+    assert!(error.contains("does not say which is newer"), "{error}");
+    let bundle = json!({"resourceType": "Bundle", "entry": [{"resource": named(80.0)}]});
+    let error = read(&Mapping::default(), HEALTHY, &[bundle]).unwrap_err();
+    assert!(error.contains("may only list deletions"), "{error}");
     let misspelt = "patient_id,encounter_id,onset\np1,e1,\n";
     check(
         misspelt,

@@ -18,7 +18,8 @@ fn check(patients: Value, expected: &[&str]) {
     fs::write(&export, lines)
         .and_then(|()| fs::write(&labels, "patient_id,encounter_id,sepsis_onset\n"))
         .expect("the folder is writable");
-    let export = read_export(&[export], &labels, &Mapping::default()).expect("the export is valid");
+    let export =
+        read_export(&[vec![export]], &labels, &Mapping::default()).expect("the export is valid");
 
     let identities = export.identities.into_iter().map(|identity| {
         let identifiers = identity.identifiers.iter();

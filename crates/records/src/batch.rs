@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use crate::{Column, Columns, Error, Fault, PatientId, Record, Row, Stay};
+use crate::{Column, Columns, Error, Fault, PatientId, Record, Row, Schema, Stay};
 
 /// The most rows in one request. 64 MiB of real records hold fewer; a file built to inflate holds
 /// any number.
@@ -22,6 +22,8 @@ pub struct Batch {
     pub places: Vec<Place>,
     /// What the rows' values are.
     pub columns: Columns,
+    /// Whether different rows under one key are versions of that hour, and not a mistake.
+    pub has_versions: bool,
 }
 
 /// Where a row lies in a [`Batch`].
@@ -96,7 +98,13 @@ impl Batch {
         }
         for (stay, indices) in self.stays.iter_mut().zip(disordered) {
             if let Some(indices) = indices {
-                stay.rows = put_in_order(&stay.rows, indices, &mut self.places, &self.columns)?;
+                stay.rows = put_in_order(
+                    &stay.rows,
+                    indices,
+                    &mut self.places,
+                    &self.columns,
+                    self.has_versions,
+                )?;
             }
         }
         Ok(())
@@ -123,12 +131,13 @@ pub struct BatchBuilder {
 
 impl BatchBuilder {
     /// Given `max_rows`, it refuses more than that, and more keys than a request may hold.
-    pub fn new(columns: &Columns, max_rows: Option<usize>) -> Self {
+    pub fn new(schema: &Schema, max_rows: Option<usize>) -> Self {
         let mut builder = Self {
             max_rows,
             ..Self::default()
         };
-        builder.batch.columns = columns.clone();
+        builder.batch.columns = schema.columns.clone();
+        builder.batch.has_versions = schema.whole_stays;
         builder
     }
 
@@ -194,6 +203,7 @@ fn put_in_order(
     mut indices: Vec<usize>,
     places: &mut [Place],
     columns: &Columns,
+    has_versions: bool,
 ) -> Result<Vec<Row>, Error> {
     indices.sort_by_key(|&index| rows[places[index].row as usize].hour);
     let mut ordered: Vec<Row> = Vec::with_capacity(rows.len());
@@ -203,6 +213,7 @@ fn put_in_order(
         match ordered.last().filter(|kept| kept.hour == row.hour) {
             None => ordered.push(*row),
             Some(kept) if kept == row => {}
+            Some(_) if has_versions => ordered.push(*row),
             Some(kept) => {
                 let differs = |at: usize| kept.values[at].to_bits() != row.values[at].to_bits();
                 let column = (columns.measurements())

@@ -82,7 +82,7 @@ fn scan<E: From<Error>>(
                 Column::Patient => column.id(cell).map(|id| patient = id),
                 Column::Encounter => column.id(cell).map(|id| encounter = id),
                 Column::Measurement(index) | Column::Further(index, _)
-                    if schema.withdrawals && cell == WITHDRAWN =>
+                    if schema.whole_stays && cell == WITHDRAWN =>
                 {
                     row.values[index] = Row::WITHDRAWN;
                     Ok(())

@@ -69,7 +69,7 @@ pub fn scan<E: From<Error>>(
 /// Reads a file, or all the files below a folder, into memory.
 pub fn read_file(path: &Path, schema: impl Into<Schema>) -> Result<Batch, Error> {
     let schema = schema.into();
-    let mut batch = BatchBuilder::new(&schema.columns, None);
+    let mut batch = BatchBuilder::new(&schema, None);
     for file in list_files(path)? {
         scan(&file, &schema, |record| batch.push(record))?;
     }

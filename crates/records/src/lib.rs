@@ -69,7 +69,7 @@ pub fn parse_within(
     body: Bytes,
     schema: &Schema,
 ) -> Result<Batch, Error> {
-    let mut batch = BatchBuilder::new(&schema.columns, Some(max_rows.min(ROWS_MAX)));
+    let mut batch = BatchBuilder::new(schema, Some(max_rows.min(ROWS_MAX)));
     let sink = &mut |record: Record| batch.push(record);
     match format {
         Format::Csv => delimited::scan_csv(&body[..], schema, sink)?,

@@ -75,11 +75,19 @@ pub struct Stay {
     pub patient: PatientId,
     /// Unique for that patient at that hospital.
     pub encounter: String,
-    /// In strictly increasing order of hour.
+    /// In order of hour. Only in a load of whole stays can an hour have several rows, which are its
+    /// versions, oldest first.
     pub rows: Vec<Row>,
 }
 
 impl Stay {
+    /// In a load of whole stays, how many hours have a value in their last version.
+    pub fn records_that_count(&self) -> u64 {
+        let hours = self.rows.chunk_by(|a, b| a.hour == b.hour);
+        let counts = |versions: &&[Row]| versions.last().is_some_and(Row::has_values);
+        hours.filter(counts).count() as u64
+    }
+
     /// Its rows, each under its key.
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
         self.rows.iter().map(|row| Record {

@@ -94,7 +94,7 @@ impl Columns {
         Schema {
             columns,
             labels,
-            withdrawals: false,
+            whole_stays: false,
         }
     }
 
@@ -119,8 +119,8 @@ pub struct Schema {
     pub columns: Columns,
     /// Whether it must have labels.
     pub labels: Labels,
-    /// Whether a measurement in CSV may be the word `withdrawn`.
-    pub withdrawals: bool,
+    /// Whether an hour may have several versions, and a measurement in CSV be the word `withdrawn`.
+    pub whole_stays: bool,
 }
 
 impl From<Labels> for Schema {

@@ -80,6 +80,8 @@ pub struct Site {
     /// The number of the hub that last said that it leads.
     last_leader: Arc<AtomicU8>,
     loads: Arc<audit::LoadGate>,
+    /// Lets one load of whole stays at a time look for other copies and write.
+    whole_stays_turn: Arc<tokio::sync::Mutex<()>>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
 }
@@ -104,6 +106,7 @@ impl Site {
             serving,
             last_leader: Arc::default(),
             loads: Arc::default(),
+            whole_stays_turn: Arc::default(),
             inputs,
         };
         Driver::start(&site, rules, recovery_log, inbox)?;

@@ -28,8 +28,27 @@ pub struct LoadCounts {
     pub suppressed: u64,
     /// Stored values that a load of whole stays took out.
     pub values_removed: u64,
-    /// The first row, counted from 1, of each stay that [`LoadMode::WholeStays`] refused.
+    /// The first row, counted from 1, of each whole stay that was refused.
     pub refused: Vec<u64>,
+    /// Those of `refused` whose encounter is stored under another patient.
+    pub under_another_patient: Vec<u64>,
+}
+
+impl LoadCounts {
+    /// `sent` has how many records of each patient the request had.
+    fn of(loaded: &StoredLoad, mut sent: BTreeMap<Pseudonym, u64>) -> Self {
+        let kept = loaded.holdings.iter();
+        let held: u64 = kept
+            .filter_map(|(pseudonym, _)| sent.remove(pseudonym))
+            .sum();
+        Self {
+            stored: loaded.stored,
+            unchanged: held - loaded.stored,
+            suppressed: sent.values().sum(),
+            values_removed: loaded.values_removed,
+            ..Self::default()
+        }
+    }
 }
 
 impl Site {
@@ -39,40 +58,61 @@ impl Site {
         &self,
         batch: Batch,
         pseudonyms: Vec<Pseudonym>,
-        mode: LoadMode,
     ) -> Result<LoadCounts, Error> {
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
-        // For each of a patient's stays, its first row in the request and how many records it had.
-        let mut sent: BTreeMap<Pseudonym, Vec<(u64, u64)>> = BTreeMap::new();
-        let rows = batch.first_rows().into_iter().zip(batch.rows_sent());
-        for ((pseudonym, (first_row, rows)), stay) in
-            pseudonyms.into_iter().zip(rows).zip(batch.stays)
-        {
-            let uncounted = stay.rows.len() as u64 - mode.records_in(&stay);
-            sent.entry(pseudonym)
-                .or_default()
-                .push((first_row, rows - uncounted));
+        let mut sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
+        let rows_sent = batch.rows_sent();
+        for ((pseudonym, rows), stay) in pseudonyms.into_iter().zip(rows_sent).zip(batch.stays) {
+            *sent.entry(pseudonym).or_default() += rows;
             patients.entry(pseudonym).or_default().push(stay);
         }
+        let loaded = self.store(patients, LoadMode::Rows).await?;
+        Ok(LoadCounts::of(&loaded, sent))
+    }
+
+    /// As [`Self::load`], but each stay takes the place of the stored one, or is refused.
+    pub async fn load_whole(
+        &self,
+        batch: Batch,
+        pseudonyms: Vec<Pseudonym>,
+        mode: LoadMode,
+    ) -> Result<LoadCounts, Error> {
+        let _turn = self.whole_stays_turn.lock().await;
+        let (engine, first_rows) = (Arc::clone(&self.engine), batch.first_rows());
+        let stays = Vec::from_iter(pseudonyms.into_iter().zip(batch.stays));
+        let (taken, stays) = spawn_blocking(move || (engine.claim_visits(&stays), stays))
+            .await
+            .map_err(|_| Error::stopping())?;
+
+        let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
+        // For each of a patient's stays, its first row in the request and how many records it has.
+        let mut places: BTreeMap<Pseudonym, Vec<(u64, u64)>> = BTreeMap::new();
+        let mut sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
+        let mut under_another_patient = Vec::new();
+        for (((pseudonym, stay), row), is_taken) in stays.into_iter().zip(first_rows).zip(taken?) {
+            if is_taken {
+                under_another_patient.push(row);
+                continue;
+            }
+            let records = stay.records_that_count();
+            *sent.entry(pseudonym).or_default() += records;
+            places.entry(pseudonym).or_default().push((row, records));
+            patients.entry(pseudonym).or_default().push(stay);
+        }
+        // Enrolling says that the site may hold records, so it takes one, sent or stored.
+        patients.retain(|&patient, _| sent[&patient] > 0 || self.engine.holding(patient).is_some());
+
         let loaded = self.store(patients, mode).await?;
-        let refused = loaded
-            .refused
-            .iter()
-            .map(|(pseudonym, stay)| sent[pseudonym][*stay]);
-        let (mut refused, refused_rows): (Vec<u64>, Vec<u64>) = refused.unzip();
-        refused.sort_unstable();
-        let kept = loaded
-            .holdings
-            .iter()
-            .filter_map(|(pseudonym, _)| sent.remove(pseudonym));
-        let held: u64 = kept.flatten().map(|(_, rows)| rows).sum();
-        Ok(LoadCounts {
-            stored: loaded.stored,
-            unchanged: held - loaded.stored - refused_rows.iter().sum::<u64>(),
-            suppressed: sent.values().flatten().map(|(_, rows)| rows).sum(),
-            values_removed: loaded.values_removed,
-            refused,
-        })
+        let mut counts = LoadCounts::of(&loaded, sent);
+        for (pseudonym, stay) in loaded.refused {
+            let (row, records) = places[&pseudonym][stay];
+            counts.refused.push(row);
+            counts.unchanged -= records;
+        }
+        counts.refused.extend(&under_another_patient);
+        counts.refused.sort_unstable();
+        counts.under_another_patient = under_another_patient;
+        Ok(counts)
     }
 
     /// The patients of whom the site lacks a row or a correction that it acknowledged, or cannot

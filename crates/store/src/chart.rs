@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tamsin_protocol::holding::RowHash;
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
+use crate::history::History;
 use crate::keys::Secret;
 
 /// A row's mask has a bit for each measurement that is present, and then this one for its label.
@@ -16,6 +17,8 @@ const MASK_BYTES: usize = (MEASUREMENT_COUNT + 1).div_ceil(8);
 pub struct Chart {
     /// Each stay's rows, in order of hour.
     pub stays: BTreeMap<u128, Vec<Row>>,
+    /// Empty, unless it came from [`Frame::chart_with_history`](crate::Frame::chart_with_history).
+    pub history: History,
 }
 
 impl Chart {
@@ -40,44 +43,20 @@ impl Chart {
         changed
     }
 
-    /// How many stored values of a stay `rows` lack, and how many of those they withdraw.
-    pub fn lacking(&self, encounter: u128, rows: &[Row]) -> (u64, u64) {
-        let (mut lacking, mut withdrawn) = (0, 0);
-        for held in self.stays.get(&encounter).into_iter().flatten() {
-            let place = rows.binary_search_by_key(&held.hour, |row| row.hour);
-            let sent = place.map_or(Row::empty(held.hour), |place| rows[place]);
-            for (held, sent) in held.values.into_iter().zip(sent.values) {
-                lacking += u64::from(held.is_finite() && !sent.is_finite());
-                withdrawn += u64::from(held.is_finite() && sent == Row::WITHDRAWN);
-            }
-        }
-        (lacking, withdrawn)
-    }
-
-    /// Makes those of `rows` that have a value the whole of a stay, and says how many were not
-    /// there already.
-    pub fn replace(&mut self, encounter: u128, rows: &[Row]) -> u64 {
-        let rows = Vec::from_iter(rows.iter().filter(|row| row.has_values()).copied());
-        if let Some(stay) = self.stays.get_mut(&encounter) {
-            stay.retain(|held| {
-                rows.binary_search_by_key(&held.hour, |row| row.hour)
-                    .is_ok()
-            });
-        }
-        let changed = self.merge(encounter, &rows);
-        if rows.is_empty() && self.stays.remove(&encounter).is_some() && self.stays.is_empty() {
-            // Only an erasure takes a patient out of the store, so one blank hour remains.
-            self.merge(encounter, &[Row::empty(1)]);
-        }
-        changed
-    }
-
-    /// A hash of each row, in order.
+    /// A hash of each row and of each removed hour, in order.
     pub fn hashes(&self, secret: &Secret) -> Vec<RowHash> {
-        self.stays
+        let rows = self
+            .stays
             .iter()
-            .flat_map(|(&stay, rows)| rows.iter().map(move |row| secret.row(stay, row)))
-            .collect()
+            .flat_map(|(&stay, rows)| rows.iter().map(move |row| secret.row(stay, row)));
+        let removed = self.removed_hours().map(|(stay, hour)| {
+            let mut row = Row::empty(hour);
+            row.values.fill(Row::WITHDRAWN);
+            secret.row(stay, &row)
+        });
+        let mut hashes = Vec::from_iter(rows.chain(removed));
+        hashes.sort_by_key(|hash| (hash.stay, hash.hour));
+        hashes
     }
 
     /// The stays that `other` lacks, or has with other rows.
@@ -129,7 +108,8 @@ impl Chart {
             }
             stays.insert(encounter, rows);
         }
-        Some(Self { stays })
+        let history = History::default();
+        Some(Self { stays, history })
     }
 }
 

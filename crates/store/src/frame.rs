@@ -14,6 +14,7 @@ use tamsin_protocol::holding::Corrections;
 use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::chart::{Chart, take};
+use crate::history::History;
 use crate::keys::Secret;
 
 /// Frames start at multiples of this, which is how a scan finds the next one after damage.
@@ -26,7 +27,7 @@ const HEADER_BYTES: usize = 56;
 pub struct Summary {
     /// A keyed hash of the pseudonym and all the records.
     pub fingerprint: u128,
-    /// How many records there are.
+    /// How many records there are. Training passes over a patient who has none left.
     pub rows: u32,
     /// It depends on the order of past loads, so training must never read it.
     pub holding: Holding,
@@ -41,7 +42,7 @@ pub struct Frame {
     pub sequence: u64,
     /// What the index keeps of them.
     pub summary: Summary,
-    /// The holding and its corrections, encoded.
+    /// The holding and its corrections, and then the chart's history if it has one, encoded.
     notes: Arc<[u8]>,
     body: Arc<[u8]>,
 }
@@ -61,9 +62,13 @@ impl Frame {
             rows: chart.rows() as u32,
             holding: notes.0,
         };
-        let notes = postcard::to_stdvec(notes)
-            .expect("notes are plain data")
-            .into();
+        let History { versions, visits } = &chart.history;
+        let notes = if chart.history == History::default() {
+            postcard::to_stdvec(notes)
+        } else {
+            postcard::to_stdvec(&(notes, versions, visits))
+        };
+        let notes = notes.expect("notes are plain data").into();
         Self {
             pseudonym,
             sequence,
@@ -81,6 +86,19 @@ impl Frame {
     /// Decodes the records.
     pub fn chart(&self) -> Chart {
         Chart::decode(&self.body).expect("the fingerprint shows that `Chart::encode` wrote this")
+    }
+
+    /// Decodes the records and their history, for a load to build on.
+    pub fn chart_with_history(&self) -> Chart {
+        const INTACT: &str = "the check shows that `Frame::new` wrote this";
+        let mut chart = self.chart();
+        let (_, rest) =
+            postcard::take_from_bytes::<(Holding, Corrections)>(&self.notes).expect(INTACT);
+        if !rest.is_empty() {
+            let (versions, visits) = postcard::from_bytes(rest).expect(INTACT);
+            chart.history = History { versions, visits };
+        }
+        chart
     }
 
     /// How much of a segment the frame takes.

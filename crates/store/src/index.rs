@@ -23,6 +23,8 @@ pub struct Index {
     pub entries: BTreeMap<Pseudonym, Entry>,
     /// The sum of the entries' rows.
     pub rows: u64,
+    /// How many of the entries have a row.
+    pub patients: u64,
     /// Patients who are erased or being erased. Loads leave them out.
     pub suppressed: HashSet<Pseudonym>,
     /// Entries of which no copy is intact.
@@ -50,6 +52,7 @@ impl Index {
         let old = self.remove(pseudonym);
         self.dead.extend(old.map(|old| old.extent));
         self.rows += u64::from(entry.summary.rows);
+        self.patients += u64::from(entry.summary.rows > 0);
         self.frameless.remove(&pseudonym);
         self.entries.insert(pseudonym, entry);
         old
@@ -59,6 +62,7 @@ impl Index {
     pub fn remove(&mut self, pseudonym: Pseudonym) -> Option<Entry> {
         let entry = self.entries.remove(&pseudonym)?;
         self.rows -= u64::from(entry.summary.rows);
+        self.patients -= u64::from(entry.summary.rows > 0);
         self.damaged.remove(&pseudonym);
         self.degraded.remove(&pseudonym);
         Some(entry)

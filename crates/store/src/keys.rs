@@ -2,7 +2,7 @@
 
 use tamsin_protocol::holding::RowHash;
 use tamsin_protocol::{Digest, Pseudonym};
-use tamsin_records::Row;
+use tamsin_records::{Row, Stay};
 
 /// The site's secret.
 #[derive(Clone)]
@@ -29,6 +29,13 @@ impl Secret {
     /// Stands for an encounter's id, which is never stored.
     pub fn encounter(&self, pseudonym: Pseudonym, id: &str) -> u128 {
         self.short_hash("encounter", &[&pseudonym.0, id.as_bytes()])
+    }
+
+    /// Stands for an encounter's id whoever its patient is. Each identifier system has encounters
+    /// of its own, since two servers may give out the same id.
+    pub fn visit(&self, stay: &Stay) -> u128 {
+        let system = stay.patient.split().0.unwrap_or_default();
+        self.short_hash("visit", &[system.as_bytes(), stay.encounter.as_bytes()])
     }
 
     /// Stands for one row of the stay that has this [`Self::encounter`].

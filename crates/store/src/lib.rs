@@ -11,6 +11,7 @@
 //! - [`Index`] says in memory where each patient's frame is, and `writer` changes the segments.
 //! - [`Folders`] names and scans the segment files, on the site's disk and on its mirror.
 //! - [`Frame`] is a patient's [`Chart`] as bytes, checked by hashes keyed with the [`Secret`].
+//! - [`History`] lies beside the records, and remembers which of them were corrected or removed.
 //! - [`Disk`] is every file call, and [`salvage`] works around blocks that cannot be read.
 //!
 //! Invariant: a frame leaves the index before it is wiped, so a reader that finds a bad frame under
@@ -21,6 +22,7 @@ mod disk;
 mod error;
 mod folders;
 mod frame;
+mod history;
 mod index;
 mod keys;
 pub mod salvage;
@@ -33,6 +35,7 @@ pub use disk::{Disk, SystemDisk};
 pub use error::Error;
 pub use folders::{Extent, Folders, SegmentId};
 pub use frame::{Frame, Summary};
+pub use history::{History, Revision};
 pub use index::{Entry, Index};
 pub use keys::Secret;
 pub use scrub::Scrub;

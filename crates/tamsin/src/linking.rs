@@ -18,7 +18,7 @@ use crate::target::PATIENCE;
 const REQUEST_PERSONS: usize = IDS_MAX / PERSON_IDENTIFIERS_MAX;
 
 /// An id as a file has it.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Id {
     /// None for a bare id.
     pub system: Option<String>,

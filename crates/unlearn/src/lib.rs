@@ -39,6 +39,7 @@ mod settings;
 mod status;
 mod train;
 mod training_plan;
+mod visits;
 
 #[cfg(test)]
 mod tests;

@@ -11,6 +11,7 @@ use tamsin_store::{Chart, Entry, Frame};
 use crate::error::Error;
 use crate::resources::Resources;
 use crate::train::trainer::{Before, Change};
+use crate::visits::Visits;
 
 /// Purges and other loads get their turn at the disk after this many rows, about 1 MiB.
 const PORTION_ROWS: usize = 20_000;
@@ -80,21 +81,17 @@ pub enum LoadMode {
     Rows,
     /// As [`Self::Rows`], and whatever is then still missing of the patients is given up for good.
     WriteOff,
-    /// Each stay takes the place of the stored stay. One that lacks a stored value, and does not
-    /// withdraw it, may be only a part of the stay, and is refused.
+    /// Each stay takes the place of the stored stay. One that would change a value without showing
+    /// that it knows that value's past is refused; see [`Chart::revise`].
     WholeStays,
     /// As [`Self::WholeStays`], but no stay is refused.
     ReplaceStays,
 }
 
 impl LoadMode {
-    /// How many of a stay's rows count as records.
-    pub fn records_in(self, stay: &Stay) -> u64 {
-        let by_rows = matches!(self, Self::Rows | Self::WriteOff);
-        stay.rows
-            .iter()
-            .filter(|row| by_rows || row.has_values())
-            .count() as u64
+    /// Whether each stay takes the place of the stored one.
+    pub fn is_whole(self) -> bool {
+        matches!(self, Self::WholeStays | Self::ReplaceStays)
     }
 }
 
@@ -104,6 +101,7 @@ pub(crate) struct Loader {
     turn: Mutex<()>,
     /// Names this process in the holdings that it makes.
     run: u32,
+    pub visits: Visits,
 }
 
 impl Loader {
@@ -111,6 +109,7 @@ impl Loader {
         Self {
             turn: Mutex::default(),
             run,
+            visits: Visits::default(),
         }
     }
 
@@ -159,24 +158,31 @@ impl Loader {
         let Resources { store, secret, .. } = resources;
         let (pseudonym, confirmed) = (patient.pseudonym, patient.confirmed);
         let old = store.read(pseudonym)?;
-        let mut chart = old.as_ref().map_or_else(Chart::default, Frame::chart);
+        let mut chart = old
+            .as_ref()
+            .map_or_else(Chart::default, Frame::chart_with_history);
+        let history = chart.history.clone();
         let before = chart.hashes(secret);
         let (mut rows_sent, mut rows_changed, mut values_removed) = (0, 0, 0);
         let mut refused = Vec::new();
         for (index, stay) in patient.stays.iter().enumerate() {
             let encounter = secret.encounter(pseudonym, &stay.encounter);
-            if matches!(mode, LoadMode::Rows | LoadMode::WriteOff) {
+            if !mode.is_whole() {
                 rows_changed += chart.merge(encounter, &stay.rows);
-            } else {
-                let (lacking, withdrawn) = chart.lacking(encounter, &stay.rows);
-                if lacking > withdrawn && mode == LoadMode::WholeStays {
-                    refused.push((pseudonym, index));
-                    continue;
-                }
-                values_removed += lacking;
-                rows_changed += chart.replace(encounter, &stay.rows);
+                rows_sent += stay.rows.len() as u64;
+                continue;
             }
-            rows_sent += mode.records_in(stay);
+            let revision = chart.revise(encounter, &stay.rows);
+            if revision.is_blind && mode == LoadMode::WholeStays {
+                refused.push((pseudonym, index));
+                continue;
+            }
+            values_removed += revision.values_removed;
+            rows_changed += chart.apply(revision);
+            rows_sent += stay.records_that_count();
+            if chart.stays.contains_key(&encounter) {
+                chart.history.visits.insert(encounter, secret.visit(stay));
+            }
         }
 
         let frameless = || {
@@ -207,6 +213,7 @@ impl Loader {
                 .insert(pseudonym, frame.summary.holding);
         }
         let is_held = old.as_ref().is_some_and(|old| old.summary == frame.summary)
+            && chart.history == history
             && store.is_fully_held(pseudonym);
         Ok(Merged {
             frame,

@@ -58,13 +58,22 @@ impl Content {
     }
 
     pub fn add(&mut self, patient: &Summary) {
-        self.fingerprints = self.fingerprints.wrapping_add(patient.fingerprint);
+        self.fingerprints = self.fingerprints.wrapping_add(Self::term(patient));
         self.rows += u64::from(patient.rows);
     }
 
     pub fn subtract(&mut self, patient: &Summary) {
-        self.fingerprints = self.fingerprints.wrapping_sub(patient.fingerprint);
+        self.fingerprints = self.fingerprints.wrapping_sub(Self::term(patient));
         self.rows -= u64::from(patient.rows);
+    }
+
+    /// A patient whose every record was removed counts as one who never came.
+    fn term(patient: &Summary) -> u128 {
+        if patient.rows > 0 {
+            patient.fingerprint
+        } else {
+            0
+        }
     }
 }
 

@@ -53,7 +53,7 @@ pub async fn preview(
                         .collect(),
                     drafts: person.drafts.into_iter().map(link_draft_id).collect(),
                     hospitals: person.holders,
-                    records: engine.holding(id).map_or(0, |holding| holding.rows()),
+                    records: engine.records(id),
                     placements: places.iter().map(records::shown).collect(),
                     erasure: erasure.map(|status| shown(&app.office, &status)),
                 },

@@ -1,5 +1,7 @@
 //! Records in, and where they went.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::{Request, State};
 use serde::Deserialize;
@@ -10,6 +12,7 @@ use tamsin_client::shapes::{
 use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::{Batch, Labels, PatientId, Schema};
+use tamsin_site::LoadCounts;
 use tamsin_unlearn::LoadMode;
 use utoipa::IntoParams;
 
@@ -41,24 +44,27 @@ pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
 )]
 pub async fn load(State(app): State<App>, request: Request) -> Result<Json<LoadReply>> {
     let schema = app.columns.schema(Labels::Required);
-    Ok(Json(
-        store(app, request, schema, LoadMode::Rows).await?.records,
-    ))
+    let (batch, pseudonyms, room) = read(&app, request, schema).await?;
+    let loaded = finish(async move { (app.site.load(batch, pseudonyms).await, room).0 }).await?;
+    Ok(Json(counted(&loaded)))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct StaysOptions {
-    /// Refuse no stay, and remove whatever the site holds of these stays that they lack.
+    /// Vouch that these stays are whole and up to date, so that they may change or remove any stored
+    /// value. The audit trail notes it.
     #[serde(default)]
     replace: bool,
 }
 
 /// Load whole stays
 ///
-/// Each stay takes the place of the stored one. A measurement in CSV may be the word `withdrawn`,
-/// and a row without any value is not stored. A stay that lacks a stored value, and does not
-/// withdraw it, is left as it was and listed in `refused`. The other stays are loaded.
+/// Each stay takes the place of the stored one. Several rows of one hour are its versions, oldest
+/// first, and the last counts unless it has no value. A stored value is changed or removed only if
+/// the stay has all its versions since the first, or in CSV the word `withdrawn` in that cell. Any
+/// other stay is left as it was and listed in `refused`, as is one whose encounter is stored under
+/// another patient. The other stays are loaded.
 #[utoipa::path(
     post, path = "/v1/stays", tag = "records", params(StaysOptions),
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
@@ -66,40 +72,58 @@ pub struct StaysOptions {
 )]
 pub async fn load_stays(
     State(app): State<App>,
+    Who(caller): Who,
     Params(options): Params<StaysOptions>,
     request: Request,
 ) -> Result<Json<StaysReply>> {
     let schema = Schema {
-        withdrawals: true,
+        whole_stays: true,
         ..app.columns.schema(Labels::Required)
     };
+    let (batch, pseudonyms, room) = read(&app, request, schema).await?;
     let mode = if options.replace {
+        // Noted first, since a load that fails may already have replaced some.
+        let patients = Vec::from_iter(BTreeSet::from_iter(pseudonyms.iter().copied()));
+        let event = Event::new(Action::StaysReplaced, &caller.name);
+        app.office.note(event.about(patients));
         LoadMode::ReplaceStays
     } else {
         LoadMode::WholeStays
     };
-    store(app, request, schema, mode).await.map(Json)
-}
-
-async fn store(app: App, request: Request, schema: Schema, mode: LoadMode) -> Result<StaysReply> {
-    let (mut batch, room) = table(request, schema).await?;
-    let pseudonyms = identify_stays(&app, &batch).await?;
-    let pseudonyms = batch.unite(pseudonyms)?;
-    // A client that hangs up does not stop the writing, so it must not give back the room either.
-    let writing =
-        tokio::spawn(async move { (app.site.load(batch, pseudonyms, mode).await, room).0 });
-    let loaded = writing
-        .await
-        .expect("loading neither panics nor is cancelled")?;
-    Ok(StaysReply {
-        records: LoadReply {
-            stored: loaded.stored,
-            unchanged: loaded.unchanged,
-            suppressed: loaded.suppressed,
-        },
+    let writing = async move { (app.site.load_whole(batch, pseudonyms, mode).await, room).0 };
+    let loaded = finish(writing).await?;
+    Ok(Json(StaysReply {
+        records: counted(&loaded),
         values_removed: loaded.values_removed,
         refused: loaded.refused,
-    })
+        under_another_patient: loaded.under_another_patient,
+    }))
+}
+
+/// The body's stays, each one's patient, and the room that the body takes.
+async fn read(
+    app: &App,
+    request: Request,
+    schema: Schema,
+) -> Result<(Batch, Vec<Pseudonym>, impl Send + use<>)> {
+    let (mut batch, room) = table(request, schema).await?;
+    let pseudonyms = identify_stays(app, &batch).await?;
+    let pseudonyms = batch.unite(pseudonyms)?;
+    Ok((batch, pseudonyms, room))
+}
+
+/// A client that hangs up does not stop the writing, so it must not give back the room either.
+async fn finish<T: Send + 'static>(writing: impl Future<Output = T> + Send + 'static) -> T {
+    let written = tokio::spawn(writing).await;
+    written.expect("loading neither panics nor is cancelled")
+}
+
+fn counted(loaded: &LoadCounts) -> LoadReply {
+    LoadReply {
+        stored: loaded.stored,
+        unchanged: loaded.unchanged,
+        suppressed: loaded.suppressed,
+    }
 }
 
 /// The pseudonym of each stay's patient. A refusal names the row of the table.

@@ -157,6 +157,8 @@ pub enum Action {
     Exported,
     /// Missing records were given up.
     WrittenOff,
+    /// Someone vouched for whole stays of these patients, to replace whatever was stored of them.
+    StaysReplaced,
     /// A change to the federation was proposed.
     Proposed,
     /// Another hospital's proposal was approved.

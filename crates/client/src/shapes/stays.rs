@@ -8,11 +8,14 @@ use super::LoadReply;
 /// What became of a load of whole stays, now durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StaysReply {
-    /// The rows of the stays that were not refused. A row without any value is not counted.
+    /// The rows of the stays that were not refused. An hour counts once, and only if it has a value.
     pub records: LoadReply,
     /// How many stored values were removed.
     pub values_removed: u64,
-    /// The first row, counted from 1, of each stay that was refused because the site holds a value
-    /// that the stay neither has nor withdraws. The site left those stays as they were.
+    /// The first row, counted from 1, of each stay that was refused. Unless it is in
+    /// `under_another_patient`, it would change a stored value whose past it does not show. The site
+    /// left those stays as they were.
     pub refused: Vec<u64>,
+    /// Those of `refused` whose encounter is stored under another patient. Remove that copy first.
+    pub under_another_patient: Vec<u64>,
 }

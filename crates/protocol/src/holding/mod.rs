@@ -4,6 +4,9 @@
 //! after its last load, and of what it had lost by then. A lost checksum is carried from load to
 //! load until the very rows that it was made of turn up among those on the disk. Everything here
 //! errs towards "missing".
+//!
+//! Invariant: a patient's rows only grow, or this check would take a lost removal for nothing lost.
+//! The store therefore gives a removed hour a hash too.
 
 mod checksum;
 mod seal;
@@ -113,11 +116,6 @@ impl Holding {
     /// Whether this should take the place of `confirmed` in the ledger.
     pub fn supersedes(&self, confirmed: &Self) -> bool {
         self.revision > confirmed.revision && self.follows(confirmed)
-    }
-
-    /// How many records are held.
-    pub fn rows(&self) -> u32 {
-        self.held.rows
     }
 
     /// Whether this is `other` or was built on it, and so accounts for all that it does.

@@ -1,13 +1,15 @@
-//! A later FHIR export never takes a stored value away in silence.
+//! A later FHIR export changes nothing in silence, and nothing in it goes unread.
 
 use std::fs;
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use tamsin_client::shapes::{Action, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_records::Format;
 use tamsin_testbed::{Cluster, PATIENCE, Spec};
 
+use crate::links::{forget, holds};
 use crate::support::{Ran, SMALL_LAYOUT, tamsin};
 
 const PULSE: (&str, &str) = ("8867-4", "/min");
@@ -28,26 +30,48 @@ fn in_error(mut observation: Value) -> Value {
     observation
 }
 
+fn patient(id: &str, number: Option<&str>) -> Value {
+    let identifier = number.map(|number| json!({"system": "urn:mrn", "value": number}));
+    json!({
+        "resourceType": "Patient", "id": id, "gender": "female", "birthDate": "1955-02-02",
+        "identifier": Vec::from_iter(identifier),
+    })
+}
+
+fn encounter(id: &str, patient: &str) -> Value {
+    json!({
+        "resourceType": "Encounter", "id": id, "period": {"start": "2026-03-01T08:00:00Z"},
+        "subject": {"reference": format!("Patient/{patient}")},
+    })
+}
+
+async fn hospital() -> Result<Cluster> {
+    let spec = Spec::new(1).with(["--ids=local"]).with(SMALL_LAYOUT);
+    Cluster::launch(crate::TAMSIN, spec).await
+}
+
+/// Loads a series of exports, each from a folder of its own.
+fn import(cluster: &Cluster, exports: &[&[Value]], labels: &str, flags: &str) -> Ran {
+    let mut line = "load site-1 --json --fhir-labels ../labels.csv".to_owned();
+    // The names run backwards, so that only the order on the command line can be relied on.
+    for (name, export) in ["z", "y", "x"].into_iter().zip(exports) {
+        let lines = export.iter().map(|resource| format!("{resource}\n"));
+        let folder = cluster.scratch().join(name).join("output");
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join("all.ndjson"), String::from_iter(lines)).unwrap();
+        line += &format!(" ../{name}");
+    }
+    let labels = format!("patient_id,encounter_id,sepsis_onset\n{labels}");
+    fs::write(cluster.scratch().join("labels.csv"), labels).unwrap();
+    tamsin(cluster.dir(), &(line + flags))
+}
+
 /// Loads a series of exports of one stay, which began at 08:00.
 fn load(cluster: &Cluster, exports: &[&[Value]], flags: &str) -> Ran {
-    let context = [
-        json!({"resourceType": "Patient", "id": "p", "gender": "female", "birthDate": "1955-02-02"}),
-        json!({"resourceType": "Encounter", "id": "e", "period": {"start": "2026-03-01T08:00:00Z"}}),
-    ];
-    let mut line = format!("load site-1 --json --fhir-labels ../labels.csv{flags}");
-    // The names run backwards, so that only the order on the command line can be relied on.
-    for (name, export) in ["z", "y"].into_iter().zip(exports) {
-        let lines = context
-            .iter()
-            .chain(*export)
-            .map(|resource| format!("{resource}\n"));
-        let file = cluster.scratch().join(format!("{name}.ndjson"));
-        fs::write(file, String::from_iter(lines)).unwrap();
-        line += &format!(" ../{name}.ndjson");
-    }
-    let labels = "patient_id,encounter_id,sepsis_onset\np,e,\n";
-    fs::write(cluster.scratch().join("labels.csv"), labels).unwrap();
-    tamsin(cluster.dir(), &line)
+    let context = [patient("p", None), encounter("e", "p")];
+    let exports = Vec::from_iter(exports.iter().map(|export| [&context, *export].concat()));
+    let exports = Vec::from_iter(exports.iter().map(Vec::as_slice));
+    import(cluster, &exports, "p,e,\n", flags)
 }
 
 /// Requires that the site holds exactly these rows of `hour,HR,Lactate`.
@@ -66,11 +90,7 @@ async fn assert_holds(site: &Client, rows: &[&str]) -> Result<()> {
 
 #[tokio::test]
 async fn an_increment_is_refused_alone_and_merged_after_its_full_export() -> Result<()> {
-    let cluster = Cluster::launch(
-        crate::TAMSIN,
-        Spec::new(1).with(["--ids=local"]).with(SMALL_LAYOUT),
-    )
-    .await?;
+    let cluster = hospital().await?;
     let twin = cluster.twin()?;
     let site = cluster.site(1);
     let [early, late, wrong] = [
@@ -114,13 +134,120 @@ async fn an_increment_is_refused_alone_and_merged_after_its_full_export() -> Res
     load(&cluster, &[&whole], " --fhir-replace").succeeds();
     assert_holds(site, &["1,118,"]).await?;
 
-    // With the patient's last value gone, the site has nothing that a later export could lack.
-    load(&cluster, &[&[in_error(early)]], "").fails(0, "Removed 3 stored values");
-    load(
-        &cluster,
-        &[&[observation("again", "09:10", PULSE, 70.0)]],
-        "",
-    )
-    .succeeds();
-    assert_holds(site, &["2,70,"]).await
+    let trail = site.audit_trail(Timestamp(0)).await?;
+    let replaced = trail
+        .iter()
+        .filter(|event| event.action == Action::StaysReplaced);
+    assert_eq!(Vec::from_iter(replaced.map(|event| event.count)), [1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_exports_that_know_a_values_past_can_change_it() -> Result<()> {
+    let cluster = hospital().await?;
+    let [early, late, lactate] = [
+        observation("early", "08:10", PULSE, 80.0),
+        observation("late", "08:50", PULSE, 140.0),
+        observation("lactate", "09:10", LACTATE, 14.0),
+    ];
+    let (full, monday) = ([early.clone()], [late.clone()]);
+    load(&cluster, &[&full, &monday], "").succeeds();
+    let amended = [observation("early", "08:10", PULSE, 85.0)];
+    let retracted = [in_error(early)];
+    load(&cluster, &[&retracted], "").fails(1, "NOT loaded");
+    load(&cluster, &[&amended], "").fails(1, "NOT loaded");
+    load(&cluster, &[&amended, &retracted], "").fails(1, "NOT loaded");
+    assert_holds(cluster.site(1), &["1,140,"]).await?;
+
+    // The pulse returns to its first value, which the older series also had.
+    let monday = [late.clone(), lactate.clone()];
+    let tuesday = [in_error(late), in_error(lactate.clone())];
+    load(&cluster, &[&full, &monday, &tuesday], "").succeeds();
+    cluster.kill("site-1");
+    cluster.start_all().await?;
+    load(&cluster, &[&full, &monday[..1]], "").fails(1, "an older export");
+    load(&cluster, &[&full, &[lactate]], "").fails(1, "an older export");
+    assert_holds(cluster.site(1), &["1,80,"]).await
+}
+
+#[tokio::test]
+async fn a_retraction_counts_however_it_comes_or_the_load_is_refused() -> Result<()> {
+    let cluster = hospital().await?;
+    let lactate = observation("lactate", "09:10", LACTATE, 14.0);
+    let mut timed = lactate.clone();
+    timed["meta"] = json!({"lastUpdated": "2026-03-01T20:00:00Z"});
+    let full = [observation("pulse", "08:10", PULSE, 90.0), timed];
+    let deletion = |url| {
+        let entry = json!({"request": {"method": "DELETE", "url": url}});
+        json!({"resourceType": "Bundle", "type": "transaction", "entry": [entry]})
+    };
+    for retraction in [in_error(lactate), deletion("Observation/lactate")] {
+        load(&cluster, &[&full], " --fhir-replace").succeeds();
+        load(&cluster, &[&full, &[retraction]], "").fails(0, "Removed 3 stored values");
+        assert_holds(cluster.site(1), &["1,90,"]).await?;
+    }
+    load(&cluster, &[&full, &[deletion("Encounter/e")]], "").succeeds();
+    assert_eq!(holds(cluster.site(1), &["p"]).await?, [false]);
+
+    let packed = cluster.scratch().join("packed");
+    fs::create_dir(&packed)?;
+    load(&cluster, &[&full], " ../packed").fails(1, "found no .ndjson file in ../packed");
+    fs::write(packed.join("Patient.ndjson"), "")?;
+    fs::write(packed.join("Observation.ndjson.gz"), "")?;
+    load(&cluster, &[&full], " ../packed").fails(1, "Observation.ndjson.gz is not an .ndjson");
+
+    let unused = [
+        observation("ambulance", "07:50", PULSE, 99.0),
+        json!({"resourceType": "Condition"}),
+        deletion("Observation/unknown"),
+    ];
+    for count in [
+        "1  readings from before their encounter began",
+        "1  resources of the type Condition",
+        "1  retractions and moves",
+    ] {
+        load(&cluster, &[&unused], "").fails(0, count);
+    }
+    import(&cluster, &[&[encounter("e", "p")]], "p,e,\n", "").fails(1, "no such Patient");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stay_that_moves_to_another_patient_leaves_no_copy() -> Result<()> {
+    let cluster = hospital().await?;
+    let [wrong, right] = ["a", "b"].map(|id| {
+        let pulse = observation("pulse", "08:10", PULSE, 133.0);
+        [patient(id, None), encounter("e", id), pulse]
+    });
+    import(&cluster, &[&wrong], "a,e,\n", "").succeeds();
+    cluster.kill("site-1");
+    cluster.start_all().await?;
+    import(&cluster, &[&right], "b,e,\n", " --fhir-replace").fails(1, "under other patients");
+    assert_eq!(holds(cluster.site(1), &["a", "b"]).await?, [true, false]);
+
+    import(&cluster, &[&wrong, &right], "b,e,\n", "").succeeds();
+    assert_eq!(holds(cluster.site(1), &["a", "b"]).await?, [false, true]);
+    forget(&cluster, "b").await?;
+    assert_eq!(cluster.site(1).status().await?.records, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_corrected_number_does_not_join_its_real_owner_to_a_stranger() -> Result<()> {
+    let cluster = hospital().await?;
+    let pulse = observation("pulse", "08:10", PULSE, 90.0);
+    let full = [patient("a", Some("M-1001")), encounter("e", "a"), pulse];
+    let increment = [patient("a", Some("M-1010")), patient("b", Some("M-1001"))];
+    import(&cluster, &[&full], "a,e,\n", "").succeeds();
+    let both = [&full[..], &increment];
+    import(&cluster, &both, "a,e,\n", "").fails(1, "../z/output/all.ndjson, line 1: urn:mrn");
+    for _ in ["once", "again"] {
+        import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+    }
+    forget(&cluster, "b").await?;
+    assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
+    import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+    forget(&cluster, "urn:mrn|M-1010").await?;
+    assert_eq!(holds(cluster.site(1), &["a"]).await?, [false]);
+    Ok(())
 }

@@ -42,6 +42,7 @@ mod traces;
 mod unsound;
 mod up;
 mod warnings;
+mod whole_stays;
 mod workers;
 
 /// The binary under test.

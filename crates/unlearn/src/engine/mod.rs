@@ -9,6 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use tamsin_protocol::{Holding, Layout, Pseudonym};
+use tamsin_records::Stay;
 use tamsin_store::{Disk, Scrub, SystemDisk};
 
 use self::inbox::Inbox;
@@ -129,6 +130,12 @@ impl Engine {
             .load(&self.resources, &mut &*self.inbox, patients, mode)
     }
 
+    /// For each of these whole stays, whether another patient has that encounter. The answers hold
+    /// until the next call, so the caller must load the others before then.
+    pub fn claim_visits(&self, stays: &[(Pseudonym, Stay)]) -> Result<Vec<bool>, Error> {
+        self.loader.visits.claim(&self.resources, stays)
+    }
+
     /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged
     /// is restored from the mirror, or else dropped from training and reported.
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
@@ -149,11 +156,17 @@ impl Engine {
         self.resources.holding(pseudonym)
     }
 
+    /// How many intact records of a patient are held.
+    pub fn records(&self, pseudonym: Pseudonym) -> u32 {
+        let entry = self.resources.store.index.read().intact(pseudonym);
+        entry.map_or(0, |entry| entry.summary.rows)
+    }
+
     /// Where the lineages that contribute have each patient; nowhere if they are not held.
     pub fn placements(&self, pseudonyms: &[Pseudonym]) -> Vec<Vec<Whereabouts>> {
         let plan = self.inbox.plan();
         let place = |&pseudonym| {
-            let plan = self.holding(pseudonym).and(plan.as_ref())?;
+            let plan = plan.as_ref().filter(|_| self.records(pseudonym) > 0)?;
             let in_base = Placement::of(pseudonym, Layout::BASE);
             Some(Whereabouts {
                 placement: Placement::of(pseudonym, plan.layout),
@@ -173,7 +186,7 @@ impl Engine {
         let rows_trained = self.resources.rows_trained.load(Ordering::Relaxed);
         let plan = self.inbox.plan().filter(|_| self.resources.contribute);
         let index = self.resources.store.index.read();
-        let (patients, records) = (index.entries.len() as u64, index.rows);
+        let (patients, records) = (index.patients, index.rows);
         Status {
             too_small_to_hide: plan.is_some_and(|plan| plan.is_too_small(records)),
             patients,

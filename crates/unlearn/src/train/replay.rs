@@ -325,7 +325,8 @@ fn train_slice(
         run.read(&patients);
     }
     let patients = read(at.slice)?;
-    seen.extend(patients.iter().map(|patient| patient.pseudonym));
+    let with_records = patients.iter().filter(|patient| patient.summary.rows > 0);
+    seen.extend(with_records.map(|patient| patient.pseudonym));
     resources.count_trained(run.read(&patients));
     let state = run.train(Arc::unwrap_or_clone(state), stop)?;
     Ok(resources

@@ -92,7 +92,7 @@ fn fhir_reader() -> impl Fn(&[u8], &[u8], &Mapping) -> bool {
         fs::write(&resources_file, resources)
             .and_then(|()| fs::write(&labels_file, labels))
             .unwrap();
-        let export = tamsin_fhir::read_export(&[resources_file], &labels_file, mapping);
+        let export = tamsin_fhir::read_export(&[vec![resources_file]], &labels_file, mapping);
         export
             .map(|export| export.stays.iter().for_each(|stay| check_rows(&stay.rows)))
             .is_ok()

@@ -11,6 +11,8 @@ use tamsin_fhir::{Export, Identity, Mapping, read_export};
 use tamsin_protocol::systems::{NAMES_A_SITE_MAX, SHARED};
 use tamsin_records::{PatientId, Row, Stay};
 
+use super::dropped_ids::{DroppedIds, dropped_links, links_to_withdraw, withdraw};
+use super::exports::list_exports;
 use crate::linking::{Id, Links, Person, Systems};
 use crate::target::PATIENCE;
 
@@ -30,10 +32,14 @@ pub struct Args {
     /// digits [default: this hospital's own]
     #[arg(long, value_name = "SYSTEM", requires = "fhir_labels")]
     fhir_id_system: Option<String>,
-    /// Vouch that the export has the whole of each labelled stay, and remove any stored value of
-    /// those stays that it lacks. Never pass this with an increment alone
+    /// Vouch that the export is the newest and has the whole of each labelled stay, so that it may
+    /// change or remove any stored value of those stays. Never pass this with an increment alone
     #[arg(long, requires = "fhir_labels")]
     pub fhir_replace: bool,
+    /// What to do about the link to an identifier that a Patient had in one export, and no longer
+    /// has [default: refuse to load]
+    #[arg(long, value_name = "CHOICE", requires = "fhir_labels")]
+    fhir_dropped_ids: Option<DroppedIds>,
     #[command(flatten)]
     systems: Systems,
 }
@@ -62,12 +68,19 @@ impl Args {
             Some(file) => Mapping::read(file, site.columns())?,
             None => Mapping::of_site(folder, site.columns())?,
         };
-        let mut export = read_export(&ndjson_files(paths)?, labels, &mapping)?;
+        let mut export = read_export(&list_exports(paths, labels)?, labels, &mapping)?;
         report_what_is_skipped(&export)?;
 
         let known = retry(PATIENCE, || site.systems()).await?;
         let mut persons: Vec<Person> = export.identities.iter().map(|it| self.person(it)).collect();
         self.systems.apply(&mut persons);
+        let mut dropped = Vec::new();
+        for (identity, person) in export.identities.iter().zip(&persons) {
+            let mut formers = Vec::from_iter(identity.dropped.iter().map(|old| self.person(old)));
+            self.systems.apply(&mut formers);
+            dropped.extend(dropped_links(person, &formers));
+        }
+        let dropped = links_to_withdraw(dropped, self.fhir_dropped_ids)?;
         let mut systems = BTreeSet::new();
         if let Some(system) = &self.fhir_id_system {
             for Stay { patient, .. } in &mut export.stays {
@@ -78,12 +91,16 @@ impl Args {
         } else {
             check_bare_ids(&export, &persons, &known)?;
         }
-        let ids = persons.iter().flat_map(|person| &person.ids);
+        let ids = persons
+            .iter()
+            .chain(&dropped)
+            .flat_map(|person| &person.ids);
         systems.extend(ids.filter_map(|id| id.system.clone()));
         systems.retain(|system| !known.knows(system));
 
         let links = Links::new(persons)?;
         declare(site, &systems).await?;
+        withdraw(site, dropped).await?;
         if links.len() > 0 {
             eprintln!("{}", links.account(&links.send(site, false).await?));
         }
@@ -188,33 +205,12 @@ async fn declare(site: &Client, systems: &BTreeSet<String>) -> Result<()> {
     Ok(())
 }
 
-fn ndjson_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let is_ndjson = |file: &PathBuf| file.extension().is_some_and(|ending| ending == "ndjson");
-    let mut files = Vec::new();
-    // The paths keep their order, in which a later export's resources supersede an earlier one's.
-    for path in paths {
-        let first = files.len();
-        match path.read_dir() {
-            Ok(entries) => files.extend(
-                entries
-                    .flatten()
-                    .map(|entry| entry.path())
-                    .filter(is_ndjson),
-            ),
-            Err(_) => files.push(path.clone()),
-        }
-        files[first..].sort();
-    }
-    ensure!(!files.is_empty(), "found no .ndjson file");
-    Ok(files)
-}
-
 fn report_what_is_skipped(export: &Export) -> Result<()> {
-    if export.unlabelled_observations > 0 {
-        eprintln!(
-            "Skipping {} observations of encounters that have no label.",
-            export.unlabelled_observations
-        );
+    if !export.skipped.is_empty() {
+        eprintln!("Skipping:");
+        for (reason, count) in &export.skipped {
+            eprintln!("{count:>10}  {reason}");
+        }
     }
     if !export.doubts.is_empty() {
         eprintln!("Not linking these identifiers, so erasing by one of them will find nobody:");

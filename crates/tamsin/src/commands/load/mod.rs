@@ -1,5 +1,7 @@
 //! `tamsin load`.
 
+mod dropped_ids;
+mod exports;
 mod fhir;
 mod stays;
 
@@ -29,7 +31,8 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 /// erases the patient; with an admin's token, their systems are declared if they are new.
 ///
 /// FHIR exports must add up to whole stays, so name the full export and then every increment since,
-/// oldest first. A stay that would lose a stored value is left as it was, and the command fails.
+/// oldest first. A stay that would change a stored value without the exports that gave that value
+/// is left as it was, and the command fails.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin load net/site-1 icu.parquet training_setA/
@@ -63,10 +66,10 @@ pub fn run(args: Args) -> Result<()> {
             .fhir
             .import(&site, args.target.folder(), &args.paths, labels);
         let export = runtime.block_on(import).context("no record was loaded")?;
-        let upload = stays::upload(&site, &export, args.fhir.fhir_replace);
+        let upload = stays::upload(&site, export, args.fhir.fhir_replace);
         let (total, refused) = runtime.block_on(upload).context(UNFINISHED)?;
         report(total, args.json)?;
-        return stays::ensure_none_refused(refused, labels);
+        return refused.ensure_none(labels);
     }
 
     let shares = share_out(&args.paths, &sites)?;

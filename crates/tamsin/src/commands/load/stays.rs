@@ -2,14 +2,17 @@
 //!
 //! An hour's record is worked out from all of the hour's observations, and its label from the whole
 //! stay. A site keeps neither the observations' ids nor their times, so it cannot merge an
-//! increment. It refuses a stay that would lose a value instead.
+//! increment. It is sent each hour's versions instead, and refuses a stay that would change a value
+//! whose past they do not show.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, ensure};
 use tamsin_client::shapes::LoadReply;
 use tamsin_client::{Client, retry};
 use tamsin_fhir::Export;
+use tamsin_records::Stay;
 
 use super::add;
 use crate::progress;
@@ -19,33 +22,32 @@ use crate::target::PATIENCE;
 const REQUEST_ROWS: u64 = 50_000;
 const LINES_SHOWN: usize = 20;
 
-/// Also returns the lines, in the file of labels, of the stays that the site refused.
-pub async fn upload(
-    site: &Client,
-    export: &Export,
-    replace: bool,
-) -> Result<(LoadReply, Vec<usize>)> {
-    let (mut total, mut values_removed, mut refused) = (LoadReply::default(), 0, Vec::new());
+/// The lines, in the file of labels, of the stays that the site refused.
+#[derive(Default)]
+pub struct Refused {
+    blind: BTreeSet<usize>,
+    under_another_patient: BTreeSet<usize>,
+}
+
+pub async fn upload(site: &Client, export: Export, replace: bool) -> Result<(LoadReply, Refused)> {
+    let (mut total, mut values_removed, mut refused) =
+        (LoadReply::default(), 0, Refused::default());
     let bar = progress::bar("stays loaded", Some(export.stays.len() as u64));
-    let mut start = 0;
-    while start < export.stays.len() {
-        let (mut first_rows, mut rows) = (Vec::new(), 0);
-        for stay in &export.stays[start..] {
-            first_rows.push(rows + 1);
-            rows += stay.rows.len() as u64;
-            if rows > REQUEST_ROWS {
-                break;
-            }
-        }
-        let stays = &export.stays[start..start + first_rows.len()];
-        let reply = retry(PATIENCE, || site.load_whole_stays(stays, replace)).await?;
+    // A stay that has moved must leave its former patient before the site takes it for the new one.
+    let (emptied, others): (Vec<_>, Vec<_>) = std::iter::zip(export.stays, export.label_lines)
+        .partition(|(stay, _)| stay.records_that_count() == 0);
+    for (stays, lines) in requests(emptied).into_iter().chain(requests(others)) {
+        let reply = retry(PATIENCE, || site.load_whole_stays(&stays, replace)).await?;
         total = add(total, reply.records);
         values_removed += reply.values_removed;
-        let lines = first_rows.iter().zip(&export.label_lines[start..]);
-        let refused_lines = lines.filter(|(row, _)| reply.refused.binary_search(row).is_ok());
-        refused.extend(refused_lines.map(|(_, line)| line));
+        for row in &reply.refused {
+            let kind = match reply.under_another_patient.contains(row) {
+                true => &mut refused.under_another_patient,
+                false => &mut refused.blind,
+            };
+            kind.insert(*lines.get(row).context("the site refused an unknown stay")?);
+        }
         bar.inc(stays.len() as u64);
-        start += stays.len();
     }
     bar.finish_and_clear();
     if values_removed > 0 {
@@ -54,24 +56,55 @@ pub async fn upload(
     Ok((total, refused))
 }
 
-pub fn ensure_none_refused(mut lines: Vec<usize>, labels: &Path) -> Result<()> {
-    if lines.is_empty() {
-        return Ok(());
+/// Each request's stays, and their lines by their first rows in the request.
+fn requests(stays: Vec<(Stay, usize)>) -> Vec<(Vec<Stay>, BTreeMap<u64, usize>)> {
+    let (mut requests, mut rows) = (Vec::<(Vec<_>, BTreeMap<_, _>)>::new(), 0);
+    for (stay, line) in stays {
+        let (mut stays, mut lines) = requests
+            .pop_if(|_| rows <= REQUEST_ROWS)
+            .unwrap_or_default();
+        if stays.is_empty() {
+            rows = 0;
+        }
+        lines.insert(rows + 1, line);
+        rows += stay.rows.len() as u64;
+        stays.push(stay);
+        requests.push((stays, lines));
     }
-    lines.sort_unstable();
-    let shown = Vec::from_iter(lines.iter().take(LINES_SHOWN).map(usize::to_string)).join(", ");
-    let more = if lines.len() > LINES_SHOWN {
-        " and others"
-    } else {
-        ""
-    };
-    bail!(
-        "{} stays were NOT loaded ({}, line {shown}{more}): the site holds values of them that this \
-         export lacks, as an incremental export would. They are stored as before, and any other \
-         stays were loaded. Name the full export and then every increment since, oldest first, or \
-         export these encounters without `_since`. If the export is whole and the source has \
-         deleted those values, pass --fhir-replace",
-        lines.len(),
-        labels.display()
-    )
+    requests
+}
+
+impl Refused {
+    pub fn ensure_none(&self, labels: &Path) -> Result<()> {
+        let blind = "they would change or remove values that the site has from exports which were \
+            not named, as an increment alone or an older export would. Name the full export and \
+            then every increment since, oldest first. If what you named is whole and is the newest, \
+            pass --fhir-replace";
+        let moved = "the site has these encounters under other patients, and that copy would outlive \
+            an erasure. Name the export that loaded them first, and then this one. If that export \
+            is gone, send one row without values for the former patient and the encounter to POST \
+            /v1/stays?replace=true";
+        let mut text = String::new();
+        for (lines, reason) in [(&self.blind, blind), (&self.under_another_patient, moved)] {
+            if !lines.is_empty() {
+                let shown = Vec::from_iter(lines.iter().take(LINES_SHOWN).map(usize::to_string));
+                let more = if lines.len() > LINES_SHOWN {
+                    " and others"
+                } else {
+                    ""
+                };
+                text += &format!(
+                    "{} stays were NOT loaded ({}, line {}{more}): {reason}.\n",
+                    lines.len(),
+                    labels.display(),
+                    shown.join(", ")
+                );
+            }
+        }
+        ensure!(
+            text.is_empty(),
+            "{text}They are stored as before, and any other stays were loaded"
+        );
+        Ok(())
+    }
 }

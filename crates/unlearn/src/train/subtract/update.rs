@@ -90,7 +90,7 @@ pub(super) fn update(
                     .ok_or(Error::RecordsGone)
             };
             let new = new.map(read).transpose()?;
-            _ = if new.is_some() {
+            _ = if new.as_ref().is_some_and(|frame| frame.summary.rows > 0) {
                 seen.insert(*pseudonym)
             } else {
                 seen.remove(pseudonym)

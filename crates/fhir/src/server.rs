@@ -1,0 +1,201 @@
+//! The server's resources as a series of exports leaves them.
+//!
+//! Invariant: every line is used, superseded by a newer version, counted as skipped, or refused.
+
+use std::collections::{BTreeMap, HashMap};
+
+use jiff::Timestamp;
+
+use crate::bulk::{Labels, Skip, Skipped};
+use crate::chart::Readings;
+use crate::identity::Located;
+use crate::mapping::Mapping;
+use crate::resources::{Observation, Resource, printable};
+use crate::version::{Deletions, Envelope, Version};
+
+/// The newest version of a labelled Encounter.
+pub(crate) struct Admission {
+    pub version: Version,
+    pub patient: Option<String>,
+    pub start: Option<Timestamp>,
+}
+
+/// The newest version of an Observation.
+pub(crate) struct Observed {
+    pub version: Version,
+    /// An index into the labels; `None` if its encounter has no label.
+    pub stay: Option<usize>,
+    /// It names another patient than the labels do.
+    pub is_misfiled: bool,
+    pub readings: Readings,
+}
+
+pub(crate) struct Server<'a> {
+    mapping: &'a Mapping,
+    labels: &'a Labels,
+    pub patients: BTreeMap<String, Located>,
+    /// By index into the labels.
+    pub admissions: HashMap<usize, Admission>,
+    pub observations: Vec<Observed>,
+    /// For each Observation's id, an index into `observations`.
+    observation_ids: HashMap<String, usize>,
+    pub skipped: Skipped,
+}
+
+impl<'a> Server<'a> {
+    pub fn new(mapping: &'a Mapping, labels: &'a Labels) -> Self {
+        Self {
+            mapping,
+            labels,
+            patients: BTreeMap::new(),
+            admissions: HashMap::new(),
+            observations: Vec::new(),
+            observation_ids: HashMap::new(),
+            skipped: Skipped::new(),
+        }
+    }
+
+    /// Takes one line of an export, or says why it cannot be used.
+    pub fn take(&mut self, text: &str, mut version: Version) -> Result<(), String> {
+        const MALFORMED: &str = "not a well-formed FHIR resource";
+        let resource = serde_json::from_str(text).map_err(|_| MALFORMED)?;
+        if let Resource::Observation(observation) = resource {
+            return self.observe(*observation, version);
+        }
+        let envelope: Envelope = serde_json::from_str(text).map_err(|_| MALFORMED)?;
+        (version.updated, version.is_withdrawn) = (envelope.updated(), envelope.is_withdrawn());
+        match resource {
+            Resource::Patient(patient) => {
+                let id = patient.id.clone().ok_or("this Patient has no id")?;
+                let mut located = Located {
+                    version,
+                    patient,
+                    former: Vec::new(),
+                };
+                if let Some(mut other) = self.patients.remove(&id) {
+                    if !located.version.supersedes(&other.version)? {
+                        std::mem::swap(&mut located, &mut other);
+                    }
+                    located.former.append(&mut other.former);
+                    located.former.push(other);
+                }
+                self.patients.insert(id, located);
+            }
+            Resource::Encounter(encounter) => {
+                let admission = Admission {
+                    version,
+                    patient: encounter.subject.id_of("Patient").map(String::from),
+                    start: encounter.start(),
+                };
+                self.admit(encounter.id.as_deref(), admission)?;
+            }
+            Resource::Bundle(_) => self.delete(text, &version)?,
+            _ => self.skip(Skip::Unused(printable(&envelope.resource_type))),
+        }
+        Ok(())
+    }
+
+    pub fn skip(&mut self, reason: Skip) {
+        *self.skipped.entry(reason).or_default() += 1;
+    }
+
+    fn admit(&mut self, id: Option<&str>, admission: Admission) -> Result<(), String> {
+        let Some(stay) = id.and_then(|id| self.labels.index_of(id)) else {
+            self.skip(match admission.version.is_withdrawn {
+                true => Skip::UnlabelledChange,
+                false => Skip::UnlabelledEncounter,
+            });
+            return Ok(());
+        };
+        match self.admissions.get(&stay) {
+            Some(earlier) if !admission.version.supersedes(&earlier.version)? => {}
+            _ => drop(self.admissions.insert(stay, admission)),
+        }
+        Ok(())
+    }
+
+    fn observe(&mut self, observation: Observation, mut version: Version) -> Result<(), String> {
+        version.updated = observation.updated();
+        version.is_withdrawn = observation.is_withdrawn();
+        let stay = observation.encounter();
+        let stay = stay.and_then(|id| self.labels.index_of(id));
+        let counting = stay.filter(|_| !version.is_withdrawn);
+        let labelled = counting.map(|stay| self.labels.stays[stay].patient.expose());
+        let patients = labelled.zip(observation.patient());
+        let readings = counting.map(|_| Readings::of(self.mapping, &observation));
+        let observed = Observed {
+            version,
+            stay,
+            is_misfiled: patients.is_some_and(|(labelled, named)| labelled != named),
+            readings: readings.unwrap_or_default(),
+        };
+        self.keep(observation.id, observed)
+    }
+
+    fn keep(&mut self, id: Option<String>, observed: Observed) -> Result<(), String> {
+        let is_withdrawn = observed.version.is_withdrawn;
+        let Some(&index) = id.as_ref().and_then(|id| self.observation_ids.get(id)) else {
+            if is_withdrawn && id.is_none() {
+                self.skip(Skip::RetractionWithoutId);
+            } else if is_withdrawn && observed.stay.is_none() {
+                self.skip(Skip::UnlabelledChange);
+            }
+            let index = self.observations.len();
+            self.observation_ids.extend(id.map(|id| (id, index)));
+            self.observations.push(observed);
+            return Ok(());
+        };
+        let earlier = &self.observations[index];
+        if observed.version.supersedes(&earlier.version)? {
+            let has_left = is_withdrawn || observed.stay.is_some();
+            if has_left && earlier.stay.is_none() && !earlier.version.is_withdrawn {
+                self.skip(Skip::UnlabelledChange);
+            }
+            self.observations[index] = observed;
+        }
+        Ok(())
+    }
+
+    fn delete(&mut self, text: &str, version: &Version) -> Result<(), String> {
+        let deletions = Deletions::read(text).ok_or(
+            "a Bundle may only list deletions, each a DELETE of TYPE/ID; give every other resource \
+             a line of its own",
+        )?;
+        // The Bundle's own time says nothing of when each resource was deleted.
+        let deleted = Version {
+            updated: None,
+            is_withdrawn: true,
+            ..version.clone()
+        };
+        for (kind, id) in deletions {
+            let version = deleted.clone();
+            match kind.as_str() {
+                "Observation" => {
+                    let observed = Observed {
+                        version,
+                        stay: None,
+                        is_misfiled: false,
+                        readings: Readings::default(),
+                    };
+                    self.keep(Some(id), observed)?;
+                }
+                "Encounter" => {
+                    let admission = Admission {
+                        version,
+                        patient: None,
+                        start: None,
+                    };
+                    self.admit(Some(&id), admission)?;
+                }
+                "Patient" => {
+                    self.skip(Skip::DeletedPatient);
+                    if let Some(located) = self.patients.get_mut(&id) {
+                        located.version = version;
+                    }
+                }
+                _ => self.skip(Skip::Unused(printable(&kind))),
+            }
+        }
+        Ok(())
+    }
+}

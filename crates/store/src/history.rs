@@ -1,0 +1,119 @@
+//! How a whole stay takes the place of the stored one, and what is remembered of that.
+//!
+//! Invariant: a patient's hours only grow. An hour whose values are all gone stays in the
+//! [`History`], so the check for lost records sees a removal as one more correction.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tamsin_records::{MEASUREMENT_COUNT, Row};
+
+use crate::chart::Chart;
+
+/// What loads of whole stays have done to a patient's records. It has no measurement's value. It
+/// depends on the order of past loads, so training must never read it.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct History {
+    /// For each stay and hour that was corrected or removed, how many versions each corrected
+    /// column has had. Having no value counts as a version once there has been one.
+    pub(crate) versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
+    /// Each stay's [`Secret::visit`](crate::Secret::visit).
+    pub visits: BTreeMap<u128, u128>,
+}
+
+/// What a whole stay would do to a chart. [`Chart::apply`] does it.
+#[derive(Default)]
+pub struct Revision {
+    /// The stay changes a cell without showing that it knows what the cell has been through. It may
+    /// be only a part of the stay, or older than what is stored.
+    pub is_blind: bool,
+    /// How many stored values it removes.
+    pub values_removed: u64,
+    encounter: u128,
+    rows: Vec<Row>,
+    versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
+}
+
+impl Chart {
+    /// Compares a stored stay with `sent`, which is in order of hour and has each hour's versions
+    /// oldest first.
+    ///
+    /// A cell may change if one of its versions is the stored value, and it has had more versions
+    /// than the site has seen. The count tells a newer export from an older one that has the same
+    /// values. [`Row::WITHDRAWN`] is the sender's word that the cell may change whatever it holds.
+    pub fn revise(&self, encounter: u128, sent: &[Row]) -> Revision {
+        let stored = self.stays.get(&encounter).map_or(&[][..], Vec::as_slice);
+        let mut revision = Revision {
+            encounter,
+            ..Revision::default()
+        };
+        let hours = BTreeSet::from_iter(stored.iter().chain(sent).map(|row| row.hour));
+        for hour in hours {
+            let (held, versions) = (of_hour(stored, hour).first(), of_hour(sent, hour));
+            let newest = versions.last().filter(|row| row.has_values());
+            let known = self.history.versions.get(&(encounter, hour));
+            let mut counts = BTreeMap::new();
+            for column in 0..MEASUREMENT_COUNT {
+                let (old, new) = (cell(held, column), cell(newest, column));
+                let seen = known.and_then(|counts| counts.get(&(column as u8)));
+                let seen = seen.copied().unwrap_or(old.is_some().into());
+                let (mut shown, mut previous, mut has_old) = (0, None, old.is_none());
+                for value in versions.iter().map(|row| cell(Some(row), column)) {
+                    shown += u32::from(value != previous);
+                    has_old |= value == old;
+                    previous = value;
+                }
+                let is_withdrawn = |row: &Row| row.values[column] == Row::WITHDRAWN;
+                let is_vouched_for = versions.iter().any(is_withdrawn);
+                let is_removed = old.is_some() && new.is_none();
+                let is_informed = is_vouched_for || (has_old && shown > seen);
+                revision.is_blind |= old != new && !is_informed;
+                revision.values_removed += u64::from(is_removed);
+
+                let mut count = if old == new { shown.max(seen) } else { shown };
+                if is_removed || is_vouched_for {
+                    count = count.max(2);
+                }
+                if count > 1 {
+                    counts.insert(column as u8, count);
+                }
+            }
+            if !counts.is_empty() || known.is_some() || (held.is_some() && newest.is_none()) {
+                revision.versions.insert((encounter, hour), counts);
+            }
+            revision.rows.extend(newest);
+        }
+        revision
+    }
+
+    /// Makes the revision's rows the whole of its stay, and says how many were not there already.
+    pub fn apply(&mut self, revision: Revision) -> u64 {
+        self.history.versions.extend(revision.versions);
+        if let Some(mut stay) = self.stays.remove(&revision.encounter) {
+            stay.retain(|held| !of_hour(&revision.rows, held.hour).is_empty());
+            if !stay.is_empty() {
+                self.stays.insert(revision.encounter, stay);
+            }
+        }
+        self.merge(revision.encounter, &revision.rows)
+    }
+
+    /// Each stay and hour that once had a record, and has none now.
+    pub(crate) fn removed_hours(&self) -> impl Iterator<Item = (u128, u32)> {
+        let is_removed = |(encounter, hour): &(u128, u32)| {
+            let rows = self.stays.get(encounter);
+            rows.is_none_or(|rows| of_hour(rows, *hour).is_empty())
+        };
+        self.history.versions.keys().copied().filter(is_removed)
+    }
+}
+
+fn of_hour(rows: &[Row], hour: u32) -> &[Row] {
+    let start = rows.partition_point(|row| row.hour < hour);
+    &rows[start..rows.partition_point(|row| row.hour <= hour)]
+}
+
+/// The bits of a value, if there is one.
+fn cell(row: Option<&Row>, column: usize) -> Option<u32> {
+    let value = row?.values[column];
+    value.is_finite().then(|| value.to_bits())
+}

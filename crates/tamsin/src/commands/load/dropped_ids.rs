@@ -1,0 +1,81 @@
+//! Identifiers that a Patient had in one export, and no longer has.
+//!
+//! A mistyped number is a stranger's, who would be erased with the patient. A retired number may
+//! still have the patient's records under it. The export does not say which it is, so the operator
+//! must.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use tamsin_client::Client;
+
+use crate::linking::{Id, Links, Person};
+
+const PLACES_SHOWN: usize = 20;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum DroppedIds {
+    /// They were mistakes, so withdraw their links
+    Withdraw,
+    /// They are still these people's, so leave any links that were made
+    Keep,
+}
+
+/// Each link from an id that only `formers` have to another id that the person has had. Each is a
+/// pair, with the dropped id first and the place of the version that had it.
+pub fn dropped_links(person: &Person, formers: &[Person]) -> Vec<Person> {
+    let (mut others, mut links) = (person.ids.clone(), Vec::new());
+    for former in formers {
+        for dropped in &former.ids {
+            if !others.contains(dropped) {
+                links.extend(others.iter().map(|other| Person {
+                    path: former.path.clone(),
+                    line: former.line,
+                    ids: vec![dropped.clone(), other.clone()],
+                }));
+                others.push(dropped.clone());
+            }
+        }
+    }
+    links
+}
+
+pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Result<Vec<Person>> {
+    match choice {
+        Some(DroppedIds::Keep) => Ok(Vec::new()),
+        None if !links.is_empty() => {
+            let describe = |link: &Person| {
+                let Id { system, .. } = &link.ids[0];
+                let system = system.as_deref().unwrap_or("Patient.link");
+                format!("\n  {}: {}", link.place(), system.escape_debug())
+            };
+            let places = BTreeSet::from_iter(links.iter().map(describe));
+            bail!(
+                "{} identifiers are gone from their Patients' newest versions, and an earlier load \
+                 may have linked them:{}\nPass `--fhir-dropped-ids withdraw` if they were mistakes, \
+                 lest one erasure take two people, or `--fhir-dropped-ids keep` if they are still \
+                 these people's. For some of each, withdraw the mistakes with `tamsin link \
+                 --withdraw`, and then keep the rest",
+                places.len(),
+                String::from_iter(places.iter().take(PLACES_SHOWN).map(String::as_str))
+            )
+        }
+        _ => Ok(links),
+    }
+}
+
+pub async fn withdraw(site: &Client, links: Vec<Person>) -> Result<()> {
+    let links = Links::new(links)?;
+    if links.len() > 0 {
+        let still_linked = links.withdraw(site).await;
+        let still_linked = still_linked.context("cannot withdraw a dropped identifier's link")?;
+        ensure!(
+            still_linked.is_empty(),
+            "other links still join the identifiers that the Patients on lines {:?} have dropped; \
+             withdraw those with `tamsin link --withdraw`",
+            BTreeSet::from_iter(still_linked)
+        );
+        eprintln!("Withdrew {} links of dropped identifiers.", links.len());
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! Removing values keeps the promises that were made of a store which only grows.
+
+use anyhow::Result;
+use tamsin_client::shapes::{Outcome, StaysReply};
+use tamsin_client::{Client, retry};
+use tamsin_records::{Columns, Format, Labels, Schema, parse};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, complete};
+
+use crate::links::forget;
+use crate::support::{SMALL_LAYOUT, tamsin};
+
+async fn hospital() -> Result<Cluster> {
+    let spec = Spec::new(1).with(SMALL_LAYOUT);
+    Cluster::launch(crate::TAMSIN, spec).await
+}
+
+async fn send(site: &Client, rows: &str) -> Result<StaysReply> {
+    let schema = Schema {
+        whole_stays: true,
+        ..Columns::default().schema(Labels::Required)
+    };
+    let table = format!("patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}");
+    let stays = parse(Format::Csv, table.into(), schema)?.stays;
+    let reply = retry(PATIENCE, || site.load_whole_stays(&stays, false)).await?;
+    assert!(reply.refused.is_empty());
+    Ok(reply)
+}
+
+#[tokio::test]
+async fn a_removal_that_a_backup_undoes_is_missing_until_it_is_sent_again() -> Result<()> {
+    let cluster = hospital().await?;
+    let site = cluster.site(1);
+    send(site, "p,e1,1,80,0\np,e1,2,250,0\n").await?;
+    cluster.kill("site-1");
+    let backup = cluster.backup("site-1")?;
+    cluster.start_all().await?;
+    let retraction = "p,e1,1,80,0\np,e1,2,withdrawn,0\n";
+    send(site, retraction).await?;
+
+    cluster.kill("site-1");
+    cluster.restore("site-1", &backup)?;
+    cluster.start_all().await?;
+    send(site, "p,e2,1,70,0\n").await?;
+    assert!(site.status().await?.records_missing);
+
+    assert_eq!(send(site, retraction).await?.values_removed, 1);
+    let status = site.status().await?;
+    assert_eq!((status.records, status.records_missing), (2, false));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_site_that_removed_values_equals_a_twin_that_never_had_them() -> Result<()> {
+    let cluster = hospital().await?;
+    let twin = cluster.twin()?;
+    let site = cluster.site(1);
+    send(site, "p,e1,1,80,0\nq,e3,1,120,1\n").await?;
+    cluster.settle().await?;
+    let removals = "p,e1,1,withdrawn,0\np,e2,1,90,0\nq,e3,1,120,1\nq,e3,1,,1\n";
+    assert_eq!(send(site, removals).await?.values_removed, 2);
+    let status = site.status().await?;
+    assert_eq!((status.patients, status.records), (1, 1));
+
+    twin.start_all().await?;
+    send(twin.site(1), "p,e2,1,90,0\n").await?;
+    assert_eq!(cluster.settle().await?, twin.settle().await?);
+
+    forget(&cluster, "q").await?;
+    assert_eq!(cluster.settle().await?, twin.settle().await?);
+    tamsin(cluster.dir(), "audit site-1").succeeds();
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stay_without_values_does_not_make_the_site_a_holder() -> Result<()> {
+    let cluster = hospital().await?;
+    let site = cluster.site(1);
+    send(site, "p,e1,1,,0\np,e2,1,withdrawn,0\n").await?;
+    let id = forget(&cluster, "p").await?;
+    let erasure = complete(site, &[id]).await?.remove(0);
+    assert_eq!(erasure.outcome, Some(Outcome::NotFound));
+    Ok(())
+}

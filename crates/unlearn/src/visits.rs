@@ -1,0 +1,65 @@
+//! Notices a whole stay that is already stored under another patient.
+//!
+//! Such a copy would outlive the erasure of the stay's real patient.
+
+use std::collections::HashMap;
+
+use parking_lot::Mutex;
+use tamsin_protocol::Pseudonym;
+use tamsin_records::Stay;
+use tamsin_store::Frame;
+
+use crate::error::Error;
+use crate::resources::Resources;
+
+/// Under whom each visit was last sent. The first load of whole stays reads that from the frames.
+/// An entry is only a hint, and is checked against its patient's frame.
+#[derive(Default)]
+pub(crate) struct Visits(Mutex<Option<HashMap<u128, Pseudonym>>>);
+
+impl Visits {
+    /// For each stay, whether another patient has it, in the store or earlier in `stays`.
+    pub fn claim(
+        &self,
+        resources: &Resources,
+        stays: &[(Pseudonym, Stay)],
+    ) -> Result<Vec<bool>, Error> {
+        let Resources { store, secret, .. } = resources;
+        let mut guard = self.0.lock();
+        let owners = match &mut *guard {
+            Some(owners) => owners,
+            unread => {
+                let mut owners = HashMap::new();
+                for (pseudonym, _) in resources.holdings() {
+                    let visits = stored_visits(store.read(pseudonym)?);
+                    owners.extend(visits.into_iter().map(|visit| (visit, pseudonym)));
+                }
+                unread.insert(owners)
+            }
+        };
+        let (mut claimed, mut answers) = (HashMap::new(), Vec::new());
+        for (pseudonym, stay) in stays {
+            // A stay that only removes values makes no second copy.
+            if stay.records_that_count() == 0 {
+                answers.push(false);
+                continue;
+            }
+            let visit = secret.visit(stay);
+            let is_taken = match owners.get(&visit).filter(|owner| *owner != pseudonym) {
+                Some(&owner) => stored_visits(store.read(owner)?).contains(&visit),
+                None => false,
+            };
+            answers.push(is_taken || *claimed.entry(visit).or_insert(*pseudonym) != *pseudonym);
+        }
+        owners.extend(claimed);
+        Ok(answers)
+    }
+}
+
+/// The visits of which a frame has records.
+fn stored_visits(frame: Option<Frame>) -> Vec<u128> {
+    let chart = frame.map(|frame| frame.chart_with_history());
+    let chart = chart.unwrap_or_default();
+    let visit = |encounter| chart.history.visits.get(encounter).copied();
+    chart.stays.keys().filter_map(visit).collect()
+}
