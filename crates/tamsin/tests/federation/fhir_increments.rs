@@ -246,7 +246,8 @@ async fn a_corrected_number_does_not_join_its_real_owner_to_a_stranger() -> Resu
     }
     forget(&cluster, "b").await?;
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
-    import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids withdraw").succeeds();
+    import(&cluster, &both, "a,e,\n", " --fhir-dropped-ids keep").fails(0, "line 1: urn:mrn");
+    assert_eq!(holds(cluster.site(1), &["a"]).await?, [true]);
     forget(&cluster, "urn:mrn|M-1010").await?;
     assert_eq!(holds(cluster.site(1), &["a"]).await?, [false]);
     Ok(())

@@ -7,10 +7,10 @@ use tamsin_records::{Columns, Format, Labels, Schema, parse};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete};
 
 use crate::links::forget;
-use crate::support::{SMALL_LAYOUT, tamsin};
+use crate::support::{MLP, SMALL_LAYOUT, tamsin};
 
-async fn hospital() -> Result<Cluster> {
-    let spec = Spec::new(1).with(SMALL_LAYOUT);
+async fn hospital(flags: &[&str]) -> Result<Cluster> {
+    let spec = Spec::new(1).with(SMALL_LAYOUT).with(flags.iter().copied());
     Cluster::launch(crate::TAMSIN, spec).await
 }
 
@@ -28,7 +28,7 @@ async fn send(site: &Client, rows: &str) -> Result<StaysReply> {
 
 #[tokio::test]
 async fn a_removal_that_a_backup_undoes_is_missing_until_it_is_sent_again() -> Result<()> {
-    let cluster = hospital().await?;
+    let cluster = hospital(&[]).await?;
     let site = cluster.site(1);
     send(site, "p,e1,1,80,0\np,e1,2,250,0\n").await?;
     cluster.kill("site-1");
@@ -51,7 +51,16 @@ async fn a_removal_that_a_backup_undoes_is_missing_until_it_is_sent_again() -> R
 
 #[tokio::test]
 async fn a_site_that_removed_values_equals_a_twin_that_never_had_them() -> Result<()> {
-    let cluster = hospital().await?;
+    check_twin(&[]).await
+}
+
+#[tokio::test]
+async fn and_so_does_one_whose_learner_replays() -> Result<()> {
+    check_twin(&[MLP[0]]).await
+}
+
+async fn check_twin(flags: &[&str]) -> Result<()> {
+    let cluster = hospital(flags).await?;
     let twin = cluster.twin()?;
     let site = cluster.site(1);
     send(site, "p,e1,1,80,0\nq,e3,1,120,1\n").await?;
@@ -73,7 +82,7 @@ async fn a_site_that_removed_values_equals_a_twin_that_never_had_them() -> Resul
 
 #[tokio::test]
 async fn a_stay_without_values_does_not_make_the_site_a_holder() -> Result<()> {
-    let cluster = hospital().await?;
+    let cluster = hospital(&[]).await?;
     let site = cluster.site(1);
     send(site, "p,e1,1,,0\np,e2,1,withdrawn,0\n").await?;
     let id = forget(&cluster, "p").await?;

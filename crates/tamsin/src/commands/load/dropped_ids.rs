@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use tamsin_client::Client;
 
-use crate::linking::{Id, Links, Person};
+use crate::linking::{Links, Person};
 
 const PLACES_SHOWN: usize = 20;
 
@@ -41,26 +41,34 @@ pub fn dropped_links(person: &Person, formers: &[Person]) -> Vec<Person> {
 }
 
 pub fn links_to_withdraw(links: Vec<Person>, choice: Option<DroppedIds>) -> Result<Vec<Person>> {
+    let describe = |link: &Person| {
+        let system = link.ids[0].system.as_deref().unwrap_or("Patient.link");
+        format!("\n  {}: {}", link.place(), system.escape_debug())
+    };
+    let places = BTreeSet::from_iter(links.iter().map(describe));
+    if places.is_empty() {
+        return Ok(links);
+    }
+    let found = format!(
+        "{} identifiers are gone from their Patients' newest versions, and an earlier load may have \
+         linked them:{}",
+        places.len(),
+        String::from_iter(places.iter().take(PLACES_SHOWN).map(String::as_str))
+    );
     match choice {
-        Some(DroppedIds::Keep) => Ok(Vec::new()),
-        None if !links.is_empty() => {
-            let describe = |link: &Person| {
-                let Id { system, .. } = &link.ids[0];
-                let system = system.as_deref().unwrap_or("Patient.link");
-                format!("\n  {}: {}", link.place(), system.escape_debug())
-            };
-            let places = BTreeSet::from_iter(links.iter().map(describe));
-            bail!(
-                "{} identifiers are gone from their Patients' newest versions, and an earlier load \
-                 may have linked them:{}\nPass `--fhir-dropped-ids withdraw` if they were mistakes, \
-                 lest one erasure take two people, or `--fhir-dropped-ids keep` if they are still \
-                 these people's. For some of each, withdraw the mistakes with `tamsin link \
-                 --withdraw`, and then keep the rest",
-                places.len(),
-                String::from_iter(places.iter().take(PLACES_SHOWN).map(String::as_str))
-            )
+        Some(DroppedIds::Withdraw) => {
+            eprintln!("{found}");
+            Ok(links)
         }
-        _ => Ok(links),
+        Some(DroppedIds::Keep) => {
+            eprintln!("{found}\nLeaving those links as they are.");
+            Ok(Vec::new())
+        }
+        None => bail!(
+            "{found}\nPass `--fhir-dropped-ids withdraw` if they were mistakes, lest one erasure \
+             take two people, or `--fhir-dropped-ids keep` if they are still these people's. For \
+             some of each, withdraw the mistakes with `tamsin link --withdraw`, and keep the rest"
+        ),
     }
 }
 
@@ -68,7 +76,10 @@ pub async fn withdraw(site: &Client, links: Vec<Person>) -> Result<()> {
     let links = Links::new(links)?;
     if links.len() > 0 {
         let still_linked = links.withdraw(site).await;
-        let still_linked = still_linked.context("cannot withdraw a dropped identifier's link")?;
+        let still_linked = still_linked.context(
+            "cannot withdraw a dropped identifier's link (if an earlier load withdrew it, pass \
+             `--fhir-dropped-ids keep`, since a withdrawn link stays withdrawn)",
+        )?;
         ensure!(
             still_linked.is_empty(),
             "other links still join the identifiers that the Patients on lines {:?} have dropped; \
