@@ -9,4 +9,4 @@ pub mod record;
 mod run;
 
 pub use judge::{Promise, Verdict, judge};
-pub use run::{Fault, Settings, Subject, run};
+pub use run::{Fault, Python, Settings, Subject, run};

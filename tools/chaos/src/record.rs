@@ -47,6 +47,8 @@ pub enum Event {
     Format(u32),
     /// What a site held when all had settled, before any fault.
     Census(Census),
+    /// The learner's members tell whom they have seen.
+    Telltale(Telltale),
     /// A request to a site, and its reply.
     Call(Site, Span, Exchange),
     /// A fault.
@@ -77,6 +79,25 @@ pub struct Census {
     pub patients: u64,
     /// Where it keeps those whom the run may erase.
     pub placed: Vec<(Patient, Placement)>,
+}
+
+/// How a learner whose members tell whom they have seen was set up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Telltale {
+    /// Where its members serve.
+    pub members: Members,
+    /// Until then, every site had trained on all its records, and nothing was written or broken.
+    pub settled_until: Micros,
+}
+
+/// Where a hospital's members serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Members {
+    /// At every hospital
+    Shared,
+    /// Only at their own
+    AtHome,
 }
 
 /// A fault, as whoever injected it knows it.
@@ -180,6 +201,9 @@ pub struct Standing {
 pub enum Exchange {
     /// One of a fixed list of stays, asked about singly or as a batch.
     Predict(usize, Reply<Answer>),
+    /// For each patient, the risks of two stays that only a member which has seen that patient can
+    /// tell apart.
+    Probe(Vec<Patient>, Reply<Vec<[f64; 2]>>),
     /// Records.
     Load(Delivery, Reply<LoadReply>),
     /// Patients to erase, and the state to wait for.

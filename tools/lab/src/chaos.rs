@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{ValueEnum, value_parser};
-use tamsin_chaos::{Fault, Settings, Subject, judge, record};
+use tamsin_chaos::record::Members;
+use tamsin_chaos::{Fault, Python, Settings, Subject, judge, record};
 use tamsin_terminal::flags::PopulationArgs;
 use tamsin_testbed::Cluster;
 
@@ -24,6 +25,7 @@ use crate::program::Program;
 #[command(after_help = "Examples:
   tamsin-lab chaos --hubs 3 --duration 5m
   tamsin-lab chaos --sites 4 --records 200k --hubs 3 --learner mlp --lease 2s --rate 300 --storm 50
+  tamsin-lab chaos --sites 4 --records 120k --python .venv/bin/python --ray --rate 200 --storm 40
   tamsin-lab chaos --judge chaos.jsonl")]
 pub struct Args {
     /// How long load and faults go on, or longer if some kind of fault has not had its turn
@@ -53,6 +55,16 @@ pub struct Args {
     /// Print the verdict as JSON
     #[arg(long)]
     json: bool,
+    /// Train a Python learner whose members tell whom they have seen, and ask them. PROGRAM is a
+    /// Python that has the `tamsin` package
+    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["learner", "cluster"])]
+    python: Option<PathBuf>,
+    /// Where that learner's members serve
+    #[arg(long, default_value = "shared", requires = "python")]
+    members: Members,
+    /// The second site trains them on a Ray cluster, which is started on this machine
+    #[arg(long, requires = "python")]
+    ray: bool,
     #[command(flatten)]
     program: Program,
     #[command(flatten, next_help_heading = "Records")]
@@ -85,30 +97,35 @@ pub async fn run(args: Args) -> Result<()> {
         storm: args.storm.into(),
         patience: args.patience,
     };
-    let (program, spec) = (
+    let (program, mut spec) = (
         args.program.find()?,
         args.federation.spec(settings.population),
     );
-    let mut faults = args.faults;
-    ensure!(
-        faults
-            .iter()
-            .all(|fault| fault.is_survivable_with(spec.hubs)),
-        "those faults need --hubs 3 or 5"
-    );
+    let mut python = None;
+    if let Some(interpreter) = &args.python {
+        let preparing = Python::prepare(interpreter, args.members, args.ray);
+        let prepared = python.insert(crate::interrupt::unless_interrupted(preparing).await?);
+        spec = prepared.spec(spec);
+    }
+    let (python, mut faults) = (python.as_ref(), args.faults);
+    let lacks = |fault: &Fault| fault.lacks(spec.hubs, python);
+    if let Some(flags) = faults.iter().find_map(lacks) {
+        bail!("those faults need {flags}");
+    }
     if faults.is_empty() {
-        faults.extend(
-            Fault::value_variants()
-                .iter()
-                .filter(|fault| fault.is_survivable_with(spec.hubs)),
-        );
+        let all = Fault::value_variants().iter();
+        faults.extend(all.filter(|fault| lacks(fault).is_none()));
     }
     let cluster;
     let subject = match &args.cluster {
         Some(dir) => Subject::Remote(dir),
         None => {
-            cluster = Cluster::launch(&program, spec.clone()).await?;
-            Subject::Local(&cluster, &faults)
+            cluster = Cluster::init(&program, spec.clone())?;
+            if let Some(python) = python {
+                (1..=spec.sites).try_for_each(|site| python.configure(&cluster, site))?;
+            }
+            cluster.start_all().await?;
+            Subject::Local(&cluster, &faults, python)
         }
     };
     let run = tamsin_chaos::run(subject, (&program, spec), settings, &args.record, |news| {
@@ -117,7 +134,7 @@ pub async fn run(args: Args) -> Result<()> {
     let outcome = crate::interrupt::unless_interrupted(run)
         .await
         .and_then(|()| pronounce(&args.record, args.json));
-    if let (Err(_), Subject::Local(cluster, _)) = (&outcome, subject) {
+    if let (Err(_), Subject::Local(cluster, ..)) = (&outcome, subject) {
         for node in [cluster.nodes(), cluster.newcomers()].concat() {
             std::fs::write(
                 args.record.with_extension(format!("{node}.log")),

@@ -2,8 +2,13 @@
 //! name.
 
 mod cluster;
+mod processes;
+mod ray;
 
 pub use cluster::{Cluster, SmallDisk, Usage, files_below};
+pub use processes::{descendants, signal_all};
+pub use ray::Ray;
+pub use rustix::process::Signal;
 pub use tamsin_client::eventually;
 pub use tamsin_launcher::{PATIENCE, Spec, complete, erase, load, load_population, settle};
 pub use tamsin_synth::{self as synth, Dice};

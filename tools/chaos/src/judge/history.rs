@@ -27,6 +27,7 @@ pub(super) struct History<'a> {
     pub changes: Vec<(Span, &'a Arrangement)>,
     pub damaged: Vec<&'a Damaged>,
     pub stuck: Vec<&'a str>,
+    pub telltale: Option<Telltale>,
     pub healed: Option<Micros>,
     pub twin: Option<&'a [Vec<Answer>]>,
     /// When each patient's erasure was first sent.
@@ -78,6 +79,7 @@ impl<'a> History<'a> {
                             .insert(census.site, 0);
                     }
                 }
+                Event::Telltale(telltale) => history.telltale = Some(*telltale),
                 Event::Call(site, span, exchange) => history.learn(*site, *span, exchange),
                 Event::Outage(outage) => history.outages.push(outage),
                 Event::Change(span, arrangement) => history.changes.push((*span, arrangement)),
@@ -336,6 +338,7 @@ pub(super) fn undocumented(exchange: &Exchange, may_deny: bool) -> Option<String
     }
     let (status, what) = match exchange {
         Exchange::Predict(_, reply) => of(reply, &[], |answer| !answer.risks.is_empty()),
+        Exchange::Probe(patients, reply) => of(reply, &[], |list| list.len() == patients.len()),
         Exchange::Load(_, reply) => of(reply, &[], |_| true),
         Exchange::Erase(patients, _, reply) => of(reply, &[], |list| list.len() == patients.len()),
         Exchange::Lookup(ids, reply) => of(reply, &[], |list| list.len() == ids.len()),

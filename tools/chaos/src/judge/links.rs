@@ -41,7 +41,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
 
 /// The promise by which what `state` says must be true of the patient throughout `span`, although
 /// it was another id that was asked for.
-fn erased_through_a_link(
+pub(super) fn erased_through_a_link(
     history: &History,
     patient: Patient,
     state: State,

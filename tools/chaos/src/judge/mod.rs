@@ -10,6 +10,7 @@ mod erasures;
 mod history;
 mod knowledge;
 mod links;
+mod memories;
 mod models;
 mod people;
 mod records;
@@ -23,6 +24,7 @@ use serde::Serialize;
 
 use self::cost::Cost;
 use self::history::History;
+use self::memories::Recall;
 use crate::record::{Damaged, Event};
 
 const EXAMPLES_MAX: usize = 5;
@@ -39,6 +41,10 @@ pub enum Promise {
     SameId,
     /// No prediction that starts after `fenced` owes anything to the patient.
     Fenced,
+    /// No such prediction reveals the patient, where members tell whom they have seen.
+    Forgotten,
+    /// Those members do reveal the patients whom their hospital holds, wherever they serve.
+    Remembered,
     /// The same records give the same checkpoint.
     Exact,
     /// At each site, one version is one function, bit for bit, and gives probabilities.
@@ -100,6 +106,8 @@ pub struct Verdict {
     pub faults: usize,
     /// Every promise.
     pub promises: BTreeMap<Promise, Tally>,
+    /// How often members knew held patients under load, if they tell.
+    pub recall: Option<Recall>,
     /// What clients suffered, by kind of fault.
     pub costs: BTreeMap<String, Cost>,
 }
@@ -131,6 +139,7 @@ pub fn judge(events: &[Event]) -> Verdict {
         promises: promises
             .map(|&promise| (promise, Tally::default()))
             .collect(),
+        recall: None,
         costs: cost::by_fault(&history),
     };
     for (site, span, exchange) in &history.calls {
@@ -159,6 +168,7 @@ pub fn judge(events: &[Event]) -> Verdict {
     links::check(&history, &mut verdict);
     records::check(&history, &mut verdict);
     models::check(&history, &mut verdict);
+    memories::check(&history, &mut verdict);
     verdict
 }
 
@@ -183,6 +193,12 @@ impl fmt::Display for Verdict {
                 .examples
                 .iter()
                 .try_for_each(|example| writeln!(f, "    {example}"))?;
+        }
+        if let Some(Recall { asked, revealed }) = self.recall {
+            writeln!(
+                f,
+                "\nUnder load, members knew a held patient {revealed} times of {asked}."
+            )?;
         }
         write!(f, "\n{:<22}{}", "fault", cost::HEADINGS)?;
         self.costs

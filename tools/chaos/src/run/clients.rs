@@ -22,6 +22,7 @@ use crate::record::*;
 /// For each kind of request and each site, so that a frozen site holds up no other.
 const IN_FLIGHT_MAX: usize = 128;
 const IDS_A_POLL: usize = 2000;
+const PROBED_A_POOL: usize = 10;
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub(super) const STORM_EVERY: Duration = Duration::from_secs(5);
 
@@ -132,6 +133,9 @@ impl Clients {
         tasks.spawn(self.clone().stream(8, 15.0, Self::oversee));
         tasks.spawn(self.clone().stream(9, 5.0, linking::play));
         tasks.spawn(self.clone().stream(10, 10.0, Self::ask_outcome));
+        if self.recorder.patients.are_marked {
+            tasks.spawn(self.clone().stream(11, 8.0 * sites, Self::probe));
+        }
         tasks
     }
 
@@ -221,6 +225,29 @@ impl Clients {
         self.recorder
             .predict(site, dice.below(QUESTIONS), dice.chance(0.05))
             .await;
+    }
+
+    /// Asks the members about the latest erasures, about earlier ones, and about patients who are
+    /// still held.
+    async fn probe(self: Arc<Self>, site: Site, mut dice: Dice) {
+        let patients: Vec<Patient> = {
+            let memory = lock(&self.memory);
+            let latest_first = memory.erased.iter().rev();
+            let erased: Vec<_> = latest_first.map(|erased| erased.patient).collect();
+            let pools = [
+                &erased[..erased.len().min(200)],
+                &erased,
+                &memory.followers,
+                &memory.victims,
+            ];
+            let mut patients = erased[..erased.len().min(2 * PROBED_A_POOL)].to_vec();
+            for pool in pools {
+                patients
+                    .extend((0..PROBED_A_POOL).filter_map(|_| pool.get(dice.below(pool.len()))));
+            }
+            patients
+        };
+        self.recorder.probe(site, &patients).await;
     }
 
     fn take_victims(&self, count: usize) -> Vec<Patient> {

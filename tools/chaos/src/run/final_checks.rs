@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
-use tamsin_client::retry;
+use tamsin_client::{Client, retry};
+use tamsin_records::Stay;
 use tamsin_testbed::{Cluster, Dice, PATIENCE, eventually, load, settle};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -16,6 +17,7 @@ use super::clients::Clients;
 use super::ehr::Ehr;
 use super::lock;
 use super::patients::QUESTIONS;
+use super::recorder::Recorder;
 use crate::record::*;
 
 const AT_ONCE: usize = 32;
@@ -67,6 +69,10 @@ pub(super) async fn question(clients: &Arc<Clients>) {
     let (recorder, members) = (&clients.recorder, clients.members());
     let patients = lock(&clients.memory).must_be_gone();
     let ids = Vec::from_iter(lock(&clients.memory).erased.iter().map(|it| it.id));
+    let mut everyone = [&patients[..], &lock(&clients.memory).victims].concat();
+    for charts in lock(&clients.memory).charts.values() {
+        everyone.extend(charts.iter().map(|chart| chart.patient));
+    }
     let examine = async |site| {
         for patients in patients.chunks(IDS_A_REQUEST) {
             recorder.placements(site, patients).await;
@@ -77,6 +83,9 @@ pub(super) async fn question(clients: &Arc<Clients>) {
         }
         for question in 0..QUESTIONS {
             insist(|| recorder.predict(site, question, true)).await;
+        }
+        if recorder.patients.are_marked {
+            probe_all(recorder, site, &everyone).await;
         }
         insist(|| recorder.models(site)).await;
         insist(|| recorder.sites(site)).await;
@@ -110,6 +119,15 @@ pub(super) async fn question(clients: &Arc<Clients>) {
             recorder.outcome(any_member(index), id).await;
         })
         .await;
+}
+
+/// Asks whether the site's members know each of these patients.
+pub(super) async fn probe_all(recorder: &Recorder, site: Site, patients: &[Patient]) {
+    for patients in patients.chunks(STAYS_A_REQUEST / 2) {
+        if insist(|| recorder.probe(site, patients)).await.is_none() {
+            recorder.write(&Event::Stuck(format!("site-{site} answers no probe")));
+        }
+    }
 }
 
 /// Follows every version that has answered a prediction back to its checkpoints.
@@ -149,6 +167,16 @@ async fn insist<T, F: Future<Output = Option<T>>>(mut call: impl FnMut() -> F) -
     call().await
 }
 
+/// Loads stays a batch at a time, without writing that down.
+pub(super) async fn load_all(site: &Client, stays: impl Iterator<Item = Stay>) -> Result<()> {
+    let mut stays = stays.peekable();
+    while stays.peek().is_some() {
+        let batch: Vec<_> = stays.by_ref().take(STAYS_A_REQUEST).collect();
+        load(site, &batch).await?;
+    }
+    Ok(())
+}
+
 /// Gives a fresh federation the members and the records that should be left, and never anyone who
 /// was erased. It is told of no link, since links change no bit of a model.
 pub(super) async fn train_twin(
@@ -174,14 +202,7 @@ pub(super) async fn train_twin(
                 .into_iter()
                 .map(|chart| chart.stay);
             let stays = arrivals.chain(clients.recorder.patients.enrolled_at(number));
-            let mut stays = stays
-                .filter(|stay| !erased.contains(&stay.patient))
-                .peekable();
-            while stays.peek().is_some() {
-                let batch: Vec<_> = stays.by_ref().take(STAYS_A_REQUEST).collect();
-                load(&site, &batch).await?;
-            }
-            anyhow::Ok(())
+            load_all(&site, stays.filter(|stay| !erased.contains(&stay.patient))).await
         })
     };
     try_join_all(members.iter().map(fill))

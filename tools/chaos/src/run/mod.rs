@@ -6,7 +6,9 @@ mod faults;
 mod final_checks;
 mod linking;
 mod patients;
+mod python;
 mod recorder;
+mod telltale;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -23,8 +25,9 @@ use self::clients::{Clients, STORM_EVERY};
 pub use self::faults::Fault;
 use self::faults::Operator;
 use self::patients::Patients;
+pub use self::python::Python;
 use self::recorder::Recorder;
-use crate::record::{Arrangement, Census, Event, Models, Patient, Sites, Span};
+use crate::record::{Arrangement, Census, Event, Models, Patient, Sites, Span, Telltale};
 
 /// About how long a fault takes, with the calm after it.
 const LEASES_A_FAULT: u32 = 4;
@@ -49,8 +52,9 @@ pub struct Settings {
 /// The federation under test.
 #[derive(Clone, Copy)]
 pub enum Subject<'a> {
-    /// A running, empty one on this machine, and the faults to inject.
-    Local(&'a Cluster, &'a [Fault]),
+    /// A running, empty one on this machine, the faults to inject, and its learner if that is the
+    /// telltale.
+    Local(&'a Cluster, &'a [Fault], Option<&'a Python>),
     /// The folder that `tamsin init` made for a running, empty one, which something else breaks and
     /// heals.
     Remote(&'a Path),
@@ -60,8 +64,15 @@ impl<'a> Subject<'a> {
     /// The folder with its `cluster.json`.
     fn dir(self) -> &'a Path {
         match self {
-            Self::Local(cluster, _) => cluster.dir(),
+            Self::Local(cluster, ..) => cluster.dir(),
             Self::Remote(dir) => dir,
+        }
+    }
+
+    fn python(self) -> Option<&'a Python> {
+        match self {
+            Self::Local(.., python) => python,
+            Self::Remote(_) => None,
         }
     }
 }
@@ -80,8 +91,10 @@ pub async fn run(
     say: impl Fn(&str),
 ) -> Result<()> {
     let population = Arc::new(Population::new(settings.population));
-    let mut recorder = Recorder::create(path, subject.dir(), Patients::new(population.clone()))?;
-    if let Subject::Local(cluster, _) = subject {
+    let python = subject.python();
+    let patients = Patients::new(population.clone(), python.is_some());
+    let mut recorder = Recorder::create(path, subject.dir(), patients)?;
+    if let Subject::Local(cluster, ..) = subject {
         recorder.authorise_index(cluster.dir())?;
     }
     let sites = recorder.founders();
@@ -92,10 +105,13 @@ pub async fn run(
     );
 
     say("Loading the records.");
-    load_population(sites, &population, |_| {}).await?;
+    match python {
+        Some(_) => load_marked(&recorder).await?,
+        None => load_population(sites, &population, |_| {}).await?,
+    }
     settle(sites, settings.patience).await?;
     let expected = match subject {
-        Subject::Local(cluster, faults) => settings
+        Subject::Local(cluster, faults, _) => settings
             .duration
             .max(cluster.spec().lease * LEASES_A_FAULT * faults.len() as u32),
         Subject::Remote(_) => settings.duration,
@@ -104,6 +120,15 @@ pub async fn run(
     let model = retry(PATIENCE, || sites[0].model()).await?;
     let founding = founding_arrangement(model.serving.spec, sites.len());
     recorder.write(&Event::Change(Span(0, 0), founding.clone()));
+    if let Some(python) = python {
+        for site in 1..=sites.len() {
+            final_checks::probe_all(&recorder, site, &victims).await;
+        }
+        recorder.write(&Event::Telltale(Telltale {
+            members: python.members,
+            settled_until: recorder.now(),
+        }));
+    }
 
     say("Under load.");
     let clients = Clients::new(recorder, settings, victims);
@@ -111,8 +136,8 @@ pub async fn run(
     ehr::start_all(&clients, &mut tasks);
     let mut seed = model.serving.plan.seed;
     match subject {
-        Subject::Local(cluster, faults) if !faults.is_empty() => {
-            let mut operator = Operator::new(cluster, &clients, settings, founding, &say);
+        Subject::Local(cluster, faults, _) if !faults.is_empty() => {
+            let mut operator = Operator::new(cluster, python, &clients, settings, founding, &say);
             if let Err(error) = cluster.watching(operator.inject_all(faults)).await {
                 // Whatever the judge found after this would only be its consequences.
                 clients.recorder.write(&Event::Stuck(format!("{error:#}")));
@@ -137,7 +162,7 @@ pub async fn run(
     final_checks::trace(&clients).await;
 
     say("Training the twin.");
-    if let Subject::Local(cluster, _) = subject {
+    if let Subject::Local(cluster, ..) = subject {
         cluster.kill_all();
     }
     let twin = init_twin(
@@ -150,6 +175,18 @@ pub async fn run(
         .recorder
         .write(&final_checks::train_twin(&clients, &twin, settings.patience).await?);
     clients.recorder.flush()
+}
+
+/// As `load_population`, with each watched patient's marker in their stays.
+async fn load_marked(recorder: &Recorder) -> Result<()> {
+    let (sites, patients) = (recorder.founders(), &recorder.patients);
+    for (site, number) in sites.iter().zip(1..) {
+        final_checks::load_all(site, patients.enrolled_at(number)).await?;
+    }
+    for links in Vec::from_iter(patients.population.links()).chunks(IDS_MAX / 10) {
+        retry(PATIENCE, || sites[0].link(links)).await?;
+    }
+    Ok(())
 }
 
 fn founding_arrangement(serving: Digest, sites: usize) -> Arrangement {

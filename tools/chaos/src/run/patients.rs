@@ -8,7 +8,7 @@ use tamsin_client::{Client, Error};
 use tamsin_records::{Format, PatientId, Stay, to_csv, to_question};
 use tamsin_testbed::synth::{Ids, Population, qualified};
 
-use super::lock;
+use super::{lock, telltale};
 use crate::record::{Answer, Patient, Site};
 
 /// So few that even a short-lived version is asked each of them at several sites.
@@ -17,6 +17,8 @@ const HOURS_A_QUESTION: usize = 24;
 
 pub(super) struct Patients {
     pub population: Arc<Population>,
+    /// Whether stays carry their patient's marker.
+    pub are_marked: bool,
     /// Each as JSON and as CSV.
     questions: Vec<(Bytes, Bytes)>,
     register: Mutex<Register>,
@@ -32,7 +34,7 @@ struct Register {
 }
 
 impl Patients {
-    pub(super) fn new(population: Arc<Population>) -> Self {
+    pub(super) fn new(population: Arc<Population>, are_marked: bool) -> Self {
         let question = |number| {
             let mut stay = population.held_out(number as u32);
             stay.rows.truncate(HOURS_A_QUESTION);
@@ -41,6 +43,7 @@ impl Patients {
         Self {
             questions: (0..QUESTIONS).map(question).collect(),
             population,
+            are_marked,
             register: Mutex::default(),
         }
     }
@@ -55,7 +58,15 @@ impl Patients {
             stay.patient = PatientId::new(format!("new-{count}")).expect("under 128 bytes");
         }
         register.ids.insert(number, (site, stay.patient.clone()));
-        (Patient::Arrival(number), stay)
+        let patient = Patient::Arrival(number);
+        (patient, self.marked(patient, stay))
+    }
+
+    fn marked(&self, patient: Patient, mut stay: Stay) -> Stay {
+        if self.are_marked {
+            telltale::mark(patient, &mut stay);
+        }
+        stay
     }
 
     /// The id by which the patient is erased and linked: the same one at every site, but without
@@ -121,18 +132,23 @@ impl Patients {
 
     /// The stays that a site is given at the start. A hospital that joins later has none.
     pub(super) fn enrolled_at(&self, site: Site) -> impl Iterator<Item = Stay> + Send {
-        self.is_founder(site)
-            .then(|| self.population.stays_at(site - 1))
-            .into_iter()
-            .flatten()
+        let population = &self.population;
+        let numbers = self
+            .is_founder(site)
+            .then(|| population.patients_at(site - 1));
+        numbers.into_iter().flatten().flat_map(move |number| {
+            let stays = population.stays_of(site - 1, number);
+            stays.map(move |stay| self.marked(Patient::Enrolled(number), stay))
+        })
     }
 
     /// A stay under this patient's id that no site has seen.
     pub(super) fn new_stay(&self, site: Site, patient: Patient) -> Stay {
-        Stay {
+        let stay = Stay {
             patient: self.id_at(site, patient),
             encounter: "readmission".into(),
             ..self.population.held_out(0)
-        }
+        };
+        self.marked(patient, stay)
     }
 }

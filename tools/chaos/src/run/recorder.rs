@@ -18,8 +18,8 @@ use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Format, Stay};
 use tokio::sync::watch;
 
-use super::lock;
 use super::patients::Patients;
+use super::{lock, telltale};
 use crate::record::*;
 
 /// Longer than a pause, so that we hear what a site says as it wakes.
@@ -198,6 +198,18 @@ impl Recorder {
             .await?;
         lock(&self.versions).insert(answer.version);
         Some(answer)
+    }
+
+    /// Asks about those of the patients who are watched.
+    pub(super) async fn probe(&self, site: Site, patients: &[Patient]) -> Option<()> {
+        let mut watched = patients.to_vec();
+        watched.retain(|&patient| telltale::is_watched(patient));
+        if watched.is_empty() {
+            return Some(());
+        }
+        let request = |client| telltale::ask(client, &watched);
+        let exchange = |reply| Exchange::Probe(watched.clone(), reply);
+        self.call(site, request, exchange).await.map(drop)
     }
 
     pub(super) async fn load(

@@ -1,5 +1,7 @@
 //! Short runs of `tamsin-lab chaos`, which between them meet every kind of fault.
 
+use std::path::Path;
+
 use serde_json::Value;
 
 const OUTAGES: &str = "kill-site,pause-site,restore-site,wipe-site,damage-checkpoints,\
@@ -10,8 +12,12 @@ const CHANGES: &str = "join,remove,remove-down-site,switch,abandon";
 const RECOVERIES: &str = "wipe-ledger,restore-ledger,recover-without-site,crash-during-recovery";
 const CHANGES_THEN_RECOVERIES: &str = "join-then-recover,propose-then-recover,switch-then-recover";
 
-/// Returns the verdict.
+/// Returns the verdict. With `--members`, the learner is the one whose members tell whom they saw.
 fn keeps_every_promise(faults: &str, flags: &str) -> Value {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let python = flags
+        .contains("--members")
+        .then(|| ["--python".into(), root.join("target/venv/bin/python")]);
     let scratch = tempfile::tempdir().unwrap();
     let output = crate::lab()
         .args(
@@ -20,6 +26,8 @@ fn keeps_every_promise(faults: &str, flags: &str) -> Value {
         .args("--duration 30s --rate 200 --erasures 8 --storm 40".split(' '))
         .args(["--faults", faults])
         .args(flags.split(' '))
+        .args(python.into_iter().flatten())
+        .env("PYTHONPATH", root.join("python/src"))
         .current_dir(scratch.path())
         .output()
         .unwrap();
@@ -122,4 +130,31 @@ fn a_removal_survives_a_recovery() {
 fn hospitals_that_number_their_own_patients_keep_every_promise() {
     let faults = format!("kill-all,pause-site,restore-site,wipe-site,join,remove,{RECOVERIES}");
     keeps_every_promise(&faults, "--hubs 1 --learner ridge --linked 0.3 --seed 7");
+}
+
+fn no_member_is_stale(faults: &str, flags: &str) {
+    let verdict = keeps_every_promise(faults, flags);
+    assert_tested(&verdict, "forgotten");
+    assert_tested(&verdict, "remembered");
+}
+
+#[test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+fn shared_python_members_reveal_no_erased_patient() {
+    let faults = "kill-workers,pause-workers,pause-site,recompute-without-holder,join";
+    no_member_is_stale(faults, "--hubs 1 --members shared --seed 9");
+}
+
+#[test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+fn python_members_at_home_reveal_no_erased_patient() {
+    let faults = "kill-workers,pause-workers,restore-site,recompute-mid-replay,switch";
+    no_member_is_stale(faults, "--hubs 1 --members at-home --seed 10");
+}
+
+#[test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+fn python_members_from_ray_reveal_no_erased_patient() {
+    let faults = "kill-ray-node,pause-ray-node,kill-ray";
+    no_member_is_stale(faults, "--hubs 1 --members shared --ray --seed 11");
 }

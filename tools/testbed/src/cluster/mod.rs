@@ -30,7 +30,7 @@ pub struct Cluster {
 }
 
 /// A test that has panicked must still be able to kill its nodes.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 

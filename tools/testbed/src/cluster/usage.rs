@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use crate::processes::children;
+
 /// `/proc` counts in these on every architecture that we build for.
 const TICKS_A_SECOND: f64 = 100.0;
 
@@ -38,13 +40,7 @@ impl Usage {
 
     /// Of a process and its living descendants.
     pub(super) fn of_family(pid: u32) -> Option<Self> {
-        let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
-        let children: String = threads
-            .flat_map(|thread| fs::read_to_string(thread.path().join("children")))
-            .collect();
-        let children = children
-            .split_whitespace()
-            .filter_map(|child| Self::of_family(child.parse().ok()?));
+        let children = children(pid).into_iter().filter_map(Self::of_family);
         Some(children.fold(Self::of_process(pid)?, |sum, child| Self {
             peak_bytes: sum.peak_bytes + child.peak_bytes,
             cpu_seconds: sum.cpu_seconds + child.cpu_seconds,

@@ -1,6 +1,7 @@
 //! One honest record, and a lie for each rule.
 
 mod links;
+mod memories;
 mod operations;
 
 use serde_json::{Value, json};

@@ -57,6 +57,11 @@ impl Operator<'_> {
             }
             Change::Join => {
                 let newcomer = cluster.admit(home.name()).await?;
+                if let Some(python) = self.python {
+                    python
+                        .install(cluster, self.recorder.site_count() + 1)
+                        .await?;
+                }
                 cluster.start(newcomer.name())?;
                 self.recorder.welcome(&newcomer);
                 let site = self.recorder.site_count();

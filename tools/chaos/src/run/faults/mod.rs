@@ -7,13 +7,15 @@ mod operator;
 mod outages;
 mod recomputing;
 mod rollbacks;
+mod workers;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 
 use self::changes::Change;
 pub(super) use self::operator::Operator;
 use self::rollbacks::Loss;
+use super::Python;
 
 /// One kind of fault. A node that it takes down stays down for up to two leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -92,16 +94,33 @@ pub enum Fault {
     ProposeThenRecover,
     /// Another model is switched to, and then the ledger is lost and recovered
     SwitchThenRecover,
+    /// kill -9 of a site's Python workers
+    KillWorkers,
+    /// A site's Python workers are frozen until an erasure there is complete
+    PauseWorkers,
+    /// kill -9 of a Ray node that has a worker
+    KillRayNode,
+    /// Such a node is frozen until an erasure is complete
+    PauseRayNode,
+    /// kill -9 of the whole Ray cluster, and a new one is started
+    KillRay,
 }
 
 impl Fault {
-    /// Some faults leave it to the other hubs to keep the ledger.
-    pub fn is_survivable_with(self, hubs: usize) -> bool {
-        hubs > 1
-            || !matches!(
-                self,
-                Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger
-            )
+    /// The flags that this fault needs and the federation lacks. Some faults leave it to the other
+    /// hubs to keep the ledger, and some strike what only a Python learner has.
+    pub fn lacks(self, hubs: usize, python: Option<&Python>) -> Option<&'static str> {
+        match self {
+            Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger => {
+                (hubs == 1).then_some("--hubs 3 or 5")
+            }
+            Self::KillWorkers | Self::PauseWorkers => python.is_none().then_some("--python"),
+            Self::KillRayNode | Self::PauseRayNode | Self::KillRay => {
+                let ray = python.and_then(|python| python.ray.as_ref());
+                ray.is_none().then_some("--python and --ray")
+            }
+            _ => None,
+        }
     }
 
     fn name(self) -> String {
@@ -114,7 +133,13 @@ impl Fault {
 impl Operator<'_> {
     /// Injects the fault, records it and undoes it.
     async fn inject(&mut self, fault: Fault) -> Result<()> {
+        let ray = self.python.and_then(|python| python.ray.as_ref());
         match fault {
+            Fault::KillWorkers | Fault::PauseWorkers => self.strike_workers().await,
+            Fault::KillRayNode | Fault::PauseRayNode => {
+                self.strike_ray_node(ray.context("there is no Ray")?).await
+            }
+            Fault::KillRay => self.lose_ray(ray.context("there is no Ray")?).await,
             Fault::WipeThenRestoreSite => self.wipe_then_restore().await,
             Fault::DamageKeys | Fault::DamageSettings | Fault::DamageHub => {
                 self.damage_files().await

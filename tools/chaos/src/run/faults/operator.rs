@@ -12,7 +12,7 @@ use super::Fault;
 use crate::record::*;
 use crate::run::clients::Clients;
 use crate::run::recorder::Recorder;
-use crate::run::{Settings, lock};
+use crate::run::{Python, Settings, lock};
 
 /// The operator's own hospital. It is never removed, nor left out of a recovery.
 pub(super) const HOME: Site = 1;
@@ -23,6 +23,7 @@ const RESERVED: usize = 12;
 /// Breaks the federation, and does what the runbooks say.
 pub(in crate::run) struct Operator<'a> {
     pub(super) cluster: &'a Cluster,
+    pub(super) python: Option<&'a Python>,
     pub(super) clients: &'a Arc<Clients>,
     pub(super) recorder: &'a Recorder,
     pub(super) settings: Settings,
@@ -42,6 +43,7 @@ pub(in crate::run) struct Operator<'a> {
 impl<'a> Operator<'a> {
     pub fn new(
         cluster: &'a Cluster,
+        python: Option<&'a Python>,
         clients: &'a Arc<Clients>,
         settings: Settings,
         arrangement: Arrangement,
@@ -50,6 +52,7 @@ impl<'a> Operator<'a> {
         let all = &mut lock(&clients.memory).victims;
         Self {
             cluster,
+            python,
             clients,
             recorder: &clients.recorder,
             settings,
