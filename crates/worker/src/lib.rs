@@ -25,6 +25,7 @@ mod serving;
 mod session;
 mod slice;
 mod source;
+mod starting;
 
 use std::path::Path;
 use std::sync::Arc;

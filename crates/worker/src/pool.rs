@@ -15,6 +15,7 @@ use crate::process::Worker;
 use crate::sample::Sample;
 use crate::serving::Form;
 use crate::source::Source;
+use crate::starting::Starting;
 
 /// The scheduler asks for the capacity at every step, and the site's files are read less often.
 const REREADING: Duration = Duration::from_secs(1);
@@ -33,10 +34,12 @@ pub struct Pool {
     wanted: Identity,
     /// As it was when the pool was made, since it names the lineage.
     pub pinned: SampleModel,
-    sample: Sample,
+    sample: Arc<Sample>,
     workers: Workers,
     /// No more than there have been runs under way at once.
     idle: Mutex<Vec<Worker>>,
+    /// Workers on this machine whose runs were stopped while they started.
+    unclaimed: Mutex<Vec<Starting>>,
     cluster: Mutex<Option<Arc<Cluster>>>,
     /// Whether the site's settings name a cluster, and when they were read.
     has_cluster: Mutex<Option<(bool, Instant)>>,
@@ -55,9 +58,10 @@ impl Pool {
         Self {
             pinned,
             wanted,
-            sample,
+            sample: Arc::new(sample),
             workers,
             idle: Mutex::default(),
+            unclaimed: Mutex::default(),
             cluster: Mutex::default(),
             has_cluster: Mutex::default(),
         }
@@ -81,12 +85,27 @@ impl Pool {
         if let Some(worker) = freed() {
             return Ok(worker);
         }
-        let admit = |worker: &mut Worker| {
-            self.wanted.require_code(&worker.greeting().identity)?;
-            self.pinned.require_hardware(&worker.greeting().hardware)?;
-            self.verify(worker)
+        let (wanted, pinned) = (self.wanted.clone(), self.pinned.clone());
+        let sample = Arc::clone(&self.sample);
+        let admit = move |worker: &mut Worker| {
+            wanted.require_code(&worker.greeting().identity)?;
+            pinned.require_hardware(&worker.greeting().hardware)?;
+            pinned.require(&sample.on_own_hardware(worker)?)
         };
-        self.source()?.obtain(stop, admit, freed)
+        let source = self.source()?;
+        // A stopped run's place on a cluster is wanted by another lineage, so its start ends too.
+        if source.cluster.is_some() {
+            return source.obtain(stop, admit, freed);
+        }
+        let unclaimed = lock(&self.unclaimed).pop();
+        let starting = match unclaimed {
+            Some(starting) => starting,
+            None => Starting::begin(move |stop| source.obtain(stop, admit, || None))?,
+        };
+        starting.wait(stop).unwrap_or_else(|| {
+            lock(&self.unclaimed).push(starting);
+            Err(Error::Stopped)
+        })
     }
 
     /// Keeps a worker that says within `patience` that it has dropped its slices, and ends any

@@ -10,8 +10,8 @@ use crate::launch::Launch;
 use crate::link::{Audience, Link, Process};
 use crate::process::{Keeper, Worker};
 
-/// How often a wait for room on the cluster looks whether it is still needed.
-const GLANCE: Duration = Duration::from_millis(50);
+/// How often a wait for a worker looks whether it is still needed.
+pub const GLANCE: Duration = Duration::from_millis(50);
 
 /// How many workers may be lost before they have started, with no node blamed. Ray ends workers when
 /// memory is short, and places them on a dead node until it notices.

@@ -276,3 +276,34 @@ async fn a_hanging_candidate_holds_up_no_erasure_and_its_workers_end_with_it_or_
     );
     has_workers(false).await
 }
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn erasures_do_not_end_a_candidates_workers_while_they_start() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let cluster = Region::launch(Spec::new(1).with(SMALL_LAYOUT)).await?;
+    let mut install = cluster.command();
+    install.args(["learner", "install", &flaky.command()]);
+    let installed = install.arg(cluster.dir().join("site-1")).output()?;
+    assert!(installed.status.success());
+    fs::write(flaky.file("fault"), "start slowly")?;
+    model(&cluster, "propose", &["--worker", &flaky.command()]).await?;
+    let first_workers = eventually("a worker to be starting", PATIENCE, || async {
+        let names = fs::read_dir(flaky.0.path())?.flatten();
+        let names = names.filter_map(|entry| entry.file_name().into_string().ok());
+        let pids = names.filter_map(|name| name.strip_prefix("starting-").map(str::to_owned));
+        let pids: Vec<String> = pids.collect();
+        ensure!(!pids.is_empty(), "none is");
+        Ok(pids)
+    })
+    .await?;
+
+    // So many that every shard's first slice has one of them.
+    cluster.forget(&cluster.first(60)).await?;
+    fs::remove_file(flaky.file("fault"))?;
+    model(&cluster, "switch", &["--wait"]).await?;
+    for pid in first_workers {
+        assert!(Path::new("/proc").join(&pid).exists(), "{pid} was ended");
+    }
+    Ok(())
+}

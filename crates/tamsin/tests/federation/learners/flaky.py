@@ -41,6 +41,10 @@ class Flaky(tamsin.Learner):
             case "hang" if is_a_sites_worker():
                 fault.with_suffix(".hanging").touch()
                 time.sleep(3600)
+            case "start slowly" if is_a_sites_worker():
+                (fault.parent / f"starting-{os.getpid()}").touch()
+                while fault.exists():
+                    time.sleep(0.05)
             case "stall":
                 while fault.exists():
                     time.sleep(0.05)
