@@ -15,6 +15,8 @@
 //! While the site waits, [`Pulse`]s tell a slow worker from a hung one, and both from a lost node.
 
 use std::io::{self, ErrorKind};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use humantime::format_duration;
@@ -227,6 +229,26 @@ impl Worker {
         talk: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
         stop.interrupting(self.link.interrupter(), || talk(self))?
+    }
+
+    /// As [`Self::until`], but hangs up only if `talk` is still going on `grace` after the request.
+    pub fn until_after<T>(
+        &mut self,
+        grace: Duration,
+        stop: &Stop,
+        talk: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let (hang_up, (_talking, ended)) = (self.link.interrupter(), mpsc::channel::<()>());
+        let hang_up_later = move || {
+            thread::spawn(move || {
+                if ended.recv_timeout(grace) == Err(RecvTimeoutError::Timeout) {
+                    hang_up();
+                }
+            });
+        };
+        let mut outcome = Err(Error::Stopped);
+        let unstopped = stop.interrupting(hang_up_later, || outcome = talk(self));
+        outcome.or_else(|error| unstopped.and(Err(error)))
     }
 
     /// Whether it can still be counted on. A scheduler may end a worker that has been idle, and one

@@ -15,6 +15,10 @@ use crate::slice::Slice;
 /// How many workers on a cluster may fail at one step before the run does.
 const ATTEMPTS: u32 = 3;
 
+/// How long a worker on this machine gets to finish a step that is no longer wanted. It is about what
+/// starting another would cost, which a candidate would otherwise pay for every erasure.
+const FINISHING: Duration = Duration::from_secs(5);
+
 /// How long a worker gets to drop its slices after a run's last step, before it is ended.
 const FORGETTING: Duration = Duration::from_secs(5);
 /// The same for a run that is given up between two steps. The scheduler's own thread waits then.
@@ -53,6 +57,7 @@ impl WorkerRun {
     fn persist(&mut self, step: Step, stop: &Stop) -> Result<Trained, Error> {
         let mut failures = 0;
         loop {
+            stop.check()?;
             self.worker.take_if(|worker| !worker.is_there());
             let mut worker = match self.worker.take() {
                 Some(worker) => worker,
@@ -62,7 +67,17 @@ impl WorkerRun {
                 }
             };
             // On any failure the worker is dropped.
-            let error = match worker.until(stop, |worker| self.step(worker, step)) {
+            let take_step = |worker: &mut Worker| self.step(worker, step);
+            let outcome = match worker.is_on_ray() {
+                // Another lineage may be waiting for its place.
+                true => worker.until(stop, take_step),
+                false => worker.until_after(FINISHING, stop, take_step),
+            };
+            let error = match outcome {
+                Ok(_) if stop.check().is_err() => {
+                    self.pool.give_back(worker, FORGETTING);
+                    return Err(Error::Stopped);
+                }
                 Ok(trained) => {
                     self.worker = Some(worker);
                     return Ok(trained);
