@@ -3,9 +3,11 @@
 //! The lanes bound what can wait here.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 const THREADS_MAX: usize = 8;
 
@@ -23,7 +25,14 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
         .expect("the process can start a few threads")
 });
 
-/// Runs work on tables. Parallel iterators in it share the same few threads.
+/// The threads that all calls of [`map`] together may add to their first.
+static HELPERS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(POOL.current_num_threads() - 1));
+
+/// Fewer items than this are not worth a thread.
+const ITEMS_A_THREAD: usize = 16;
+
+/// Runs work on tables.
 pub async fn bulk<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (done, result) = oneshot::channel();
     POOL.spawn(move || _ = done.send(work()));
@@ -35,9 +44,76 @@ pub fn detached(work: impl FnOnce() + Send + 'static) {
     POOL.spawn(work);
 }
 
+/// Maps items in parallel, within [`bulk`] work, until one gives `None`.
+///
+/// A parallel iterator will not do. While it waits, its thread takes up other requests' work, and
+/// cannot return before that has ended. A batch that was buried so would keep its version for as
+/// long as more batches came, and the site could meanwhile sign neither a fence nor a certificate.
+pub fn map<I: Sync, T: Send>(items: &[I], work: impl Fn(&I) -> Option<T> + Sync) -> Option<Vec<T>> {
+    let next = AtomicUsize::new(0);
+    let take_turns = || {
+        let indices = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        let taken = indices.map_while(|index| Some((index, items.get(index)?)));
+        let done = taken.map(|(index, item)| Some((index, work(item)?)));
+        done.collect::<Option<Vec<_>>>()
+    };
+    let wanted = 0..items.len() / ITEMS_A_THREAD;
+    let helpers: Vec<_> = wanted.map_while(|_| HELPERS.try_acquire().ok()).collect();
+    // These threads inherit the pool's niceness.
+    let shares: Option<Vec<_>> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..=helpers.len())
+            .map(|_| scope.spawn(take_turns))
+            .collect();
+        let ended = threads.into_iter().map(|thread| thread.join());
+        ended
+            .map(|share| share.expect("a panic ends the process"))
+            .collect()
+    });
+    let mut done: Vec<_> = shares?.into_iter().flatten().collect();
+    done.sort_unstable_by_key(|&(index, _)| index);
+    Some(done.into_iter().map(|(_, value)| value).collect())
+}
+
 /// Runs work that must not queue behind tables, such as reading a storm's ids.
 pub async fn urgent<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work)
         .await
         .expect("the work neither panics nor is cancelled")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_map_keeps_the_order_and_fails_with_any_item() {
+        let items: Vec<usize> = (0..1000).collect();
+        assert_eq!(map(&items, |&item| Some(item)), Some(items.clone()));
+        assert_eq!(map(&items, |&item| (item != 500).then_some(item)), None);
+    }
+
+    #[tokio::test]
+    async fn no_batch_is_buried_under_another() {
+        thread_local!(static UNDER_WAY: Cell<u32> = const { Cell::new(0) });
+        let batch = || {
+            let beneath = UNDER_WAY.replace(UNDER_WAY.get() + 1);
+            // Items of unequal cost leave one thread waiting for another.
+            let work = |&micros: &u64| {
+                thread::sleep(Duration::from_micros(micros));
+                Some(())
+            };
+            map(&[[100; 16], [1000; 16]].concat(), work);
+            UNDER_WAY.set(beneath);
+            beneath
+        };
+        let mut batches = tokio::task::JoinSet::new();
+        for _ in 0..100 {
+            batches.spawn(bulk(batch));
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(batches.join_all().await, [0; 100]);
+    }
 }

@@ -3,7 +3,6 @@
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
-use rayon::prelude::*;
 use serde::Deserialize;
 use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction, Warning};
 use tamsin_records::{Batch, Labels, Row, parse_question, screen};
@@ -101,11 +100,9 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         batch.unite(patients.collect())?;
         let warnings = screen_table(&mut batch);
         let served = app.site.predict_batch(|model, must_give_way| {
-            batch
-                .stays
-                .par_iter()
-                .map(|stay| (!must_give_way()).then(|| model.risks(&stay.rows)))
-                .collect()
+            pools::map(&batch.stays, |stay| {
+                (!must_give_way()).then(|| model.risks(&stay.rows))
+            })
         })?;
         let by_stay: Vec<Vec<f64>> = served.value;
         let risks = batch.in_row_order(by_stay);
