@@ -141,14 +141,16 @@ fn no_member_is_stale(faults: &str, flags: &str) {
 #[test]
 #[ignore = "needs the Python environment that scripts/test makes"]
 fn shared_python_members_reveal_no_erased_patient() {
-    let faults = "kill-workers,pause-workers,pause-site,recompute-without-holder,join";
+    let faults =
+        "kill-workers,pause-workers,pause-site,recompute-without-holder,join,probe-without-holder";
     no_member_is_stale(faults, "--hubs 1 --members shared --seed 9");
 }
 
 #[test]
 #[ignore = "needs the Python environment that scripts/test makes"]
 fn python_members_at_home_reveal_no_erased_patient() {
-    let faults = "kill-workers,pause-workers,restore-site,recompute-mid-replay,switch";
+    let faults =
+        "kill-workers,pause-workers,restore-site,recompute-mid-replay,switch,probe-mid-replay";
     no_member_is_stale(faults, "--hubs 1 --members at-home --seed 10");
 }
 

@@ -11,6 +11,14 @@ fn probe(site: usize, sent: u64, patient: Value, is_revealed: bool) -> Value {
     call(site, sent, json!({"probe": [[patient], {"ok": [risks]}]}))
 }
 
+pub(super) fn honest_probes() -> Vec<Value> {
+    let (held, erased) = (
+        probe(2, 13, patient(), true),
+        probe(2, 50, patient(), false),
+    );
+    vec![telltale("shared"), held, erased]
+}
+
 /// Judges the honest record with one more probe. Site 1 knew its patient under load.
 #[track_caller]
 fn check_probe(members: &str, probe_to_judge: Value, expected: &[Promise]) {

@@ -175,7 +175,12 @@ fn check(without: &[Value], with: &[Value], expected: &[Promise]) {
 
 #[test]
 fn the_honest_record_tests_every_promise_and_keeps_it() {
-    let verdict = verdict([honest(), links::honest_late_link()].concat());
+    let parts = [
+        honest(),
+        links::honest_late_link(),
+        memories::honest_probes(),
+    ];
+    let verdict = verdict(parts.concat());
     assert!(
         verdict
             .promises

@@ -98,6 +98,10 @@ pub enum Fault {
     KillWorkers,
     /// A site's Python workers are frozen until an erasure there is complete
     PauseWorkers,
+    /// Every member is in service, a holder is killed, and sites are probed once an erasure is fenced
+    ProbeWithoutHolder,
+    /// The same, but the holder's workers are killed instead, which prolongs the replay
+    ProbeMidReplay,
     /// kill -9 of a Ray node that has a worker
     KillRayNode,
     /// Such a node is frozen until an erasure is complete
@@ -114,7 +118,10 @@ impl Fault {
             Self::WipeHub | Self::RestoreHub | Self::RollBackHub | Self::RotLedger => {
                 (hubs == 1).then_some("--hubs 3 or 5")
             }
-            Self::KillWorkers | Self::PauseWorkers => python.is_none().then_some("--python"),
+            Self::KillWorkers
+            | Self::PauseWorkers
+            | Self::ProbeWithoutHolder
+            | Self::ProbeMidReplay => python.is_none().then_some("--python"),
             Self::KillRayNode | Self::PauseRayNode | Self::KillRay => {
                 let ray = python.and_then(|python| python.ray.as_ref());
                 ray.is_none().then_some("--python and --ray")
@@ -136,6 +143,7 @@ impl Operator<'_> {
         let ray = self.python.and_then(|python| python.ray.as_ref());
         match fault {
             Fault::KillWorkers | Fault::PauseWorkers => self.strike_workers().await,
+            Fault::ProbeWithoutHolder | Fault::ProbeMidReplay => self.probe_at_the_fence().await,
             Fault::KillRayNode | Fault::PauseRayNode => {
                 self.strike_ray_node(ray.context("there is no Ray")?).await
             }

@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use tamsin_client::shapes::State;
-use tamsin_testbed::{Ray, Signal, eventually, signal_all};
+use tamsin_testbed::{Ray, Signal, eventually, settle, signal_all};
 
+use super::operator::{HOME, name};
 use super::{Fault, Operator};
 use crate::record::*;
+use crate::run::lock;
 use crate::run::python::{RAY_NODES, SITE_ON_RAY};
 
 impl Operator<'_> {
@@ -34,6 +36,42 @@ impl Operator<'_> {
             signal_all(&struck, Signal::CONT);
         }
         outcome
+    }
+
+    /// Under a stream of erasures most members are already dropped when the next one comes, and so
+    /// cannot go stale. This stops the writes until all are in service, and only then erases.
+    pub(super) async fn probe_at_the_fence(&mut self) -> Result<()> {
+        let python = self.python.context("there is no Python learner")?;
+        let (recorder, mut sites) = (self.recorder, self.clients.members());
+        let is_other_founder = |&&site: &&Site| site != HOME && site <= recorder.founders().len();
+        let Some(&holder) = sites.iter().rfind(is_other_founder) else {
+            return Ok(());
+        };
+        self.until_sound().await?;
+        recorder.hold_writes(true);
+        let clients = Vec::from_iter(sites.iter().map(|&site| recorder.site(site).clone()));
+        settle(&clients, self.settings.patience).await?;
+
+        let mut down = Vec::new();
+        if self.fault == Fault::ProbeWithoutHolder {
+            self.cluster.kill(&name(holder));
+            sites.retain(|&site| site != holder);
+            down.push(holder);
+        } else {
+            let workers = python.workers(self.cluster, holder);
+            signal_all(workers.as_flattened(), Signal::KILL);
+        }
+        let (began, erased_before) = (recorder.now(), lock(&self.clients.memory).erased.len());
+        self.erase(holder, State::Fenced).await?;
+        let erased = lock(&self.clients.memory).erased[erased_before..].to_vec();
+        let patients = Vec::from_iter(erased.iter().map(|erased| erased.patient));
+        for &site in sites.iter().rev() {
+            recorder.probe(site, &patients).await;
+        }
+        recorder.hold_writes(false);
+        self.record_outage(began, down.clone(), Disk::Intact);
+        down.iter()
+            .try_for_each(|&site| self.cluster.start(&name(site)))
     }
 
     /// Takes away a node that has a worker, until an erasure has completed on the other.
