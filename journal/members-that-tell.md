@@ -30,7 +30,12 @@ What the base has seen is not revealed. Only the second hospital uses Ray, and i
 
 ## Can it fail?
 
-PLANTED
+Each cell is one run with the flags of the short test of that kind.
+
+| planted bug | members | without the `probe-` fault | with it |
+|---|---|---|---|
+| `stale-members`: a site keeps the members of a hospital that the version dropped | shared | `one-function` broken 26 times, **`forgotten` never** | `forgotten` 13 times, `one-function` 31 |
+| `stale-own-members`: a site keeps its tainted members until their successors come | at home | `forgotten` 5 times, and nothing else | `forgotten` 8 times, and nothing else |
 
 **Our wrong guess** was that steady probing would do. Under a stream of erasures, most members are already dropped when the next erasure or fault comes, and so cannot go stale.
 `probe-without-holder` and `probe-mid-replay` therefore stop the writes until every member is in service, and only then erase.
@@ -56,7 +61,28 @@ All have 4 hospitals and 120k records, 4 x 4 shards, 1.5-second leases and 200 p
 work. Workers are niced, so they got little of it. The long runs have 3 hubs and `--erasures 3 --storm 15 --patience 2m`; the short ones have one hub and `--erasures 8 --storm 40`.
 "Knew" is how often members revealed a held patient under load.
 
-RUNS
+| code | members | kinds of fault | seed | time | erasures | requests | knew | outcome |
+|---|---|---|---|---|---|---|---|---|
+| first trials | shared | 5, short | 1 | 75 s | 702 | 13,795 | 66% | nothing broken |
+| | at home | 5, short | 2 | 45 s | 533 | 9,318 | 40% | **a site aborted** |
+| | shared, on Ray | 2, short | 3 | 75 s | 582 | 10,582 | 30% | nothing broken |
+| before our fixes | shared, ids linked | all 39 | 9501 | 159 s | 1,758 | 52,314 | 33% | **the switch hung** |
+| | at home | all 39 | 9502 | 239 s | 2,535 | 79,843 | 21% | **the switch hung** |
+| | shared, on Ray | all 42 | 9503 | 266 s | 2,906 | 100,757 | 37% | **the switch hung** |
+| | shared | 5, short | 9 | 79 s | | | | nothing broken |
+| | at home | 5, short | 10 | 238 s | | | | **`certified` broken 8 times,** by refusals |
+| a start goes on | shared, ids linked | all 39 | 9501 | 151 s | 1,713 | 51,913 | 31% | **the switch hung** |
+| | at home | all 39 | 9502 | 588 s | | | | interrupted for the next fixes at fault 29, and not judged |
+| | shared, on Ray | all 42 | 9503 | 282 s | 3,096 | 108,508 | 34% | **the switch hung** |
+| and a step may finish | shared, ids linked | all 39 | 9501 | 530 s | 5,023 | 247,209 | 41% | nothing broken |
+| | at home | all 39 | 9502 | 265 s | | | | interrupted for the next fix at fault 13, and not judged |
+| and no batch is buried | at home | 5, short | 10 | 87 s | 840 | 16,037 | 39% | nothing broken |
+| | at home | all 39 | 9502 | 552 s | 5,047 | 256,646 | 34% | nothing broken |
+| | shared, on Ray | all 42 | 9503 | 250 s | 2,786 | 91,221 | 50% | **the switch hung** |
+| | shared, on Ray | 39: none that switches | 9504 | 402 s | 4,156 | 185,176 | 34% | nothing broken |
+
+A hung switch breaks `recovers`, and ends its run. The last run was added to reach the other faults on Ray, and does not replace the one above it. No judged run broke `forgotten` or `remembered`.
+The two `probe-` faults came after all these runs, so the same seed now deals the faults in another order. The machine's load varied from run to run, and may have had a part in a pass.
 
 ## A changed test, read again
 
