@@ -83,6 +83,7 @@ work. Workers are niced, so they got little of it. The long runs have 3 hubs and
 
 A hung switch breaks `recovers`, and ends its run. The last run was added to reach the other faults on Ray, and does not replace the one above it. No judged run broke `forgotten` or `remembered`.
 The two `probe-` faults came after all these runs, so the same seed now deals the faults in another order. The machine's load varied from run to run, and may have had a part in a pass.
+The three short tests, with those faults and all three fixes, then ran once side by side and passed.
 
 ## A changed test, read again
 
