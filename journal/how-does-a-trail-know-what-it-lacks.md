@@ -40,4 +40,8 @@ so a storm makes its holders write no marks. Nobody waits for a mark: putting it
 whenever the hubs are away. So the loss of the last second alone is not seen, unless it had a request. Hubs learn when a privacy office
 is at work.
 
+A reader from outside hid a gap in two ways, both because we compared only counts. A long old backup passed for the short trail that it replaced, so
+the last id must now be there too. And a ledger that had lost the mark vouched for an empty trail. A mark is now stale after a recovery: a site that starts
+against a stale mark writes a gap if its trail is empty, and otherwise a line that says that nothing could be checked.
+
 A gap is found after it ends. An export of the lost days would not have had its line, so an export adds each gap that touches its period.

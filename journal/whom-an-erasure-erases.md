@@ -84,6 +84,7 @@ A reader who had seen none of this reproduced seven bugs within ten minutes, and
 | The 202, and an open status, did not name a later request for the same person. | Every form of a status names it. |
 | An officer's losing cancellation retracted her winning approval from the register. | The trail says which of the two lost. |
 | A lost request that was asked for again kept the later deadline. | The earlier time of acceptance stands. |
+| (From a second reader.) A recovery made a complete request wait for an open one that was linked to it later, and so moved its `completed_at`. | A person is joined only by links that precede its request. |
 
 What they had in common: the design treated a leftover link as if it were a late one, and a list as if it were its pairs.
 

@@ -21,6 +21,7 @@ const ACTIONS = {
   draft_approved: ["Approved a draft", true],
   draft_submitted: ["An approved draft was accepted", true],
   draft_cancelled: ["Cancelled a draft", true],
+  unwitnessed: ["The trail could not be checked for gaps, because the ledger had been lost"],
   approval_overtaken: ["An approval did nothing, because another decision came first"],
   cancellation_overtaken: ["A cancellation did nothing, because another decision came first"],
   certificate_issued: ["Opened or took a certificate", true],

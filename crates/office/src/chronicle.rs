@@ -56,8 +56,15 @@ impl Chronicle {
             return None;
         }
         let mut kept = std::mem::take(&mut self.ids_at_start);
+        let was_empty = kept.is_empty();
         kept.retain(|&id| id <= witnessed.last_id);
+        // An old backup may be longer than the trail that it replaces, but lacks its last event.
+        let lacks_last = witnessed.events > 0 && kept.last() != Some(&witnessed.last_id);
         let missing = witnessed.events.saturating_sub(kept.len() as u64);
+        let missing = missing.max(lacks_last.into());
+        if missing == 0 && witnessed.is_stale {
+            return Some(unwitnessed(was_empty));
+        }
         // Ids are times in microseconds. If the last event is there, any earlier one may be lost.
         let last_kept = kept.last().filter(|&&id| id != witnessed.last_id);
         let since = Timestamp(last_kept.map_or(0, |&id| id as u64 / 1000));
@@ -71,6 +78,20 @@ impl Chronicle {
             since: Some(since),
             ..Event::anonymous(Action::Gap).detail(&detail)
         })
+    }
+}
+
+/// What to say at a start, if the ledger has lost its word on how long the trail was.
+fn unwitnessed(was_empty: bool) -> Event {
+    if !was_empty {
+        let detail = "the ledger was recovered, and cannot show whether this trail is an old copy";
+        return Event::anonymous(Action::Unwitnessed).detail(detail);
+    }
+    let detail = "the trail was empty at this start, and the ledger has lost its count of the \
+                  earlier events";
+    Event {
+        since: Some(Timestamp(0)),
+        ..Event::anonymous(Action::Gap).detail(detail)
     }
 }
 
@@ -98,7 +119,7 @@ impl Office {
     pub fn check_for_gap(&self, witnessed: TrailMark) {
         let gap = lock(&self.chronicle).find_gap(witnessed);
         if let Some(gap) = gap {
-            tracing::error!(missing = gap.count, "the audit trail has a gap");
+            tracing::error!(finding = gap.detail, "the audit trail may not be whole");
             self.append(&mut lock(&self.register), gap, Urgency::Awaited);
         }
     }
@@ -174,5 +195,37 @@ impl Office {
             reference: request.as_ref().and_then(|first| first.reference.clone()),
             who: request.map(|first| first.requested_by),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a site that starts with events of these `ids` says, if the ledger has this mark.
+    fn finding(ids: &[i64], (last_id, events): (i64, u64), is_stale: bool) -> Option<Action> {
+        let mut chronicle = Chronicle::default();
+        for &id in ids {
+            chronicle.replay(id, &Event::anonymous(Action::Started));
+        }
+        let mark = TrailMark {
+            last_id,
+            events,
+            is_stale,
+        };
+        chronicle.find_gap(mark).map(|event| event.action)
+    }
+
+    #[test]
+    fn a_long_old_backup_does_not_pass_for_the_short_trail_that_it_replaces() {
+        assert_eq!(finding(&[1, 2, 3], (9, 2), false), Some(Action::Gap));
+        assert_eq!(finding(&[8, 9, 10], (9, 2), false), None);
+    }
+
+    #[test]
+    fn a_mark_that_the_ledger_has_lost_vouches_for_nothing() {
+        assert_eq!(finding(&[], (0, 0), false), None);
+        assert_eq!(finding(&[], (0, 0), true), Some(Action::Gap));
+        assert_eq!(finding(&[1], (0, 0), true), Some(Action::Unwitnessed));
     }
 }

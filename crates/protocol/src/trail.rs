@@ -12,6 +12,8 @@ pub struct TrailMark {
     pub last_id: i64,
     /// How many events there are.
     pub events: u64,
+    /// Whether the ledger has lost entries since, which may have had a later mark.
+    pub is_stale: bool,
 }
 
 impl TrailMark {

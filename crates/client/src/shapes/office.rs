@@ -178,6 +178,8 @@ pub enum Action {
     /// At least `count` events are missing from the time between `since` and `at`, because the
     /// trail was emptied, restored or damaged.
     Gap,
+    /// The site started after a loss of the ledger, which therefore could not check the trail.
+    Unwitnessed,
     /// The ledger has requests to erase these patients of this hospital, from `asked_at_site`.
     PatientsErased,
     /// Links brought these further identifiers into a request that this site took.

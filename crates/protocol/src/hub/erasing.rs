@@ -112,22 +112,29 @@ impl EntryBuilder<'_> {
     }
 
     /// Erases every identifier that the erasures around `start` take with them. A reviewed erasure
-    /// takes only those in `reviewed`. Returns the person: all the erased identifiers that links
-    /// join to `start`, whenever they were erased.
+    /// takes only those in `reviewed`. Returns the person: all the erased identifiers that earlier
+    /// links join to `start`, whenever they were erased.
     fn follow_links(
         &self,
         batch: &mut Batch,
         start: Pseudonym,
         reviewed: &[Pseudonym],
     ) -> BTreeSet<Pseudonym> {
+        let request_for = |batch: &Batch, erased| {
+            let request = self.request_for(batch, erased);
+            request.expect("only erased identifiers are reached")
+        };
+        let first = request_for(batch, start);
         let mut taken_along = BTreeSet::from([start]);
         self.links.reach(start, |link, to| {
-            if self.request_for(batch, to).is_some() {
-                return true;
-            }
             let from = link.other_end(to).pseudonym;
-            let cause = self.request_for(batch, from);
-            let cause = cause.expect("only erased identifiers are reached");
+            let cause = request_for(batch, from);
+            if self.request_for(batch, to).is_some() {
+                // A recovery must not make a request wait for somebody who was linked to it later.
+                return [first, cause]
+                    .iter()
+                    .any(|each| link.position.precedes(each.position));
+            }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
             let follows = link.is_followed_at(cause.position) && (!cause.reviewed || was_shown());
             if follows {

@@ -29,6 +29,7 @@ impl State {
 
     fn await_vouch(&mut self, site: SiteId) {
         self.erasures.doubt_roster(site);
+        self.member_mut(site).trail.is_stale = true;
         self.halt
             .iter_mut()
             .for_each(|awaited| _ = awaited.insert(site));

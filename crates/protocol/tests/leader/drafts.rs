@@ -310,6 +310,23 @@ fn a_request_that_returns_keeps_its_deadline_though_somebody_has_asked_again() {
 }
 
 #[test]
+fn a_recovery_does_not_make_a_request_wait_for_an_erasure_that_was_linked_to_it_later() {
+    let mut lost = Script::new();
+    lost.call(HOLDER, Call::erase([PATIENT]));
+    lost.call(HOLDER, add(&[&[UNHELD, STRANGER]]));
+    lost.call(HOLDER, Call::erase([UNHELD]));
+    lost.call(HOLDER, add(&[&[UNHELD, PATIENT]]));
+
+    let mut script = Script::new();
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    let status = script.status(UNHELD).unwrap();
+    assert_eq!(
+        (status.stage, status.unfinished),
+        (Stage::Complete, vec![PATIENT])
+    );
+}
+
+#[test]
 fn a_link_that_returns_does_not_add_to_a_reviewed_request() {
     let mut script = later_history();
     script.call(HOLDER, erase_reviewed(PATIENT, &[]));
