@@ -14,10 +14,11 @@ on the training patients would describe the population better, but nothing learn
 | an impossible value (22 of the 25 are `FiO2`) | 0.08% |
 | under 18 | 0.07% |
 | no measurement in the whole stay | 0.003% |
-| eight or more hours missing | 0.42% |
-| **any of these** | **0.57%** |
+| eight or more hours without a measurement | 1.15% |
+| **any of these** | **1.29%** |
+| *replaced:* eight or more hours without a row | 0.42% |
 | *not chosen:* the stay does not begin at hour 1 | 22% |
-| *not chosen:* six or more hours missing | 1.3% |
+| *not chosen:* six, or twelve, hours without a measurement (counted in the files) | 3.0%, 0.42% |
 | *not chosen:* no measurement yet, judged at each row of a batch | 78% |
 
 The last was the first design. Most real stays begin with an hour in which nothing is charted, so nearly every batch would have had the warning.
@@ -25,3 +26,18 @@ The last was the first design. Most real stays begin with an hour in which nothi
 **Cost.** Screening 24 real hours took 3 to 5 us, beside 26 to 35 us for reading their JSON (a debug build with optimisation, on a busy 32-core Xeon).
 
 **Training is not screened.** Loads must accept implausible values, and screening them would change every checkpoint. The features already clamp them.
+
+## What is absent is not in order
+
+An outside reader found two holes with one cause, which [a certificate](a-label-at-both-ends.md#a-contributed-checkpoint-outlives-its-file) and
+[the audit](auditing-a-running-site.md#which-files-does-an-audit-read) shared: what was absent or unread passed for being in order.
+
+**Rows are not measurements.** Forty-seven rows with only an age, as an hourly grid joined to a failed feed gives, hid the gap. Gaps are now measured between hours that have a usable
+vital sign or laboratory result. That warns of 348 real stays, or 1.15%. Twelve hours would have kept the old share, but each of those stays does lack a whole shift, so the limit stayed at eight.
+
+**A CDS card was silent** about another encounter's start time, readings from before the start, a search that had failed in part, and a Patient that could not be read. Each was a
+`_ =>` or a `continue`. `fhir/src/prefetch.rs` now has one rule: whatever was sent is used, or ends in a refusal, a warning or a line of text. "Whose is it?" has three answers, and "it does not say" warns.
+
+Two kinds of dropped data get a line of text and no warning: observations from over 24 hours before admission that do not name this encounter, and LOINC codes that the model does not take.
+The prefetch asks for all of a patient's vital signs and laboratory results, so nearly every chart has both, and a warning on every card would hide the real ones. Asking only for this
+encounter's observations would instead lose, unseen, the results that name no encounter. We have no real FHIR charts, so the share of cards that warn is not measured.

@@ -108,7 +108,10 @@ def net(federation):
 
 def test_a_card_has_the_risk_of_the_same_chart_sent_as_hours(net):
     expected = net.persist("site-1", "/v1/predict?explain=true", json={"hours": SAME_CHART})
-    card = view(net, [*CHART, observation("09:50", measured(["8867-4"], 60, "/min"), encounter="another")])
+    earlier = observation("09:50", measured(["8867-4"], 60, "/min"), encounter="another")
+    earlier.effectiveDateTime = "2025-03-01T09:50:00Z"
+    card = view(net, [*CHART, earlier, observation("09:00", measured(["29463-7"], 70, "kg"))])
+    assert "before admission (1)" in card["detail"] and "29463-7" in card["detail"]
     assert card["extension"]["tamsin.prediction"] == expected
     assert f"{expected['risk']:.1%}" in card["summary"]
     assert expected["model_version"] in card["detail"]
@@ -163,6 +166,54 @@ def test_a_doubtful_risk_is_a_card_that_says_why(net):
         ("observations", {"link": [{"relation": "next", "url": "https://ehr.example/2"}]}, "missing_history"),
     ]:
         assert warned(view(net, CHART, lambda prefetch: prefetch[part].update(change))) == [(code, None)]
+
+
+def test_nothing_that_is_dropped_foreign_or_unread_leaves_a_card_without_a_warning(net):
+    def changed(part, **change):
+        return view(net, CHART, lambda prefetch: prefetch[part].update(change))
+
+    def with_entry(entry):
+        return view(net, CHART, lambda prefetch: prefetch["observations"]["entry"].append(entry))
+
+    def with_reading(**change):
+        reading = as_json(observation("09:45", measured(["2524-7"], 9, "mmol/L")))
+        return with_entry({"resource": {key: value for key, value in (reading | change).items() if value}})
+
+    assert "another encounter" in refusal(changed("encounter", id="e9"))
+    assert "another patient" in refusal(changed("encounter", subject={"reference": "Patient/p2"}))
+    assert "another patient" in refusal(with_reading(subject={"reference": "Group/ward"}))
+    assert with_reading(encounter=None)["indicator"] == "info"
+
+    failure = {"resourceType": "OperationOutcome", "issue": [{"severity": "error", "code": "incomplete"}]}
+    cards = {
+        "missing_history": [
+            with_entry({"resource": failure}),
+            changed("observations", total=len(CHART) + 1),
+            changed("observations", link=[{"relation": "previous"}]),
+            changed("observations", meta={"tag": [{"code": "SUBSETTED"}]}),
+        ],
+        "outside_stay": [
+            changed("encounter", period={"start": "2026-03-01T07:30:00Z"}),
+            with_reading(encounter={"reference": "Encounter/another"}),
+            with_reading(encounter=None, effectiveDateTime="2026-03-01T05:00:00Z"),
+            with_reading(effectiveDateTime="2026-02-01T05:00:00Z"),
+        ],
+        "unknown_age": [
+            changed("patient", **failure),
+            changed("patient", birthDate="2026-02-01T00:00:00Z"),
+            view(net, CHART, lambda prefetch: prefetch.pop("patient")),
+        ],
+        "unattributed_data": [with_reading(subject=None, encounter=None), changed("patient", id=None)],
+        "unreadable_value": [
+            with_entry({"fullUrl": "Observation/7"}),
+            with_reading(resourceType="DiagnosticReport"),
+            with_reading(code={"text": "lactate"}),
+        ],
+    }
+    for code, doubtful in cards.items():
+        for card in doubtful:
+            assert card["indicator"] == "warning"
+            assert [warning["code"] for warning in card["extension"]["tamsin.prediction"]["warnings"]] == [code]
 
 
 def test_an_unknown_unit_is_left_out_until_the_hospital_adds_it(net):

@@ -36,7 +36,7 @@ pub fn of_table(doubts: &[Doubts], columns: &Columns) -> Vec<Warning> {
 }
 
 /// A warning with the code and the column of `doubt`.
-pub fn warning(doubt: Doubt, detail: String) -> Warning {
+fn warning(doubt: Doubt, detail: String) -> Warning {
     Warning {
         code: doubt.code().into(),
         detail,

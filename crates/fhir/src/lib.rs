@@ -1,6 +1,6 @@
 //! Turns FHIR R4 resources into hourly records.
 //!
-//! Predictions ([`Chart`]) and the training data ([`read_export`]) go through the same code, so a
+//! Predictions ([`ChartedStay`]) and the training data ([`read_export`]) go through the same code, so a
 //! model is served the inputs that it was trained on.
 
 mod bulk;
@@ -8,6 +8,7 @@ mod chart;
 mod error;
 mod identity;
 mod mapping;
+mod prefetch;
 mod resources;
 mod server;
 mod version;
@@ -17,4 +18,5 @@ pub use chart::Chart;
 pub use error::ChartError;
 pub use identity::{Doubt, Doubts, Identifier, Identity, is_placeholder};
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError};
+pub use prefetch::{Caveat, ChartedStay, Prefetched};
 pub use resources::{Bundle, Encounter, Observation, Patient, Resource};

@@ -37,6 +37,15 @@ pub struct Bundle {
     entry: Vec<Entry>,
     #[serde(default)]
     link: Vec<BundleLink>,
+    /// How many resources the search found.
+    pub(crate) total: Option<u64>,
+    meta: Option<BundleMeta>,
+}
+
+#[derive(Deserialize)]
+struct BundleMeta {
+    #[serde(default)]
+    tag: Vec<Coding>,
 }
 
 #[derive(Deserialize)]
@@ -58,18 +67,19 @@ pub(crate) enum Lenient<T> {
 }
 
 impl Bundle {
-    /// Whether the search found more than this bundle has.
-    pub fn has_next_page(&self) -> bool {
-        let is_next = |link: &BundleLink| link.relation.as_deref() == Some("next");
-        self.link.iter().any(is_next)
+    /// Whether it says that it is one page of several, or that the server left parts out.
+    pub(crate) fn is_partial(&self) -> bool {
+        let mut relations = self.link.iter().filter_map(|link| link.relation.as_deref());
+        let mut tags = self.meta.iter().flat_map(|meta| &meta.tag);
+        relations.any(|relation| matches!(relation, "next" | "previous" | "prev"))
+            || tags.any(|tag| matches!(tag.code.as_deref(), Some("SUBSETTED" | "REDACTED")))
     }
 
-    /// Its resources.
-    pub fn into_resources(self) -> impl Iterator<Item = Result<Resource, ChartError>> {
-        let resources = self.entry.into_iter().filter_map(|entry| entry.resource);
-        resources.map(|resource| match resource {
-            Lenient::Read(resource) => Ok(resource),
-            Lenient::Malformed(_) => Err(ChartError::Malformed),
+    /// The resource of each entry.
+    pub(crate) fn into_resources(self) -> impl Iterator<Item = Result<Resource, ChartError>> {
+        self.entry.into_iter().map(|entry| match entry.resource {
+            Some(Lenient::Read(resource)) => Ok(resource),
+            Some(Lenient::Malformed(_)) | None => Err(ChartError::Malformed),
         })
     }
 }
@@ -154,6 +164,11 @@ impl Encounter {
     /// When it began, if that is known to the second.
     pub fn start(&self) -> Option<Timestamp> {
         self.period.as_ref()?.start.as_ref()?.parse().ok()
+    }
+
+    /// When it ended, if that is known to the second.
+    pub(crate) fn end(&self) -> Option<Timestamp> {
+        self.period.as_ref()?.end.as_ref()?.parse().ok()
     }
 }
 

@@ -29,7 +29,8 @@ const AGE: usize = 34;
 /// These columns describe the patient and the admission, and are not measured during the stay.
 const DEMOGRAPHICS: Range<usize> = AGE..MEASUREMENTS.len();
 const ADULT_YEARS: f32 = 18.0;
-/// This many hours in a row without a record are a whole nursing shift that the model cannot see.
+/// This many hours in a row without a measurement are a whole nursing shift that the model cannot
+/// see.
 const GAP_HOURS: u32 = 8;
 
 /// A reason to doubt a risk. Its text quotes no value.
@@ -41,7 +42,7 @@ pub enum Doubt {
     Unreadable(Column),
     /// The patient is not an adult.
     Child,
-    /// Many hours of the stay were not sent.
+    /// Many hours in a row have no measurement, whether or not they have rows.
     MissingHistory,
     /// Nothing that was measured during the stay is left.
     Unmeasured,
@@ -103,8 +104,8 @@ impl fmt::Display for Doubt {
             ),
             Self::MissingHistory => write!(
                 f,
-                "{GAP_HOURS} or more hours in a row of this stay are missing, so the risk may be \
-                 too low; send every hour since admission"
+                "{GAP_HOURS} or more hours in a row of this stay have no measurement, so the risk \
+                 may be too low; send every hour since admission"
             ),
             Self::Unmeasured => f.write_str(
                 "The stay has no usable vital sign or laboratory result, so the risk says little \
@@ -151,7 +152,8 @@ impl Doubts {
 /// does in a single prediction.
 pub fn screen(stay: &mut [Row]) -> Vec<Doubts> {
     let mut all = Vec::with_capacity(stay.len());
-    let (mut last_hour, mut follows_gap, mut is_child, mut is_measured) = (0, false, false, false);
+    let (mut follows_gap, mut is_child, mut is_measured) = (false, false, false);
+    let (mut measured_hour, mut further) = (0, [f32::NAN; MEASUREMENT_COUNT - MEASUREMENTS.len()]);
     for row in stay {
         let mut doubts = Doubts::default();
         for (index, value) in row.values.iter_mut().enumerate() {
@@ -173,8 +175,18 @@ pub fn screen(stay: &mut [Row]) -> Vec<Doubts> {
         if is_known(AGE) {
             is_child = row.values[AGE] < ADULT_YEARS;
         }
-        follows_gap |= row.hour.saturating_sub(last_hour) > GAP_HOURS;
-        last_hour = row.hour;
+        // A further column may be a constant of the stay, as age is, so only a new value counts.
+        let mut has_news = (0..DEMOGRAPHICS.start).any(is_known);
+        for (last, &value) in further.iter_mut().zip(&row.values[MEASUREMENTS.len()..]) {
+            if !value.is_nan() {
+                has_news |= std::mem::replace(last, value) != value;
+            }
+        }
+        let hours = row.hour.saturating_sub(measured_hour);
+        follows_gap |= hours.saturating_sub(has_news.into()) >= GAP_HOURS;
+        if has_news {
+            measured_hour = row.hour;
+        }
         all.push(Doubts {
             is_child,
             follows_gap,
@@ -226,7 +238,7 @@ mod tests {
     #[test]
     fn a_very_sick_adult_raises_no_doubt() {
         check(
-            r#"{"hour": 8, "Age": 18}, {"hour": 16, "HR": 0, "pH": 6.6, "Lactate": 30, "Temp": null}"#,
+            r#"{"hour": 7, "Age": 18}, {"hour": 8, "Resp": 60}, {"hour": 16, "HR": 0, "pH": 6.6, "Lactate": 30, "Temp": null}"#,
             &[],
         );
     }
@@ -249,6 +261,35 @@ mod tests {
                 &format!(r#"{{"hour": 1, "HR": {value}, "Resp": 20}}"#),
                 &["unreadable_value HR"],
             );
+        }
+    }
+
+    #[test]
+    fn rows_without_a_measurement_do_not_fill_a_gap() {
+        let padding = |last: u32, cells: &str| {
+            String::from_iter((1..=last).map(|hour| format!(r#"{{"hour": {hour}, {cells}}}, "#)))
+        };
+        let (age, last) = (r#""Age": 60"#, r#"{"hour": 48, "HR": 100}"#);
+        check(&(padding(47, age) + last), &["missing_history"]);
+        check(
+            &(padding(47, r#""HR": -5"#) + last),
+            &["missing_history", "impossible_value HR"],
+        );
+        check(&(padding(7, age) + r#"{"hour": 8, "HR": 100}"#), &[]);
+        check(
+            r#"{"hour": 1, "HR": 90}, {"hour": 5}, {"hour": 9, "Age": 60}"#,
+            &["missing_history"],
+        );
+    }
+
+    #[test]
+    fn a_further_column_fills_a_gap_only_if_it_changes() {
+        for (step, follows_gap) in [(0.0, true), (1.0, false)] {
+            let mut stay = Vec::from_iter((1..20).map(Row::empty));
+            for row in &mut stay {
+                row.values[MEASUREMENTS.len()] = step * row.hour as f32;
+            }
+            assert_eq!(screen(&mut stay)[18].follows_gap, follows_gap);
         }
     }
 

@@ -1,7 +1,6 @@
 //! A CDS Hooks 2.0 service: an EHR sends the open chart's observations, and shows the card that
 //! comes back.
 
-use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::marker::PhantomData;
 
@@ -12,15 +11,14 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use tamsin_client::shapes::{Prediction, Warning};
-use tamsin_fhir::{Bundle, Chart, Mapping, Patient, Resource};
-use tamsin_records::{Doubt, Row};
+use tamsin_fhir::{ChartedStay, Prefetched, Resource};
+use tamsin_records::Doubt;
 use utoipa::ToSchema;
 
 use super::predict::assess;
 use crate::app::App;
 use crate::extract::Object;
 use crate::problem::{Refusal, Result};
-use crate::warnings::warning;
 
 const DRIVERS_SHOWN: usize = 5;
 
@@ -148,17 +146,23 @@ pub async fn sepsis_risk(
     let Call {
         hook: Hook::PatientView,
         context,
-        mut prefetch,
+        prefetch,
     } = call;
     let missing = Refusal::NotPrefetched(
         "send the prefetch `observations`; this service never calls a FHIR server",
     );
-    let observations = prefetch.observations.take().ok_or(missing)?;
-    let outcome = match read_stay(&app.mapping, &context, prefetch, observations) {
-        Ok(stay) => match assess(app, stay.rows, true).await {
+    let prefetched = Prefetched {
+        patient_id: &context.patient_id,
+        encounter_id: context.encounter_id.as_deref(),
+        patient: prefetch.patient,
+        encounter: prefetch.encounter,
+        observations: prefetch.observations.ok_or(missing)?,
+    };
+    let outcome = match ChartedStay::read(&app.mapping, prefetched) {
+        Ok(mut stay) => match assess(app, std::mem::take(&mut stay.rows), true).await {
             Ok(mut prediction) => {
-                prediction.warnings.extend(stay.warnings);
-                Ok(risk_card(&prediction, &stay.as_of))
+                prediction.warnings.extend(warnings_of(&stay));
+                Ok(risk_card(&prediction, &stay))
             }
             Err(refusal) => Err(refusal.to_string()),
         },
@@ -169,105 +173,34 @@ pub async fn sepsis_risk(
     }))
 }
 
-/// What a call says of a stay.
-struct ChartedStay {
-    rows: Vec<Row>,
-    /// The time of its newest reading.
-    as_of: String,
-    /// About what the rows cannot show, because it never reached them.
-    warnings: Vec<Warning>,
-}
-
-/// The stay, or why it has no rows.
-fn read_stay(
-    mapping: &Mapping,
-    context: &Context,
-    prefetch: Prefetch,
-    observations: Option<Resource>,
-) -> Result<ChartedStay, String> {
-    const MIXED_UP: &str = "the EHR sent data of another patient";
-    let is_other =
-        |id: Option<&str>, own: Option<&str>| id.zip(own).is_some_and(|(id, own)| id != own);
-    let (patient_id, encounter_id) = (
-        Some(context.patient_id.as_str()),
-        context.encounter_id.as_deref(),
-    );
-
-    let patient = match prefetch.patient {
-        Some(Resource::Patient(patient)) if is_other(patient.id.as_deref(), patient_id) => {
-            return Err(MIXED_UP.into());
+/// The warnings about what the rows cannot show, because it never reached them.
+fn warnings_of(stay: &ChartedStay) -> impl Iterator<Item = Warning> {
+    let caveats = stay.caveats.iter().map(|caveat| {
+        let (code, detail) = caveat.warning();
+        Warning {
+            code: code.into(),
+            detail: detail.into(),
+            ..Warning::default()
         }
-        Some(Resource::Patient(patient)) => patient,
-        _ => Patient::default(),
-    };
-    let admitted = match prefetch.encounter {
-        Some(Resource::Encounter(encounter)) => encounter.start(),
-        _ => None,
-    };
-    let bundle = match observations {
-        Some(Resource::Bundle(bundle)) => bundle,
-        Some(_) => return Err("the EHR could not supply the observations".into()),
-        None => Bundle::default(),
-    };
-
-    let mut warnings = Vec::new();
-    let mut lacks_history =
-        |detail: &str| warnings.push(warning(Doubt::MissingHistory, detail.into()));
-    if bundle.has_next_page() {
-        lacks_history("The EHR sent only the first page of the observations.");
-    }
-    if admitted.is_none() {
-        lacks_history(
-            "The EHR sent no time of admission, so the stay is taken to begin at its first observation.",
-        );
-    }
-
-    // One error is kept for each measurement, which bounds the card.
-    let (mut chart, mut unreadable) = (Chart::default(), BTreeMap::new());
-    for resource in bundle.into_resources() {
-        let errors = match resource {
-            Ok(Resource::Observation(observation)) => {
-                if is_other(observation.patient(), patient_id) {
-                    return Err(MIXED_UP.into());
-                }
-                if is_other(observation.encounter(), encounter_id) {
-                    continue;
-                }
-                chart.add(mapping, &observation)
-            }
-            Ok(_) => continue,
-            Err(error) => vec![error],
-        };
-        for error in errors {
-            let column = error.column().map(|column| column.to_string());
-            unreadable.entry(column).or_insert(error);
-        }
-    }
-    let (latest, rows) = (chart.latest(), chart.into_rows(admitted, &patient));
-    let Some(latest) = latest.filter(|_| !rows.is_empty()) else {
-        let reason = "this stay has no vital sign or laboratory result that the model can use";
-        let errors = unreadable.values().map(|error| format!("; {error}"));
-        return Err(format!("{reason}{}", String::from_iter(errors)));
-    };
-    warnings.extend(unreadable.into_iter().map(|(column, error)| Warning {
+    });
+    caveats.chain(stay.unreadable.iter().map(|(column, error)| Warning {
         code: Doubt::UNREADABLE_CODE.into(),
         detail: format!("Left out: {error}."),
-        column,
+        column: column.clone(),
         ..Warning::default()
-    }));
-    Ok(ChartedStay {
-        rows,
-        as_of: latest.strftime("%Y-%m-%d %H:%M UTC").to_string(),
-        warnings,
-    })
+    }))
 }
 
-fn risk_card(prediction: &Prediction, as_of: &str) -> Card {
+fn risk_card(prediction: &Prediction, stay: &ChartedStay) -> Card {
     let mut detail = String::new();
     for warning in &prediction.warnings {
         _ = writeln!(detail, "**Warning:** {}\n", warning.detail);
     }
+    let as_of = stay.as_of.strftime("%Y-%m-%d %H:%M UTC");
     _ = writeln!(detail, "From observations up to {as_of}.\n");
+    for note in stay.notes() {
+        _ = writeln!(detail, "{note}\n");
+    }
     for driver in prediction.drivers.iter().flatten().take(DRIVERS_SHOWN) {
         let verb = if driver.effect > 0.0 {
             "raises"
