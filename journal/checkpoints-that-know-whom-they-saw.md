@@ -27,5 +27,5 @@ checkpoint saw from the marks that the toy learner leaves in its bytes.
 - I took patients out of a candidate one at a time. If the first one's records were damaged the shard started over, and the second
   was then subtracted from a head that never had them. The property test found that at once. The label now decides that too.
 
-**What cannot be named.** A checkpoint that was contributed, and that a crash or a lost disk took before the erasure came.
+**What cannot be named.** *Overturned in part: [the labels of contributed checkpoints are now saved](a-label-at-both-ends.md#a-contributed-checkpoint-outlives-its-file).* A checkpoint that was contributed, and that a crash or a lost disk took before the erasure came.
 Nothing at the site remembers whom it saw. It is fenced like any other, since the fence goes by log index.

@@ -10,7 +10,8 @@ use crate::checkpoint::digest_of;
 /// Where and how an engine works.
 #[derive(Clone)]
 pub struct Settings {
-    /// The site's data folder, in which the engine uses `records`, `checkpoints` and `retired`.
+    /// The site's data folder, in which the engine uses `records`, `checkpoints`, `contributed` and
+    /// `retired`.
     pub dir: PathBuf,
     /// A folder on another disk, for a second copy of the records.
     pub mirror: Option<PathBuf>,
@@ -34,6 +35,10 @@ impl Settings {
 
     pub(crate) fn checkpoint_folder(&self) -> PathBuf {
         self.dir.join("checkpoints")
+    }
+
+    pub(crate) fn contributed_folder(&self) -> PathBuf {
+        self.dir.join("contributed")
     }
 
     pub(crate) fn record_folders(&self) -> Vec<PathBuf> {

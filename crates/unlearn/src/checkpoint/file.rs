@@ -20,7 +20,7 @@ use super::label::Label;
 const FORMAT: &str = "v3";
 const LENGTH_BYTES: usize = size_of::<u32>();
 
-pub(super) fn encode(secret: &Secret, state: &[u8], label: &Label) -> Vec<u8> {
+pub(crate) fn encode(secret: &Secret, state: &[u8], label: &Label) -> Vec<u8> {
     let label = postcard::to_stdvec(label).expect("a label is plain data");
     let checked = [&secret.hash("label", &[&label]).0[..], &label].concat();
     let length = (checked.len() as u32).to_le_bytes();
@@ -54,6 +54,22 @@ pub(super) fn read_label(
         }
     }
     Ok(None)
+}
+
+/// As [`read_label`], of a file that is in memory.
+pub(crate) fn label_in(secret: &Secret, file: &[u8]) -> Option<Label> {
+    let at_start = || {
+        let (length, rest) = file.split_first_chunk()?;
+        decode_label(secret, rest.get(..u32::from_le_bytes(*length) as usize)?)
+    };
+    let at_end = || {
+        let (rest, length) = file.split_last_chunk()?;
+        let start = rest
+            .len()
+            .checked_sub(u32::from_le_bytes(*length) as usize)?;
+        decode_label(secret, &rest[start..])
+    };
+    at_start().or_else(at_end)
 }
 
 fn decode_label(secret: &Secret, checked: &[u8]) -> Option<Label> {

@@ -1,5 +1,6 @@
 //! Checkpoints: what they are, whom they have seen (`label`), how they lie in a file (`file`), and
-//! the folder that holds them (`store`).
+//! the folder that holds them (`store`). The labels of those that serve are kept in a second
+//! folder too (`contributed`).
 //!
 //! A file belongs to a [`FileHandle`]. Slots, aggregates and running retrains share that handle,
 //! and the file becomes trash when the last of them lets go; so nothing that is needed can be
@@ -9,6 +10,7 @@
 //! An erasure does not wait for the handles. A checkpoint that saw the patient and is still needed
 //! moves into memory, and no other that saw them is ever written.
 
+pub(crate) mod contributed;
 pub(crate) mod file;
 pub(crate) mod label;
 pub(crate) mod store;

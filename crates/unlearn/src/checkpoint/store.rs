@@ -162,7 +162,8 @@ impl CheckpointStore {
             .map(Arc::new);
             // Without a label the file is as good as lost, and may have seen anyone. It goes before
             // any erasure can arrive, so that an erasure finds no file that it could not name. If
-            // the deletion fails, the file is trash, which every purge waits for.
+            // the deletion fails, the file is trash, which every purge waits for. If the checkpoint
+            // was contributed, `ContributedLabels` still has its label.
             if label.is_none() && checkpoint_store.disk.remove(&path).is_ok() {
                 continue;
             }
@@ -305,6 +306,18 @@ impl CheckpointStore {
     /// The files that are tainted or that nothing needs any more, for [`Self::delete`].
     pub fn take_trash(&self) -> Vec<CheckpointFile> {
         std::mem::take(&mut self.inventory.lock().trash)
+    }
+
+    /// Makes trash of a file that holds no checkpoint.
+    pub fn discard(&self, path: PathBuf) {
+        let mut inventory = self.inventory.lock();
+        inventory.files += 1;
+        inventory.trash.push(CheckpointFile {
+            path,
+            length_bytes: 0,
+            label: None,
+            handle: Weak::new(),
+        });
     }
 
     /// Makes files trash again.

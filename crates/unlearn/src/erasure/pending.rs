@@ -47,10 +47,10 @@ pub(crate) struct PendingErasures {
 }
 
 impl PendingErasures {
-    /// `notes` are the retirement log's, from earlier processes that may not have finished.
-    pub fn recover(notes: Vec<Arc<Purge>>) -> Self {
+    /// `tracker` has what earlier processes left, which may not have finished.
+    pub fn recover(tracker: RetirementTracker) -> Self {
         Self {
-            tracker: RetirementTracker::recover(notes),
+            tracker,
             ..Self::default()
         }
     }

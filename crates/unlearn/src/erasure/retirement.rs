@@ -5,7 +5,8 @@
 //! checkpoints whose label lists the patient, among:
 //!
 //! - those that the site has when the erasure arrives, in any lineage, in memory or in a file;
-//! - those that it has contributed, until it has contributed one as long in their place; and
+//! - those that it has contributed, in this process or an earlier one, until it has contributed one
+//!   as long in their place; and
 //! - those that it makes afterwards, from training that was under way.
 
 use std::collections::BTreeMap;
@@ -35,9 +36,15 @@ pub(crate) struct RetirementTracker {
 }
 
 impl RetirementTracker {
-    /// Takes up where earlier processes left off, given what they had of [`Self::take_notes`].
-    pub fn recover(notes: Vec<Arc<Purge>>) -> Self {
+    /// Takes up where earlier processes left off, given what they had of [`Self::take_notes`] and
+    /// of [`Self::serving`].
+    pub fn recover(notes: Vec<Arc<Purge>>, serving: Vec<Arc<Label>>) -> Self {
         let mut tracker = Self::default();
+        tracker.made(serving.clone());
+        for label in serving {
+            let of_shard = tracker.contributed.entry((label.spec, label.shard));
+            of_shard.or_default().push(label);
+        }
         notes
             .iter()
             .for_each(|note| file(&mut tracker.recovered, note));
@@ -60,14 +67,21 @@ impl RetirementTracker {
     pub fn contributed(&mut self, lineages: &[(Digest, Layout)], labels: Vec<Arc<Label>>) {
         if !labels.is_empty() {
             let is_of_lineage = |old: &Arc<Label>| lineages.contains(&(old.spec, old.layout));
-            self.contributed
-                .retain(|_, old| old.iter().all(is_of_lineage));
+            self.contributed.retain(|_, old| {
+                old.retain(is_of_lineage);
+                !old.is_empty()
+            });
         }
         for new in labels {
             let old = self.contributed.entry((new.spec, new.shard)).or_default();
             old.retain(|old| old.head.slices > new.head.slices);
             old.push(new);
         }
+    }
+
+    /// The checkpoints that the site has contributed and not yet replaced.
+    pub fn serving(&self) -> Vec<Arc<Label>> {
+        self.contributed.values().flatten().cloned().collect()
     }
 
     /// Begins to track these patients' erasures, unless they are pending already.

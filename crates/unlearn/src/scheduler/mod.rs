@@ -23,9 +23,11 @@ use self::batch::ErasureBatch;
 use self::jobs::{Finished, Job, Outcome};
 use self::pacing::{Pacing, Situation};
 use crate::Timestamp;
+use crate::checkpoint::contributed::ContributedLabels;
 use crate::checkpoint::store::{CheckpointStore, Recovered};
 use crate::erasure::pending::PendingErasures;
 use crate::erasure::purge::Purger;
+use crate::erasure::retirement::RetirementTracker;
 use crate::erasure::retirement_log::RetirementLog;
 use crate::error::Error;
 use crate::load::{Intake, LoadMode, Loader, Patient, StoredLoad};
@@ -71,6 +73,7 @@ pub struct Scheduler {
     /// Nothing until it knows what to train and whom to erase first.
     lineages: Option<Lineages>,
     recovered: Recovered,
+    contributed: ContributedLabels,
     erasures: PendingErasures,
     purger: Purger,
     pacing: Pacing,
@@ -96,6 +99,9 @@ impl Scheduler {
         let (checkpoint_store, recovered) =
             CheckpointStore::open(disk.clone(), secret.clone(), settings.checkpoint_folder())?;
         let loader = Arc::new(Loader::new(disk.unique_number() as u32));
+        let (mut contributed, serving) =
+            ContributedLabels::open(disk.clone(), secret.clone(), settings.contributed_folder())?;
+        contributed.save(&serving, &checkpoint_store);
         let (retirement_log, notes) = RetirementLog::open(disk, &settings.dir.join("retired"))?;
         let (site, threads, rows_trained) =
             (settings.site, settings.threads.max(1), AtomicU64::new(0));
@@ -113,7 +119,8 @@ impl Scheduler {
             keep: settings.checkpoints.unwrap_or(Keep::Head),
             lineages: None,
             recovered,
-            erasures: PendingErasures::recover(notes),
+            contributed,
+            erasures: PendingErasures::recover(RetirementTracker::recover(notes, serving)),
             purger: Purger::new(resources.clone(), retirement_log),
             pacing: Pacing::default(),
             plans: None,
@@ -400,6 +407,9 @@ impl Scheduler {
 
     fn contribute(&mut self, lineages: &mut Lineages, admit: Admit, now: Timestamp) {
         let contribution = lineages.contribute(admit, &mut self.erasures.tracker, now);
+        let serving = self.erasures.tracker.serving();
+        self.contributed
+            .save(&serving, &self.resources.checkpoint_store);
         self.next.reports.push(Report::Contribution {
             batch: self.batch,
             contribution: Arc::new(contribution),

@@ -205,6 +205,12 @@ fn restarted_after(setup: &Setup, damage: impl Fn(&mut Vec<u8>)) -> (Stepped, Pe
     (site, people[0], head)
 }
 
+fn retires(site: &Stepped, person: Person, checkpoint: Digest) -> bool {
+    let retirements = site.purges[&person].retirements.iter();
+    let mut retired = retirements.flat_map(|retirement| &retirement.retired);
+    retired.any(|old| old.checkpoint == checkpoint)
+}
+
 #[test]
 fn a_checkpoint_whose_label_was_damaged_before_a_restart_is_named() {
     for setup in [Setup::replayed(1, 4), Setup::subtracted(1, 4)] {
@@ -216,21 +222,66 @@ fn a_checkpoint_whose_label_was_damaged_before_a_restart_is_named() {
             });
             site.erase([person]);
             site.audit();
-            let retirements = site.purges[&person].retirements.iter();
-            let mut retired = retirements.flat_map(|retirement| &retirement.retired);
-            assert!(retired.any(|old| old.checkpoint == head), "byte {offset}");
+            assert!(retires(&site, person, head), "byte {offset}");
         }
     }
 }
 
+fn damage_both_labels(file: &mut [u8]) {
+    let last = file.len() - 1;
+    file[10] ^= 1;
+    file[last - 10] ^= 1;
+}
+
 #[test]
-fn a_checkpoint_that_has_lost_both_labels_is_gone_before_an_erasure_can_arrive() {
-    let (mut site, person, _) = restarted_after(&Setup::replayed(1, 4), |bytes| {
-        let last = bytes.len() - 1;
-        bytes[10] ^= 1;
-        bytes[last - 10] ^= 1;
-    });
-    assert!(site.disk.paths("/data/checkpoints").is_empty());
-    site.erase([person]);
-    site.audit();
+fn a_checkpoint_that_has_lost_both_labels_is_gone_at_the_start_and_named_if_it_was_contributed() {
+    for setup in [Setup::replayed(1, 4), Setup::subtracted(1, 4)] {
+        let (mut site, person, head) = restarted_after(&setup, |file| damage_both_labels(file));
+        assert!(site.disk.paths("/data/checkpoints").is_empty());
+        site.erase([person]);
+        site.audit();
+        assert!(retires(&site, person, head));
+    }
+}
+
+#[test]
+fn a_contributed_checkpoint_is_named_throughout_the_replay_that_its_damage_causes() {
+    let damage_state = |file: &mut Vec<u8>| {
+        let label_bytes = u32::from_le_bytes(*file.first_chunk().unwrap()) as usize;
+        file[size_of::<u32>() + label_bytes] ^= 1;
+    };
+    for restarts_again in [false, true] {
+        let (mut site, person, head) = restarted_after(&Setup::replayed(1, 4), damage_state);
+        let is_in_a_file = |site: &Stepped| {
+            let paths = site.disk.paths("/data/checkpoints");
+            let mut names = paths.iter().map(|path| path.to_string_lossy());
+            names.any(|name| name.contains(&head.to_string()))
+        };
+        site.run_until(|site| !is_in_a_file(site));
+        if restarts_again {
+            site.restart(None);
+        }
+        site.erase([person]);
+        site.audit();
+        assert!(retires(&site, person, head));
+    }
+}
+
+#[test]
+fn damage_to_the_saved_label_of_a_contributed_checkpoint_is_mended_at_the_start() {
+    let one_end: fn(&mut [u8]) = |file| file[10] ^= 1;
+    for damage in [one_end, damage_both_labels] {
+        let (mut site, person, head) = restarted_after(&Setup::replayed(1, 4), |_| ());
+        for folder in ["/data/contributed", "/data/checkpoints"] {
+            site.settle();
+            assert_eq!(site.disk.paths("/data/contributed").len(), 1);
+            for path in site.disk.paths(folder) {
+                site.disk.tamper(&path, |file| damage(file));
+            }
+            site.restart(None);
+        }
+        site.erase([person]);
+        site.audit();
+        assert!(retires(&site, person, head));
+    }
 }
