@@ -42,6 +42,22 @@ with other work. At rest the audit took 3.7 s of CPU and 76 MB. With about ten l
 An audit that never finds the site at rest skips two checks, stray checkpoints and the contribution, and its report
 lists them as taken on trust.
 
+## Which files does an audit read?
+
+At first, only those in `records/` and `checkpoints/`, and not one named `probe`. An outside reader kept an erased patient in `records/probe`, and in a `records.bak` beside it, and the
+audit passed. As in [a certificate](a-label-at-both-ends.md#a-contributed-checkpoint-outlives-its-file) and [the warnings](when-a-risk-is-doubtful.md#what-is-absent-is-not-in-order),
+what was unread passed for being in order. Looking for the same mistake found another: a segment's number with a leading zero named a file that was listed and never opened.
+
+| option | outcome |
+|---|---|
+| Search every file for frames, and pass the rest | A compressed copy passes. |
+| Allow a list of names | A copy under an allowed name passes, as `probe` did. |
+| **Both: a name says which test the file must pass, and an unknown name fails** | Built, in `commands/audit/survey.rs`. |
+
+A checkpoint must have the state that its label names and nothing more, and a mark at most one byte. The audit trail and the logs have free text or unused room, so no test of their format
+could show that they hide nothing. They are searched for frames at every offset and for a checkpoint's label at either end, and the report names them as taken on trust.
+The price is that a new kind of file in `data/` fails every audit until the survey is told of it.
+
 ## What the tests taught
 
 The binary has no switch for cheating. The tests edit a site's files instead; "attests without retraining" is the old

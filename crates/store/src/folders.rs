@@ -72,7 +72,9 @@ impl Folders {
         let parse = |name: &String| {
             let id = name
                 .strip_prefix(&self.prefix)
-                .and_then(|id| SegmentId::from_str_radix(id, 16).ok());
+                .and_then(|id| SegmentId::from_str_radix(id, 16).ok())
+                // Another spelling of a segment's number would name a file that is never read.
+                .filter(|&id| self.file(folder, id) == folder.join(name));
             id.ok_or_else(|| Error::Foreign(folder.join(name)))
         };
         self.disk

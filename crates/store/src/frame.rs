@@ -122,6 +122,13 @@ impl Frame {
         out.resize(start + self.length_bytes(), 0);
     }
 
+    /// Whether an intact frame starts at any byte of `bytes`, as in an archive of segments.
+    pub fn is_anywhere_in(secret: &Secret, bytes: &[u8]) -> bool {
+        let mut starts = bytes.windows(MAGIC.len()).enumerate();
+        starts
+            .any(|(start, magic)| magic == MAGIC && Self::parse(secret, &bytes[start..]).is_some())
+    }
+
     /// The frame at the start of `bytes`, if an intact one is there.
     pub(crate) fn parse(secret: &Secret, bytes: &[u8]) -> Option<Self> {
         let mut rest = bytes.strip_prefix(&MAGIC)?;

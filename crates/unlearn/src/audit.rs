@@ -13,7 +13,7 @@ use tamsin_protocol::{Contribution, Digest, Pseudonym, ShardHead, ShardId, SiteI
 use tamsin_records::{Row, Stay};
 use tamsin_store::{Chart, Disk, Folders, Frame, Secret, SystemDisk};
 
-use crate::checkpoint::file::state_in;
+use crate::checkpoint::file::{encode, label_in, state_in};
 use crate::checkpoint::{digest_of, noise_seed};
 use crate::error::Error;
 use crate::placement::Placement;
@@ -34,6 +34,44 @@ pub struct Inspection {
     secret: Secret,
     contribute: bool,
     plan: TrainingPlan,
+}
+
+/// What a file of a site holds, judged by its bytes and the site's key, whatever its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileContent {
+    /// Some patient's frame, anywhere in it.
+    Records,
+    /// A checkpoint with the state that its label names, and no room for more.
+    Checkpoint,
+    /// A checkpoint's label and nothing else.
+    Label,
+    /// A checkpoint's label at one end, and other bytes than go with it.
+    Remains,
+    /// None of those.
+    Other,
+}
+
+impl FileContent {
+    /// Judges a whole file.
+    pub fn of(settings: &Settings, file: &[u8]) -> Self {
+        let secret = Secret(settings.secret);
+        if Frame::is_anywhere_in(&secret, file) {
+            return Self::Records;
+        }
+        let Some(label) = label_in(&secret, file) else {
+            return Self::Other;
+        };
+        let (labels, state) = (encode(&secret, &[], &label), state_in(file));
+        if file == labels {
+            Self::Label
+        } else if file.len() == labels.len() + state.len()
+            && digest_of(&secret, state) == label.head.checkpoint
+        {
+            Self::Checkpoint
+        } else {
+            Self::Remains
+        }
+    }
 }
 
 /// One shard, trained from nothing.

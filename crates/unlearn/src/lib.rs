@@ -44,7 +44,7 @@ mod visits;
 #[cfg(test)]
 mod tests;
 
-pub use audit::{Inspection, Retrained};
+pub use audit::{FileContent, Inspection, Retrained};
 pub use engine::Engine;
 pub use error::Error;
 pub use forecast::{Forecast, Request, Scenario};

@@ -81,7 +81,7 @@ pub struct Reading {
 }
 
 /// What a site's files hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Files {
     /// Patients with records.
     pub patients: usize,
@@ -93,6 +93,10 @@ pub struct Files {
     pub stray_bytes: usize,
     /// Checkpoint files that retraining does not give; nothing where that cannot be judged.
     pub stray_checkpoints: Option<usize>,
+    /// Files and folders that a site does not make, or that are not what their names say.
+    pub unaccounted: Vec<String>,
+    /// Files that could hide records in another form than the site stores them in.
+    pub on_trust: Vec<String>,
 }
 
 /// One shard, retrained from nothing.
@@ -128,9 +132,28 @@ impl Files {
             ),
         ];
         let found = findings.into_iter().filter(|&(count, ..)| count > 0);
+        let unaccounted = (!self.unaccounted.is_empty()).then(|| {
+            format!(
+                "Its folders hold what the audit cannot account for, which may have erased \
+                 patients in it: {}.",
+                listed(&self.unaccounted)
+            )
+        });
         found
             .map(|(count, noun, fault)| format!("Its files hold {} {fault}.", counted(count, noun)))
+            .chain(unaccounted)
             .collect()
+    }
+}
+
+/// The site chooses its files' names, so they are escaped for the terminal.
+fn listed(names: &[String]) -> String {
+    const SHOWN: usize = 20;
+    let shown = names.iter().take(SHOWN);
+    let list = Vec::from_iter(shown.map(|name| name.escape_debug().to_string())).join(", ");
+    match names.len().saturating_sub(SHOWN) {
+        0 => list,
+        more => format!("{list} and {more} more that the report's file lists"),
     }
 }
 
@@ -225,8 +248,15 @@ impl Report {
                 "The auditor ran an unchanged tamsin. It signs with {site}'s key, so take this \
                  file from the auditor."
             ),
-            format!("{site} has no records or checkpoints outside its own folders."),
+            format!("{site} has no records or checkpoints outside its data folder and its mirror."),
         ]);
+        if !last.files.on_trust.is_empty() {
+            trusted.push(format!(
+                "Its bookkeeping hides no records or checkpoints in a form that the audit does not \
+                 know: {}.",
+                listed(&last.files.on_trust)
+            ));
+        }
         if favourable {
             let patients = counted(last.files.patients, "patient");
             checked.push(format!(

@@ -170,6 +170,54 @@ async fn a_site_that_keeps_the_records_is_caught_whichever_shards_are_drawn() ->
 }
 
 #[tokio::test]
+async fn a_copy_of_records_or_checkpoints_is_caught_wherever_in_the_data_folder() -> Result<()> {
+    let (cluster, stays) = federation(replaying()).await?;
+    let largest = |folder| {
+        let all = files(&cluster, folder).into_iter();
+        all.max_by_key(|(_, bytes)| bytes.len()).unwrap()
+    };
+    let ((segment_path, segment), (_, checkpoint)) = (largest("records"), largest("checkpoints"));
+    erased(&cluster, &stays[0].patient).await?;
+    cluster.settle().await?;
+    expect(&cluster, &[], 0, "data/office/audit-trail.sqlite").await;
+
+    let data = cluster.dir().join("site-1/data");
+    let archive = [b"odd", &segment[..], b"end"].concat();
+    let unknown = b"compressed records".to_vec();
+    let copies = [
+        ("records/probe", &segment),
+        ("checkpoints/spare", &segment),
+        ("checkpoints/packed", &unknown),
+        ("contributed/spare", &checkpoint),
+        ("retired/v1-draft", &checkpoint),
+        ("webhook.json", &archive),
+        ("office/backup.gz", &unknown),
+        ("written-by-nobody", &segment),
+    ];
+    for (name, bytes) in copies {
+        fs::write(data.join(name), bytes)?;
+    }
+    fs::create_dir(data.join("records.bak"))?;
+    fs::write(data.join("records.bak/old"), &segment)?;
+    let (code, said) = audit(&cluster, &["--sample=1"]).await;
+    let fault = said.lines().find(|line| line.contains("cannot account"));
+    assert_eq!(code, 1, "{said}");
+    for name in copies.map(|(name, _)| name).iter().chain(&["records.bak"]) {
+        assert!(fault.unwrap().contains(&format!("data/{name}")), "{said}");
+    }
+
+    // The same number in another spelling must not pass for the segment itself.
+    let name = segment_path.file_name().unwrap().to_string_lossy();
+    let (prefix, number) = name.rsplit_once('-').unwrap();
+    fs::write(data.join(format!("records/{prefix}-0{number}")), &segment)?;
+    let mut command = cluster.command();
+    command.arg("audit").arg(cluster.dir().join("site-1"));
+    let output = tokio::task::spawn_blocking(move || command.output()).await??;
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("-0{number}")));
+    Ok(())
+}
+
+#[tokio::test]
 async fn loads_and_erasures_raise_no_false_alarm() -> Result<()> {
     for spec in [Spec::new(3), replaying()] {
         let (cluster, _) = federation(spec).await?;

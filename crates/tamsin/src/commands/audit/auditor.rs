@@ -19,6 +19,7 @@ use tamsin_unlearn::{Inspection, Retrained, TrainingPlan};
 use tamsin_worker::Launch;
 
 use super::retraining::retrain_all;
+use super::survey::Survey;
 use crate::exit::Exit;
 use crate::target::PATIENCE;
 
@@ -191,12 +192,10 @@ impl Auditor<'_> {
         progress: &ProgressBar,
     ) -> Result<(Reading, bool)> {
         let before = self.challenge(true).await?;
-        let inspection = Inspection::read(
-            &tamsin_site::engine_settings(self.config),
-            plan.clone(),
-            shards,
-        );
-        let (after, inspection) = (self.challenge(false).await?, inspection?);
+        let settings = tamsin_site::engine_settings(self.config);
+        let inspection = Inspection::read(&settings, plan.clone(), shards);
+        let survey = Survey::of(&settings).context("cannot list the site's folders");
+        let (after, inspection, survey) = (self.challenge(false).await?, inspection?, survey?);
         let budget = budget::in_force(&*plan.learner, before.annex.budget, before.annex.hospitals);
         ensure!(
             (&before.annex.spec, before.layout, budget) == (&plan.spec, plan.layout, plan.budget),
@@ -273,6 +272,8 @@ impl Auditor<'_> {
             unlisted_patients: count(&|pseudonym| !after.annex.is_listed(pseudonym)),
             stray_bytes: inspection.stray_bytes as usize,
             stray_checkpoints,
+            unaccounted: survey.unaccounted,
+            on_trust: survey.on_trust,
         };
         Ok((
             Reading {

@@ -2,6 +2,7 @@
 
 mod auditor;
 mod retraining;
+mod survey;
 
 use std::fs;
 use std::num::NonZeroUsize;
