@@ -66,9 +66,27 @@ impl Installation {
 
     /// Lets a site train this learner, in place of any earlier installation of it with the same
     /// features.
+    ///
+    /// Refuses another command for a learner that is already pinned to these very bits. The two may
+    /// differ in data that the sample does not bring into play, and the site would then build on
+    /// the checkpoints of the one with the other.
     pub fn save(&self, launch: &Launch, site_folder: &Path) -> io::Result<()> {
-        launch.save(site_folder, self.label())?;
         let mut all: Installations = launch::read(site_folder, FILE)?;
+        let label = self.label();
+        let is_twin = |other: &Self| other.label() == label && other.pinned == self.pinned;
+        if all.installed.iter().any(is_twin)
+            && let Some(present) = Launch::find(site_folder, &label)?
+            && (&present.command, &present.directory) != (&launch.command, &launch.directory)
+        {
+            return Err(io::Error::other(format!(
+                "{} already starts {label} with another command or from another directory, and \
+                 cannot tell the two apart. If it is the same learner and has only moved, edit \
+                 workers.toml. If its data or settings differ, change its source too, so that it \
+                 becomes another learner",
+                site_folder.display()
+            )));
+        }
+        launch.save(site_folder, label)?;
         let is_earlier = |other: &&mut Self| other.is_of(&self.identity, &self.inputs);
         match all.installed.iter_mut().find(is_earlier) {
             Some(earlier) => earlier.clone_from(self),
