@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from federation import ROOT, eventually, tamsin
+from federation import ROOT, TAMSIN, eventually, tamsin
 from puppetry import PATIENTS, Show, puppet
 from ray_cluster import STORE_BYTES, RayCluster
 
@@ -254,6 +254,35 @@ def test_a_candidate_gives_its_places_to_an_erasure_and_can_write_nothing_on_a_n
     show.complete(PATIENTS[:1])
     eventually(lambda: len(stage.held()) == 2)
     assert not loss_curve.exists()
+
+
+@pytest.mark.parametrize("places", [1, 2])
+def test_audits_that_fill_the_cluster_give_way_to_an_erasure_and_then_pass(
+    stage, federation, tmp_path, places
+):
+    # A step that begins while this file is there lasts until the test ends it.
+    endless = """
+    if data.count > 1 and Path(os.environ["STRINGS"], "catch").exists():
+        Path(os.environ["STRINGS"], f"held-{os.getpid()}").touch()
+        while not Path(os.environ["STRINGS"], "let-go").exists():
+            pass
+    """
+    show = Show(federation, tmp_path, endless)
+    stage.ray.start_head()
+    stage.ray.start("a", cpus=places)
+    show.begin().settled_version()
+    stage.move(show)
+    (stage.strings / "catch").touch()
+    with contextlib.ExitStack() as stack:
+        audits = [subprocess.Popen([TAMSIN, "audit", show.site]) for _ in range(places)]
+        for audit in audits:
+            stack.callback(audit.kill)
+        eventually(lambda: len(stage.held()) == places)
+        (stage.strings / "catch").unlink()
+        show.complete(PATIENTS[:1])
+        (stage.strings / "let-go").touch()
+        eventually(lambda: all(audit.poll() is not None for audit in audits))
+        assert [audit.returncode for audit in audits] == places * [0]
 
 
 def test_a_site_with_nothing_to_train_joins_the_cluster_ahead_of_need(stage, show):

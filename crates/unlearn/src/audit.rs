@@ -213,6 +213,18 @@ impl Inspection {
 
     /// Trains one of the wanted shards slice by slice, and tells `progress` of each slice's rows.
     pub fn retrain(&self, id: ShardId, progress: impl Fn(u64)) -> Result<Retrained, Error> {
+        self.retrain_in_turns(id, progress, [Stop::default()])
+    }
+
+    /// The same, for a retraining that may be told to give way. When one of `turns` is stopped, the
+    /// slice under way is trained again in the next.
+    pub fn retrain_in_turns(
+        &self,
+        id: ShardId,
+        progress: impl Fn(u64),
+        turns: impl IntoIterator<Item = Stop>,
+    ) -> Result<Retrained, Error> {
+        let mut turns = turns.into_iter().peekable();
         let base = self.plan.base().filter(|_| matches!(id, ShardId::Base(_)));
         let (site, plan, shard) = (&self.site, base.as_ref().unwrap_or(&self.plan), id.number());
         let (mut state, mut heads, mut rows) = (plan.start(*site, shard)?, Vec::new(), 0);
@@ -224,7 +236,13 @@ impl Inspection {
                 .map(|(_, frame)| frame.clone())
                 .collect();
             let slice_rows = run.read(&patients);
-            state = run.train(state, &Stop::default())?;
+            state = loop {
+                let turn = turns.peek().ok_or(tamsin_learn::Error::Stopped)?;
+                match run.train(state.clone(), turn) {
+                    Err(Error::Learner(tamsin_learn::Error::Stopped)) => _ = turns.next(),
+                    trained => break trained?,
+                }
+            };
             heads.push(ShardHead {
                 slices: at.slice + 1,
                 checkpoint: digest_of(&self.secret, &state),

@@ -30,6 +30,8 @@ pub struct Status {
     pub candidate: Option<Digest>,
     /// Why some work has failed and is waiting to be tried again.
     pub trouble: Option<String>,
+    /// How many places on the learner's cluster erasures need now.
+    pub places_for_erasures: u32,
     /// The shards of the lineage that contributes, without those of its base.
     pub shards: Vec<ShardStatus>,
 }

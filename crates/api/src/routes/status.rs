@@ -93,6 +93,7 @@ async fn status_of(app: &App) -> Result<Status> {
         records: engine.records,
         records_missing: status.records_missing,
         contributing: app.site.config().contribute,
+        places_for_erasures: engine.places_for_erasures,
         too_small_to_hide: engine.too_small_to_hide,
         rows_trained: engine.rows_trained,
         checkpoints: engine.checkpoints,

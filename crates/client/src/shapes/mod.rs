@@ -477,6 +477,9 @@ pub struct Status {
     pub checkpoints: u64,
     /// Their size.
     pub checkpoint_bytes: u64,
+    /// How many places on its Ray cluster erasures need now. Audits keep out of them.
+    #[serde(default)]
+    pub places_for_erasures: u32,
     /// Hubs that are up, caught up and voting, as last heard.
     pub hubs_voting: u32,
     /// The hub that this site is in session with, if any.

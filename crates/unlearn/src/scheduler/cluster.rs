@@ -4,6 +4,7 @@
 //! its own learner's capacity. The leading lineage takes its share first, and never waits for
 //! another's slice. Its erasures may take the whole cluster, and its loads half while another
 //! lineage has work there. The others get what is left, and their jobs beyond that are stopped.
+//! An audit runs in a process of its own, and keeps out of the [`places_for_erasures`].
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::Timestamp;
 use crate::job::StagedJob;
 use crate::train::lineage::{Lineage, TaskOutcome};
 use crate::train::lineages::Lineages;
-use crate::train::trainer::Urgency;
+use crate::train::trainer::{Outlook, Urgency};
 
 /// Nothing tells the scheduler that a cluster has grown or is crowded, so it looks this often while
 /// one trains.
@@ -35,6 +36,18 @@ pub(super) fn leader_has_room(lineages: &Lineages, urgency: Urgency) -> bool {
         leader.jobs() < capacity.div_ceil(2)
     } else {
         leader.jobs() < capacity
+    }
+}
+
+/// How many places the leading lineage needs while it replays an erasure. If one of its workers has
+/// found none though the shares add up, as when two audits run, it claims them all.
+pub(super) fn places_for_erasures(lineages: &Lineages) -> usize {
+    let leader = lineages.leading();
+    match leader.cluster_capacity() {
+        Some(_) if leader.outlook() == Outlook::Clear => 0,
+        Some(capacity) if leader.plan.learner.is_crowded_out() => capacity,
+        Some(_) => leader.jobs(),
+        None => 0,
     }
 }
 

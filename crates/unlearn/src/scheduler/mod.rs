@@ -253,6 +253,7 @@ impl Scheduler {
             candidate: lineages.candidate(),
             candidate_ready: lineages.is_candidate_ready(),
             trouble: self.purger.trouble().or_else(|| lineages.trouble()),
+            places_for_erasures: cluster::places_for_erasures(lineages) as u32,
             shards: contributing.shard_statuses(),
             ..Status::default()
         };

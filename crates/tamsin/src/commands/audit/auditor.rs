@@ -184,6 +184,14 @@ impl Auditor<'_> {
         Ok(statement)
     }
 
+    /// How many places on its cluster the site's erasures need now. A site that does not answer is
+    /// not erasing.
+    fn places_for_erasures(&self) -> usize {
+        let runtime = tokio::runtime::Handle::current();
+        let status = tokio::task::block_in_place(|| runtime.block_on(self.site.status()));
+        status.map_or(0, |status| status.places_for_erasures as usize)
+    }
+
     /// Also says whether the site was at rest.
     async fn read(
         &self,
@@ -215,8 +223,13 @@ impl Auditor<'_> {
             && unchanged
             && extract.slot == after.extract.extract.slot;
 
-        let retrain = |&shard: &ShardId| inspection.retrain(shard, |rows| progress.inc(rows));
-        let mut retrained = retrain_all(&*plan.learner, shards, retrain)?;
+        let mut retrained = retrain_all(
+            &inspection,
+            &*plan.learner,
+            shards,
+            |rows| progress.inc(rows),
+            || self.places_for_erasures(),
+        )?;
         retrained.sort_by_key(|retrained| retrained.shard);
         let replay = |&Retrained {
                           shard,

@@ -61,7 +61,7 @@ pub struct Args {
     json: bool,
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main(worker_threads = 1)]
 pub async fn run(args: Args) -> Result<()> {
     let config = SiteConfig::open(&args.site)?;
     let token_file = args.token_file.unwrap_or_else(|| config.admin_token_file());
