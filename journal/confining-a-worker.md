@@ -4,6 +4,8 @@
 A core limit of zero is ignored when dumps are piped to a collector. A worker that was frozen before it read `forget` kept its slices past `complete`.
 And a slice that was busy in a child process, or in one call that held Python's lock, was killed as hung for ever, because the pulse came from a thread of the worker's own.
 
+**Overturned in part.** A trainer and its folder are no longer cleaned and kept: see [the second reading](#a-second-reading-cleaning-a-process-is-not-ending-it).
+
 ## Files
 
 | option | for | against |
@@ -41,3 +43,38 @@ If both processes are frozen in the middle of a slice, the erasure waits for the
 crash a process under a real collector, since that takes a change to the machine's kernel settings.
 
 Not tried: Landlock on a machine with a real GPU. The rules let a worker open the devices of CUDA and ROCm, and `/proc`, for writing.
+
+## A second reading: cleaning a process is not ending it
+
+After `complete`, a worker still told an erased patient's heart rate. Its learner logged to the temporary folder, as the guide advises, and `logging` kept the unlinked file open.
+It also named a folder after its loss, and folders were never deleted. And a learner's child processes outlived a supervisor that was killed.
+The common cause: a process that had seen records was cleaned and kept, and no list of what to clean can be complete. Globals, caches and child processes were not on it either.
+
+Now the supervisor forks a trainer for each run. `forget` makes the trainer exit. The supervisor answers only after it has reaped every descendant and removed the run's folder.
+`Scratch.empty` is gone. Each trainer greets the site and is admitted like a new worker, since it reads the learner's files anew.
+
+| what the supervisor holds before the fork | against |
+|---|---|
+| nothing | every run imports PyTorch, which takes seconds |
+| the imported learner | a log file that the learner opens at import would be shared by all trainers, which is the same leak. A top-level `torch.cuda.is_available()` would make CUDA unusable after the fork |
+| that, warmed by training the sample | thread pools and CUDA do not survive a fork |
+| whatever the first trainer imported | the first run would differ from the later ones, and an unknown library may not bear a fork |
+| **a fixed list of libraries, as far as the learner imports them** | any other library is imported for each run |
+
+Only the last was built. It costs each run the fork, the import of the learner's file, one more sample and the exit:
+
+| processor time, on a 32-core VM that was overloaded with other work | kept trainer | forked trainer |
+|---|---|---|
+| a run of one 64-row step, driven over a pipe, mean of 30: `sepsis_net.py` | 16 ms | 203 ms |
+| the same, `trees.py` | 9 ms | 96 ms |
+| starting a worker for `sepsis_net.py`, once | 5.6 s | 5.9 s |
+| `scripts/worker-overhead.py --shards 12 --slices 4`, debug build: seconds a shard beyond the plain loop, each round | 0.3, 0.5, 1.5 | 0.8, 2.4, 1.6 |
+
+The last row's rounds differ by more than the change does, so it needs a quiet machine. That script had also been timing the base's rows instead of the members', which is mended.
+
+A killed supervisor can tidy nothing up, and `PR_SET_PDEATHSIG` reaches only the trainer. So the supervisor holds both ends of a pipe that is set to send `SIGKILL` to the trainer's process
+group, and the kernel does so when it closes them. A process can leave its group, as `timeout` does. So a run's processes also carry their folder's number in `RLIMIT_LOCKS`, which Linux no longer
+enforces, and the run that removes an abandoned folder kills them. A PID namespace or a cgroup would be plainer, but needs rights that our systemd unit withholds.
+
+Not tried: a forked trainer on a real GPU. The test asks PyTorch's CUDA build whether CUDA was touched before the fork. Not changed: the tunnel on a Ray node passes the bytes of several runs. It runs
+no learner's code and keeps no buffer, but like the site it does not wipe the memory that it frees.

@@ -1,9 +1,10 @@
 """Times the PyTorch example inside a site against the same training in a plain Python loop.
 
-    target/venv/bin/python scripts/worker-overhead.py target/release/tamsin [--slices 50]
+    target/venv/bin/python scripts/worker-overhead.py target/release/tamsin [--shards 4] [--slices 50]
 
 A site with one training thread retrains from nothing, and so does the loop, on the very same slices.
-The site's time has everything in it: reading records, features, Arrow, restoring, saving, exporting, the sample and the disk.
+The site's time has everything in it: reading records, features, Arrow, restoring, saving, exporting, the sample and the disk,
+and a new trainer for each shard.
 Starting the worker and importing PyTorch are left out on both sides.
 """
 
@@ -22,28 +23,32 @@ from tamsin.shard import Shard
 from tamsin.worker import receive
 
 EXAMPLES = Path(__file__).resolve().parent.parent / "python/examples"
-SHARDS, ROWS_A_SHARD, ROUNDS = 4, 15_000, 3
+ROWS_A_SHARD, ROUNDS = 15_000, 3
 
 sys.path.insert(0, str(EXAMPLES))
 from sepsis_net import SepsisNet
 
 
-def cpu_seconds(group):
-    """Of all the processes in a process group."""
-    listing = subprocess.check_output(["pgrep", "--pgroup", str(group)], text=True)
-    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in listing.split()]
-    return sum(int(stat[11]) + int(stat[12]) for stat in fields) / os.sysconf("SC_CLK_TCK")
+def cpu_seconds(process):
+    """Of a process and its descendants, those that have ended included."""
+    listing = subprocess.run(["pgrep", "--parent", str(process)], capture_output=True, text=True).stdout
+    try:
+        stat = Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return 0
+    return sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK") + sum(map(cpu_seconds, listing.split()))
 
 
-def in_site(site, group, propose):
+def in_site(site, process, propose):
     """Wall and CPU seconds a row, over the last nine tenths of a new candidate's training."""
     before = site.status()
     propose()
     samples = []
-    for target in (before["records"] // 10, before["records"]):
+    # The candidate's base is trained too, and long before the first tenth of its members.
+    for target in (before["records"] * 11 // 10, before["records"] * 2):
         while (rows := site.status()["rows_trained"] - before["rows_trained"]) < target:
             time.sleep(0.1)
-        samples.append(np.array([time.monotonic(), cpu_seconds(group), rows]))
+        samples.append(np.array([time.monotonic(), cpu_seconds(process), rows]))
     wall, cpu, rows = samples[1] - samples[0]
     return np.array([wall, cpu]) / rows
 
@@ -69,6 +74,7 @@ def in_loop(requests):
 def main(folder):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=os.path.abspath)
+    parser.add_argument("--shards", type=int, default=4)
     parser.add_argument("--slices", default=50)
     parser.add_argument("--base-port", default=7100)
     args = parser.parse_args()
@@ -77,8 +83,8 @@ def main(folder):
         subprocess.run([args.program, *map(str, words)], cwd=folder, check=True, capture_output=True)
 
     worker = f"{sys.executable} -m tamsin.worker {EXAMPLES}/sepsis_net.py"
-    layout = ["--shards", SHARDS, "--slices", args.slices]
-    run("synth", "records", "--sites", 1, "--records", SHARDS * ROWS_A_SHARD)
+    layout = ["--shards", args.shards, "--slices", args.slices]
+    run("synth", "records", "--sites", 1, "--records", args.shards * ROWS_A_SHARD)
     run("init", "net", "--sites", 1, "--base-port", args.base_port, "--worker", worker, *layout)
     settings = folder / "net/site-1/site.toml"
     settings.write_text(settings.read_text().replace("# threads = 4", "threads = 1"))
@@ -94,13 +100,15 @@ def main(folder):
         site.settle()
 
         # One more training, overheard, gives the loop its slices.
-        run("learner", "install", f"sh -c 'tee requests | {worker}'", "net/site-1")
+        launches = folder / "net/site-1/workers.toml"
+        usual = launches.read_text()
+        launches.write_text(usual.replace("command = [", """command = ["sh", "-c", 'tee requests | "$@"', "sh", """))
         run("model", "propose", "net", "--seed", 0)
         run("model", "switch", "net", "--wait")
-        run("learner", "install", worker, "net/site-1")
+        launches.write_text(usual)
         with open(folder / "requests", "rb") as overheard:
             requests = list(iter(lambda: receive(overheard), None))
-        in_loop(requests[:2])
+        in_loop(requests[:4])
 
         print(f"{ROWS_A_SHARD // int(args.slices)} rows a slice; microseconds a row in the site and in the loop")
         for seed in range(2, 2 + ROUNDS):
@@ -109,6 +117,7 @@ def main(folder):
             plain = in_loop(requests)
             for clock, a, b in zip(("wall", "CPU"), ours * 1e6, plain * 1e6):
                 print(f"  {clock} {a:5.1f} / {b:5.1f} = {a / b - 1:+.0%}", end="")
+                print(f" ({(a - b) * ROWS_A_SHARD / 1000:+.0f} ms a shard)", end="")
             print()
     finally:
         for process in (hub, node):

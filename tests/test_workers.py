@@ -57,13 +57,14 @@ def test_a_learner_cannot_write_a_file_and_the_check_names_it(tmp_path, code, na
     assert not (tmp_path / name).exists()
 
 
-def test_temporary_files_last_one_step_though_the_site_and_its_workers_are_killed(
+def test_temporary_files_last_one_run_though_the_site_and_its_workers_are_killed(
     federation, tmp_path, strings
 ):
     spill = """
     spilled = Path(os.environ["TMPDIR"], "spilled")
-    assert not spilled.exists()
-    spilled.write_bytes(data.inputs.tobytes())
+    if data.count == 2:
+        assert not spilled.exists() or globals().get("has_spilled")
+        globals()["has_spilled"] = spilled.write_bytes(data.inputs.tobytes())
     if (stay := Path(os.environ["STRINGS"], "stay")).exists() and data.count == 2:
         Path(os.environ["STRINGS"], "scratch").symlink_to(spilled.parent)
         while stay.exists():
@@ -85,6 +86,92 @@ def test_temporary_files_last_one_step_though_the_site_and_its_workers_are_kille
             assert not (strings / "scratch").exists()
         eventually(lambda: not (strings / "scratch").exists())
         (strings / "scratch").unlink()
+
+
+def test_no_process_or_file_that_has_seen_a_patient_outlasts_its_run(federation, tmp_path, strings):
+    hoard = f"""
+    import subprocess
+    {IN_A_REAL_SLICE}
+        scratch = Path(os.environ["TMPDIR"])
+        globals().setdefault("log", open(scratch / "train.log", "a")).write(str(data.inputs.max()))
+        (scratch / f"loss={{seed}}/inner").mkdir(parents=True, exist_ok=True)
+        (scratch / f"loss={{seed}}").chmod(0o500)
+        child = subprocess.Popen(["sleep", "600"], start_new_session=True)
+        with open(Path(os.environ["STRINGS"], "runs"), "a") as runs:
+            print(os.getppid(), os.getpid(), child.pid, scratch, file=runs)
+    """
+    show = Show(federation, tmp_path, hoard).begin()
+    show.settled_version()
+    show.complete(PATIENTS[:1])
+    show.settled_version()
+    runs = [line.split() for line in (strings / "runs").read_text().splitlines()]
+    supervisors, trainers, children, folders = map(set, zip(*runs))
+    assert not set(map(int, trainers | children)) & living()
+    assert not any(map(os.path.exists, folders))
+    # Four shards were trained, and one of them again. The libraries were not imported for each.
+    assert len(trainers) >= 5 and len(supervisors) <= 2
+
+
+def test_what_a_learner_started_does_not_outlive_a_killed_supervisor(federation, tmp_path, strings):
+    start_two = f"""
+    import subprocess
+    {IN_A_REAL_SLICE}
+        if (stay := Path(os.environ["STRINGS"], "stay")).exists():
+            children = [subprocess.Popen(["sleep", "600"], start_new_session=alone) for alone in (False, True)]
+            family = [os.getppid(), os.getpid(), *(child.pid for child in children)]
+            stay.with_name("family " + " ".join(map(str, family))).touch()
+            while stay.exists():
+                pass
+    """
+    show = Show(federation, tmp_path, start_two).begin()
+    show.settled_version()
+    (strings / "stay").touch()
+    (erasure,) = show.net.erase("site-1", PATIENTS[:1])
+    (family,) = eventually(lambda: list(strings.glob("family *")))
+    supervisor, trainer, child, loner = map(int, family.name.split()[1:])
+    # While the site is frozen it starts no other worker, so only the kernel can end these.
+    site = show.net.processes["site-1"].pid
+    os.kill(site, signal.SIGSTOP)
+    os.kill(supervisor, signal.SIGKILL)
+    try:
+        eventually(lambda: not {trainer, child} & living())
+    finally:
+        (strings / "stay").unlink()
+        os.kill(site, signal.SIGCONT)
+    eventually(lambda: show.net.call("site-1", f"/v1/erasures/{erasure}").json()["state"] == "complete")
+    assert loner not in living()
+
+
+def test_a_learner_that_is_edited_between_two_runs_is_refused(federation, tmp_path):
+    show = Show(federation, tmp_path).begin()
+    show.settled_version()
+    # This leaves the sample's model as it is. The one trainer that is already waiting has the old code.
+    show.learner.write_text(show.learner.read_text() + "# edited\n")
+    show.net.erase("site-1", PATIENTS[:40])
+    show.has_trouble("puppet.py is")
+
+
+def test_importing_pytorch_ahead_leaves_cuda_to_the_trainer(tmp_path):
+    # PyTorch notes any use of CUDA before a fork, even on a machine without a GPU.
+    learner = tmp_path / "prying.py"
+    learner.write_text(
+        "import sys, torch\nsys.exit(str(['torch._dynamo' in sys.modules, torch.cuda._is_in_bad_fork()]))"
+    )
+    command = [sys.executable, "-m", "tamsin.worker", learner]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
+    ) as worker:
+        assert b"[True, False]" in worker.stderr.read()
+
+
+def test_installing_a_twin_with_other_data_leaves_the_serving_learners_command(federation, tmp_path):
+    show = Show(federation, tmp_path)
+    before = (show.site / "workers.toml").read_text()
+    twin = f"{sys.executable} -m tamsin.worker {puppet(tmp_path / 'twin')}"
+    (tmp_path / "twin/rare-cases.csv").write_text("data that the sample does not bring into play")
+    done = subprocess.run([TAMSIN, "learner", "install", twin, show.site], capture_output=True, text=True)
+    assert done.returncode == 1 and "cannot tell the two apart" in done.stderr
+    assert (show.site / "workers.toml").read_text() == before
 
 
 def test_neither_a_site_nor_what_a_learner_starts_could_dump_its_memory(federation, tmp_path, strings):

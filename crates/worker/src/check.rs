@@ -1,7 +1,6 @@
 //! Finds out whether a learner is exact, by training the same slices in ways that must agree.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use serde::Serialize;
 use tamsin_learn::features::Features;
@@ -144,7 +143,7 @@ fn straight_through(
     slices: &[Slice],
     shard_seed: u8,
 ) -> Result<Vec<Trained>, Error> {
-    worker.forget(Duration::from_secs(60))?;
+    worker.rewind()?;
     let train = |(index, slice): (usize, &Slice)| {
         let origin = if index == 0 {
             Origin::Seed([shard_seed; 32])

@@ -29,7 +29,7 @@ pub enum Workers {
 }
 
 /// Starts workers, checks that they run the pinned code on the pinned hardware, and keeps them
-/// between runs, since starting PyTorch takes seconds.
+/// between runs, since importing PyTorch takes seconds. No trainer is kept from run to run.
 pub struct Pool {
     wanted: Identity,
     /// As it was when the pool was made, since it names the lineage.
@@ -37,7 +37,7 @@ pub struct Pool {
     sample: Arc<Sample>,
     workers: Workers,
     /// No more than there have been runs under way at once.
-    idle: Mutex<Vec<Worker>>,
+    idle: Arc<Mutex<Vec<Worker>>>,
     /// Workers on this machine whose runs were stopped while they started.
     unclaimed: Mutex<Vec<Starting>>,
     cluster: Mutex<Option<Arc<Cluster>>>,
@@ -60,19 +60,20 @@ impl Pool {
             wanted,
             sample: Arc::new(sample),
             workers,
-            idle: Mutex::default(),
+            idle: Arc::default(),
             unclaimed: Mutex::default(),
             cluster: Mutex::default(),
             has_cluster: Mutex::default(),
         }
     }
 
-    /// A worker that holds no slice. It was checked before it was given any.
+    /// A worker whose trainer has seen no record, and has been checked.
     pub fn take(&self, stop: &Stop) -> Result<Worker, Error> {
+        let source = self.source()?;
         // Workers from before the site moved to a cluster, or off one, are let go.
-        let has_cluster = self.cluster_capacity().is_some();
-        let freed = || {
-            let mut idle = lock(&self.idle);
+        let (has_cluster, idle) = (source.cluster.is_some(), Arc::clone(&self.idle));
+        let freed = move || {
+            let mut idle = lock(&idle);
             let is_useless =
                 |worker: &mut Worker| worker.is_on_ray() != has_cluster || !worker.is_there();
             let useless: Vec<Worker> = idle.extract_if(.., is_useless).collect();
@@ -82,9 +83,6 @@ impl Pool {
             drop(useless);
             worker
         };
-        if let Some(worker) = freed() {
-            return Ok(worker);
-        }
         let (wanted, pinned) = (self.wanted.clone(), self.pinned.clone());
         let sample = Arc::clone(&self.sample);
         let admit = move |worker: &mut Worker| {
@@ -92,15 +90,14 @@ impl Pool {
             pinned.require_hardware(&worker.greeting().hardware)?;
             pinned.require(&sample.on_own_hardware(worker)?)
         };
-        let source = self.source()?;
         // A stopped run's place on a cluster is wanted by another lineage, so its start ends too.
-        if source.cluster.is_some() {
+        if has_cluster {
             return source.obtain(stop, admit, freed);
         }
         let unclaimed = lock(&self.unclaimed).pop();
         let starting = match unclaimed {
             Some(starting) => starting,
-            None => Starting::begin(move |stop| source.obtain(stop, admit, || None))?,
+            None => Starting::begin(move |stop| source.obtain(stop, admit, freed))?,
         };
         starting.wait(stop).unwrap_or_else(|| {
             lock(&self.unclaimed).push(starting);
@@ -108,7 +105,7 @@ impl Pool {
         })
     }
 
-    /// Keeps a worker that says within `patience` that it has dropped its slices, and ends any
+    /// Keeps a worker that says within `patience` that its trainer has ended, and ends any
     /// other.
     pub fn give_back(&self, mut worker: Worker, patience: Duration) {
         if worker.is_there() && worker.forget(patience).is_ok() {

@@ -1,13 +1,15 @@
 //! One worker, and what is said over its standard input and output.
 //!
-//! The worker speaks first, to say who it is. The requests are:
+//! A worker is a supervisor, which never sees a record, and a *trainer* that it forks for each run.
+//! Each trainer speaks first, to say who it is. The requests are:
 //!
 //! | `do` | payload | the worker |
 //! |---|---|---|
 //! | `read` | a slice, as an Arrow stream | keeps it after those that it has, and does not reply |
 //! | `train` | | takes a step for the last slice that it has, drawing on them all |
 //! | `sample` | a slice | trains on that alone, and keeps what it had |
-//! | `forget` | | drops its slices, and says so |
+//! | `rewind` | | drops its slices, and does not reply. Only `check` asks this |
+//! | `forget` | | ends the trainer and its descendants, removes its files, and only then replies |
 //!
 //! So a run sends each slice once. A reply has the new state, and an export as its payload. The
 //! worker exits when its input ends, even in the middle of a slice.
@@ -30,7 +32,7 @@ use crate::launch::Launch;
 use crate::link::{Audience, Link, Process};
 use crate::slice::Slice;
 
-const PROTOCOL: u32 = 4;
+const PROTOCOL: u32 = 5;
 
 /// Where training takes up.
 #[derive(Clone, Copy)]
@@ -89,6 +91,7 @@ enum Request {
     Read,
     Train(Training),
     Sample(Training),
+    Rewind,
     Forget,
 }
 
@@ -142,8 +145,17 @@ impl Worker {
         }
     }
 
-    /// Waits for it to start.
-    pub fn greet(&mut self) -> Result<(), Error> {
+    /// Waits for its next trainer to start, and has `admit` judge that. Each trainer reads the
+    /// learner's files anew, so none is trusted for what the last one did.
+    pub fn begin(
+        &mut self,
+        stop: &Stop,
+        admit: impl Fn(&mut Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.until(stop, |worker| worker.greet().and_then(|()| admit(worker)))
+    }
+
+    fn greet(&mut self) -> Result<(), Error> {
         let (greeting, _): (serde_json::Value, _) = self.receive("starting")?;
         if greeting["protocol"] != PROTOCOL {
             return Err(Error::Training(format!(
@@ -177,10 +189,16 @@ impl Worker {
         self.ask(Request::Sample, step, &slice.arrow)
     }
 
-    /// Has the worker drop every slice, and fails unless it says within `patience` that it has. A
-    /// frozen worker would otherwise keep them, with the request unread.
+    /// Has the same trainer read a shard from its start. The trainer may still remember the last.
+    pub fn rewind(&mut self) -> Result<(), Error> {
+        self.send(&Request::Rewind, &[], &[], "reading")
+    }
+
+    /// Ends the trainer, and fails unless the supervisor says within `patience` that nothing is left
+    /// of it. The worker must [`begin`](Self::begin) again before any other request.
     pub fn forget(&mut self, patience: Duration) -> Result<(), Error> {
         self.send(&Request::Forget, &[], &[], "forgetting")?;
+        self.greeting = None;
         let deadline = Instant::now() + patience;
         loop {
             let [header, ..] = self.link.receive_by(deadline).map_err(|error| {

@@ -19,10 +19,10 @@ const ATTEMPTS: u32 = 3;
 /// starting another would cost, which a candidate would otherwise pay for every erasure.
 const FINISHING: Duration = Duration::from_secs(5);
 
-/// How long a worker gets to drop its slices after a run's last step, before it is ended.
+/// How long a worker gets to end its trainer after a run's last step, before it is ended.
 const FORGETTING: Duration = Duration::from_secs(5);
 /// The same for a run that is given up between two steps. The scheduler's own thread waits then.
-const HASTY_FORGETTING: Duration = Duration::from_millis(200);
+const HASTY_FORGETTING: Duration = Duration::from_secs(1);
 
 pub struct WorkerRun {
     pool: Arc<Pool>,
@@ -57,8 +57,11 @@ impl WorkerRun {
     fn persist(&mut self, step: Step, stop: &Stop) -> Result<Trained, Error> {
         let mut failures = 0;
         loop {
+            // A stopped run must not sit on a place in the cluster.
+            let is_in_the_way = |worker: &Worker| worker.is_on_ray() && stop.check().is_err();
+            self.worker
+                .take_if(|worker| !worker.is_there() || is_in_the_way(worker));
             stop.check()?;
-            self.worker.take_if(|worker| !worker.is_there());
             let mut worker = match self.worker.take() {
                 Some(worker) => worker,
                 None => {

@@ -46,7 +46,8 @@ impl Source {
         self.obtain(stop, |_| Ok(()), || None)
     }
 
-    /// A new worker that `admit` accepts, or one that `freed` offers while the cluster has no room.
+    /// A worker that `admit` accepts: one that `freed` offers, at once or while the cluster has no
+    /// room, or else a new one.
     /// A node whose worker is refused is passed over for another, for as long as there is one.
     pub fn obtain(
         &self,
@@ -54,12 +55,17 @@ impl Source {
         admit: impl Fn(&mut Worker) -> Result<(), Error>,
         freed: impl Fn() -> Option<Worker>,
     ) -> Result<Worker, Error> {
-        let greet = |worker: &mut Worker| {
-            worker.until(stop, |worker| worker.greet().and_then(|()| admit(worker)))
+        let reuse = || {
+            let mut worker = freed()?;
+            worker.begin(stop, &admit).ok().map(|()| worker)
         };
+        if let Some(worker) = reuse() {
+            return Ok(worker);
+        }
+        stop.check()?;
         let Some(cluster) = &self.cluster else {
             let mut worker = self.spawn()?;
-            return greet(&mut worker).map(|()| worker);
+            return worker.begin(stop, admit).map(|()| worker);
         };
         let mut losses = 0;
         loop {
@@ -69,7 +75,7 @@ impl Source {
                 if let Some(link) = placement.poll(GLANCE).transpose() {
                     break link;
                 }
-                if let Some(worker) = freed() {
+                if let Some(worker) = reuse() {
                     return Ok(worker);
                 }
             };
@@ -79,7 +85,7 @@ impl Source {
                 Err(error) => return Err(error),
                 Ok(link) => {
                     let mut worker = self.worker(link, Keeper::Ray(placement));
-                    match greet(&mut worker) {
+                    match worker.begin(stop, &admit) {
                         Ok(()) => return Ok(worker),
                         Err(Error::Stopped) => return Err(Error::Stopped),
                         Err(_) if worker.is_lost && losses < LOSSES_MAX => losses += 1,

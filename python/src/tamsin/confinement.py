@@ -6,10 +6,14 @@ The kernel's Landlock lets the trainer, and all that it starts, write only in a 
 import contextlib
 import fcntl
 import os
+import resource
+import secrets
 import shutil
+import signal
 import struct
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from tamsin import machine
@@ -28,42 +32,74 @@ _ASK_VERSION = _PATH_BENEATH = 1
 _WRITE_FILE, _REMOVE_OR_MAKE, _REFER, _TRUNCATE = 1 << 1, 0x1FF0, 1 << 13, 1 << 14
 _PR_SET_NO_NEW_PRIVS = 38
 
+# Linux no longer enforces this limit. Every descendant inherits it and any process of the user can read it, so a
+# run's processes carry their folder's number in it. They can then be found even in a session of their own.
+_RLIMIT_LOCKS = 10
+_MARKS = range(1 << 61, 1 << 62)
+
 
 class Scratch:
-    """One worker's temporary folder. It is locked for as long as the worker lives."""
+    """One run's temporary folder. It is locked for as long as the run's supervisor has it."""
 
     def __init__(self) -> None:
         _remove_abandoned()
         while True:
-            self.path = Path(tempfile.mkdtemp(prefix=_PREFIX, dir=_MEMORY))
+            self.mark = secrets.choice(_MARKS)
+            self.path = _MEMORY / f"{_PREFIX}{self.mark}"
+            self.path.mkdir(0o700)
             # Another worker may take the folder for abandoned before it is locked.
             with contextlib.suppress(FileNotFoundError):
-                fcntl.flock(os.open(self.path, os.O_RDONLY), fcntl.LOCK_EX)
+                self.lock = os.open(self.path, os.O_RDONLY)
+                fcntl.flock(self.lock, fcntl.LOCK_EX)
                 if self.path.exists():
                     return
 
-    def empty(self) -> None:
-        """Deletes the files. Folders stay, since libraries make theirs only once."""
-        for folder, _, names in os.walk(self.path):
-            for name in names:
-                Path(folder, name).unlink(missing_ok=True)
-
     def remove(self) -> None:
-        shutil.rmtree(self.path, ignore_errors=True)
+        """Raises if anything is left."""
+        _remove_tree(self.path)
+        os.close(self.lock)
+
+
+def _remove_tree(folder: Path) -> None:
+    """Removes even the folders that a learner has made read-only."""
+    folder.chmod(0o700)
+    for parent, names, _ in os.walk(folder):
+        for inner in (Path(parent, name) for name in names):
+            if not inner.is_symlink():
+                inner.chmod(0o700)
+    shutil.rmtree(folder)
 
 
 def _remove_abandoned() -> None:
-    """Removes the folders of workers that were killed together with their supervisors."""
+    """Removes the processes and the folders of runs whose supervisors were killed."""
     for path in _MEMORY.glob(f"{_PREFIX}*"):
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             folder = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
             stack.callback(os.close, folder)
             fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            shutil.rmtree(path)
+            mark = path.name.removeprefix(_PREFIX)
+            while mark.isdecimal() and int(mark) in _MARKS and _kill_marked(int(mark)):
+                time.sleep(0.01)
+            _remove_tree(path)
+
+
+def _kill_marked(mark: int) -> bool:
+    """Whether any process that has this mark still had memory."""
+    found = False
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if resource.prlimit(int(process.name), _RLIMIT_LOCKS)[1] == mark:
+                os.kill(int(process.name), signal.SIGKILL)
+                found |= b"VmRSS" in (process / "status").read_bytes()
+    return found
 
 
 def confine(scratch: Scratch) -> None:
     """Confines this thread for good, and with it every thread and process that it starts."""
+    os.close(scratch.lock)
+    # This fails only where an operator has lowered the limit.
+    with contextlib.suppress(ValueError):
+        resource.setrlimit(_RLIMIT_LOCKS, (scratch.mark, scratch.mark))
     os.environ["TMPDIR"] = tempfile.tempdir = str(scratch.path)
     folders = [scratch.path, *map(Path, filter(None, os.environ.get(WRITABLE, "").split(":")))]
     if Path("/") in folders:

@@ -4,6 +4,7 @@ Weights and other data are pinned by their effect instead: see crates/worker/src
 """
 
 import ast
+import functools
 import hashlib
 import importlib.metadata
 import sys
@@ -11,7 +12,16 @@ from collections.abc import Iterator
 from pathlib import Path
 
 # The parts of this package that decide what a checkpoint holds.
-_OWN_FILES = ["export.py", "learner.py", "pytorch.py", "shard.py", "trees.py", "wire.py", "worker.py"]
+_OWN_FILES = [
+    "export.py",
+    "learner.py",
+    "libraries.py",
+    "pytorch.py",
+    "shard.py",
+    "trees.py",
+    "wire.py",
+    "worker.py",
+]
 # What its modules import on a learner's behalf.
 _OWN_IMPORTS = {"tamsin.pytorch": {"torch", "onnx"}, "tamsin.trees": {"onnx"}}
 
@@ -23,7 +33,7 @@ def fingerprint(file: Path) -> dict[str, str]:
     found["python"] = f"{sys.version_info.major}.{sys.version_info.minor}"
     for module in libraries - sys.stdlib_module_names:
         # What follows a plus, as in 2.11.0+cu130, names a build for some hardware. Each site pins its own.
-        found |= {name: version.partition("+")[0] for name, version in _versions(module).items()}
+        found |= {name: version.partition("+")[0] for name, version in versions(module).items()}
     found["tamsin"] = _hash(b"".join(Path(__file__).with_name(name).read_bytes() for name in _OWN_FILES))
     return found
 
@@ -76,7 +86,9 @@ def _imports(source: bytes) -> Iterator[str]:
                 yield from (f"tamsin.{alias.name}" for alias in node.names)
 
 
-def _versions(module: str) -> dict[str, str]:
+@functools.cache
+def versions(module: str) -> dict[str, str]:
+    """Cached, so that a trainer reports the version that its supervisor imported, whatever is installed since."""
     if module == "tamsin":
         return {}
     try:

@@ -1,6 +1,7 @@
-"""Watches a worker from a process of its own, which runs no learner's code and reads no record.
+"""Forks a trainer for each run, watches it from outside, and ends it with all that it has started or written.
 
-A thread inside the worker could not do this: it stands still while the learner holds Python's lock, or is frozen.
+The supervisor runs no learner's code and reads no record, so each trainer begins without any patient. A thread inside
+the trainer could not watch it: it stands still while the learner holds Python's lock, or is frozen.
 """
 
 import contextlib
@@ -10,6 +11,7 @@ import select
 import signal
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from tamsin import machine
@@ -19,48 +21,99 @@ from tamsin.wire import Replies
 GLANCE_SECONDS = 0.5
 # Libraries' own threads use a little of a processor even while the learner waits for ever.
 WORKING_SECONDS = 0.005
+# The exit status of a trainer that has been told to forget.
+RUN_IS_OVER = 77
 
-_PR_SET_PDEATHSIG = 1
+_ENDING_SIGNALS = (signal.SIGTERM, signal.SIGHUP)
+_PIDFD_OPEN = 434
 _PR_SET_CHILD_SUBREAPER = 36
 
 
-def fork_trainer(replies: Replies, scratch: Scratch) -> None:
-    """Returns in a new child process, the trainer. The caller's process supervises it, and never returns."""
+def fork_trainers(replies: Replies) -> Scratch:
+    """Returns in a new child process, the trainer, once for each run. The caller's process never returns."""
     # Whatever the learner starts stays among the supervisor's descendants, even once its parent has ended.
     machine.prctl(_PR_SET_CHILD_SUBREAPER, 1)
-    if (trainer := os.fork()) == 0:
-        return machine.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    try:
-        for number in (signal.SIGTERM, signal.SIGHUP):
-            signal.signal(number, lambda *_: sys.exit())
-        _watch(trainer, replies)
-    finally:
+    # The system sends SIGCONT when the input stirs or ends. So a supervisor that was itself frozen wakes, and
+    # ends its trainer, even if the site has died.
+    _signal_on_change(sys.stdin.fileno(), os.getpid(), signal.SIGCONT)
+    for number in _ENDING_SIGNALS:
+        signal.signal(number, lambda *_: sys.exit())
+    while True:
+        scratch, tether = Scratch(), os.pipe()
+        if (trainer := os.fork()) == 0:
+            for number in _ENDING_SIGNALS:
+                signal.signal(number, signal.SIG_DFL)
+            _end_with_supervisor(tether)
+            return scratch
         try:
-            _end_descendants()
-            scratch.remove()
-        finally:
+            try:
+                is_run_over = _watch(trainer, replies)
+            finally:
+                _end_descendants()
+                scratch.remove()
+            if not is_run_over:
+                os._exit(0)
+            for end in tether:
+                os.close(end)
+            # This answers `forget`. The next trainer's greeting is owed from here on.
+            replies.send({})
+            replies.owe()
+        except BaseException:
             os._exit(0)
 
 
-def _watch(trainer: int, replies: Replies) -> None:
-    """Sends pulses, until the site hangs up or the trainer has ended or is frozen."""
-    # The system sends SIGCONT when the input stirs or ends. So a supervisor that was itself frozen wakes, and
-    # ends its trainer, even if the site has died.
-    fcntl.fcntl(sys.stdin, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(sys.stdin, fcntl.F_SETSIG, signal.SIGCONT)
-    fcntl.fcntl(sys.stdin, fcntl.F_SETFL, fcntl.fcntl(sys.stdin, fcntl.F_GETFL) | os.O_ASYNC)
-    hangup = select.poll()
-    hangup.register(sys.stdin, select.POLLHUP)
-    used, was_frozen = 0.0, False
-    while not hangup.poll(1000 * GLANCE_SECONDS):
-        state = _stat(trainer)[0]
-        # One glance may fall between the signals that wake a whole machine's processes.
-        if state == "Z" or (state == "T" and was_frozen):
-            return
-        was_frozen = state == "T"
-        before, used = used, sum(map(_processor_seconds, _descendants(os.getpid())))
-        if used - before > WORKING_SECONDS:
-            replies.pulse()
+@contextlib.contextmanager
+def pulsing(replies: Replies) -> Iterator[None]:
+    """Sends pulses for the supervisor's own work, by a timer that runs only while it uses a processor."""
+    signal.signal(signal.SIGPROF, lambda *_: replies.pulse())
+    signal.setitimer(signal.ITIMER_PROF, 10 * WORKING_SECONDS, 10 * WORKING_SECONDS)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        signal.signal(signal.SIGPROF, signal.SIG_IGN)
+
+
+def _end_with_supervisor(tether: tuple[int, int]) -> None:
+    """Has the kernel kill this process's group when the supervisor ends, even by SIGKILL.
+
+    The supervisor is left with both ends of the pipe `tether`. Whichever is closed first, the other signals.
+    """
+    os.setpgid(0, 0)
+    for end in tether:
+        _signal_on_change(end, -os.getpid(), signal.SIGKILL)
+    for end in tether:
+        os.close(end)
+
+
+def _signal_on_change(file: int, receiver: int, number: int) -> None:
+    """A negative `receiver` is a process group."""
+    fcntl.fcntl(file, fcntl.F_SETOWN, receiver)
+    fcntl.fcntl(file, fcntl.F_SETSIG, number)
+    fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(file, fcntl.F_GETFL) | os.O_ASYNC)
+
+
+def _watch(trainer: int, replies: Replies) -> bool:
+    """Sends pulses, until the site hangs up or the trainer has ended or is frozen.
+
+    True if the trainer has ended because its run is over.
+    """
+    with open(machine.call("syscall", _PIDFD_OPEN, trainer, 0), "rb", buffering=0) as ending:
+        events = select.poll()
+        events.register(sys.stdin, select.POLLHUP)
+        events.register(ending, select.POLLIN)
+        used, was_frozen = 0.0, False
+        while not events.poll(1000 * GLANCE_SECONDS):
+            is_frozen = _stat(trainer)[0] == "T"
+            # One glance may fall between the signals that wake a whole machine's processes.
+            if is_frozen and was_frozen:
+                return False
+            was_frozen = is_frozen
+            before, used = used, sum(map(_processor_seconds, _descendants(os.getpid())))
+            if used - before > WORKING_SECONDS:
+                replies.pulse()
+    ended, status = os.waitpid(trainer, os.WNOHANG)
+    return bool(ended) and os.waitstatus_to_exitcode(status) == RUN_IS_OVER
 
 
 def _end_descendants() -> None:

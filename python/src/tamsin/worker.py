@@ -14,18 +14,19 @@ import sys
 import threading
 import traceback
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from tamsin import machine
-from tamsin.confinement import Scratch, confine
+from tamsin.confinement import confine
 from tamsin.export import export
 from tamsin.fingerprint import fingerprint
 from tamsin.learner import Learner
+from tamsin.libraries import import_ahead
 from tamsin.shard import Shard
-from tamsin.supervisor import fork_trainer
+from tamsin.supervisor import RUN_IS_OVER, fork_trainers, pulsing
 from tamsin.wire import Replies, receive
 
-PROTOCOL = 4
+PROTOCOL = 5
 
 # Numerical libraries choose their order of summation by thread count and processor unless told otherwise.
 REPRODUCIBLE = {
@@ -55,9 +56,13 @@ def main() -> None:
         return place_workers(file, load(file), output)
 
     machine.keep_memory_private()
-    replies, scratch = Replies(output), Scratch()
-    fork_trainer(replies, scratch)
-    confine(scratch)
+    replies = Replies(output)
+    with pulsing(replies):
+        import_ahead(file)
+    confine(fork_trainers(replies))
+    # A program that the learner starts must not hold the site's connection open, or read from it.
+    requests = os.fdopen(os.dup(0), "rb")
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
     kind = load(file)
     identity |= {"shared": kind.shared, "monotone": kind.monotone}
@@ -66,8 +71,8 @@ def main() -> None:
     hardware = f"{gpu} with {processor}" if gpu else processor
     trainer = Trainer(kind, "cuda" if gpu else "cpu")
     replies.send({"protocol": PROTOCOL, "identity": identity, "hardware": hardware, "processor": processor})
-    while answer(trainer, file, replies):
-        scratch.empty()
+    while answer(trainer, file, requests, replies):
+        pass
 
 
 def exit_on_hangup() -> None:
@@ -78,17 +83,18 @@ def exit_on_hangup() -> None:
     os._exit(0)
 
 
-def answer(trainer: "Trainer", file: Path, replies: Replies) -> bool:
+def answer(trainer: "Trainer", file: Path, requests: BinaryIO, replies: Replies) -> bool:
     """Carries out one request, if the site is still there. A worker holds no model between two."""
-    if (message := receive(sys.stdin.buffer)) is None:
+    if (message := receive(requests)) is None:
         return False
     request, state, arrow = message
     match request["do"]:
         case "read":
             trainer.shard.append(arrow)
-        case "forget":
+        case "rewind":
             trainer.shard = Shard(trainer.kind.monotone)
-            replies.send({})
+        case "forget":
+            os._exit(RUN_IS_OVER)
         case _:
             replies.owe()
             try:
