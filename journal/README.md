@@ -18,6 +18,12 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Learners in Python](python-learners.md): our own ONNX interpreter, and what a worker costs.
 - [Ray only places workers](ray.md): keeping records out of Ray, telling slow from hung, and eight machines against one.
 - [Each hospital pins its own hardware](unlike-hardware.md): one model spec for processors and GPUs, and what a GPU showed.
+- [How does a site know that it serves what was trained?](served-as-trained.md) Each export carries the learner's own risks.
+- [What may one hospital's members cost the others?](one-budget.md) One budget of bytes, memory and operations.
+- [How can a worker be kept from leaving anything behind?](confining-a-worker.md) The kernel confines it, and its trainer ends with each run.
+- [How do a candidate and the serving model share one Ray cluster?](sharing-a-cluster.md) Erasures first, also before audits.
+- [When should a risk carry a warning?](when-a-risk-is-doubtful.md) Limits of physiology, and how often real stays cross them.
+- [Was it right to loosen the bound for a hospital without records?](the-newcomers-bound.md) No: the sample was too small.
 - [A runtime for trees and sequence models](a-runtime-for-trees-and-sequences.md): RTen at home, and our interpreter for what other hospitals send.
 - [Pin a learner's effect](pin-the-effect.md): other pretrained weights had the same fingerprint.
 - [Changing the model](changing-the-model.md): a candidate must not be able to hurt other hospitals.
@@ -32,6 +38,10 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Reading records](reading-records.md): parsers, and the choice of allocator.
 - [Further columns](further-columns.md): a fixed row with spare places, named at founding.
 - [A form refuses, and never rewrites](forms-refuse.md): identifier systems, and why no id is folded.
+- [How can `site-4|123` keep its meaning?](whose-ids-a-newcomer-has.md) A newcomer's system comes from its key, and a successor's from its predecessor.
+- [How is a registry's list read without erasing a stranger?](how-is-a-registrys-list-read.md) One strict reader.
+- [How can a later FHIR export be loaded without losing values?](whole-stays-from-fhir.md) Whole stays, with their versions.
+- [How does a trail know what it lacks?](how-does-a-trail-know-what-it-lacks.md) The ledger fills it in, and witnesses its length.
 - [HTTP lanes](http-lanes.md): quick predictions beside 64 MiB tables.
 - [Predictions in a storm](predictions-in-a-storm.md): five ways to share the processor, and the one that stayed.
 - [The console and webhooks](console-and-webhooks.md): paged at the hub, with a bookmark for an outbox.
@@ -44,6 +54,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [The ledger remembers for the site](the-ledger-remembers-for-the-site.md): wiped disks, old backups and rollbacks.
 - [A recovery that forgets nobody](a-recovery-that-forgets-nobody.md): an unknown roster holds everyone.
 - [Links in the ledger](links-in-the-ledger.md): erasing a person who has several identifiers.
+- [Whom does an erasure erase?](whom-an-erasure-erases.md) What was shown, and the links that came first. It overturns part of the entry above.
+- [When was an erasure complete, if the ledger has lost that?](when-a-recovered-erasure-was-complete.md) Receipts bring back the times.
 - [Welcoming in turns](welcoming-in-turns.md): why no new leader lasted at 400 hospitals.
 - [Large persons](large-persons.md): a short call that names many identifiers, and what it cost the leader.
 - [What the fixes cost](what-the-fixes-cost.md): little time, and half as much memory again at a hub.
@@ -58,12 +70,14 @@ The entries use today's names, but quote commands as they were run. To read the 
 ## Proof and security
 
 - [Checkpoints that know whom they saw](checkpoints-that-know-whom-they-saw.md): the end of the checkpoint too many.
+- [How can a certificate name a checkpoint whose label is damaged?](a-label-at-both-ends.md) The label has several copies.
 - [A disk that is not mounted](a-disk-that-is-not-mounted.md): its files seem to be gone, and are not.
 - [Purge first](purge-first.md): the disks are clean and attested at once, and a tainted run goes on in memory.
 - [What an erasure waits for](what-an-erasure-waits-for.md): not for a candidate, and not for free space.
 - [Certificates and the roster snapshot](certificates-and-the-roll-call.md): proving who did not hold the patient.
 - [Who a FHIR Patient is](who-a-fhir-patient-is.md): which identifiers to link, and the certificate of a person.
 - [Auditing a running site](auditing-a-running-site.md): catching a lie without false alarms.
+- [Whose worker retrains the members in an audit?](the-auditors-learner.md) The auditor's, or else they are taken on trust.
 - [Slow clients give way](slow-clients-give-way.md): two dripping uploads kept erasures out.
 - [What a preview gives away](what-a-preview-gives-away.md): the look-up that catches a typing error is a membership oracle.
 - [The list of identifiers is the hub's word](the-list-is-the-hubs-word.md): why a completion fact would not prove it.
@@ -85,6 +99,8 @@ The entries use today's names, but quote commands as they were run. To read the 
 - [Judging from outside](judging-from-outside.md): telling what a version owes to whom from what clients see.
 - [The chaos test gets an operator](chaos-with-an-operator.md): recoveries, removals and damaged keys, judged from outside.
 - [Judging links](judging-links.md): who must be gone, who must stay, and a fair measure of what links cost.
+- [How can a simulation tell that the right people were erased?](a-reference-model-of-who-is-erased.md) By the true order of events; it found four bugs.
+- [How can a client tell whom a serving member has seen?](members-that-tell.md) Chaos with a Python learner that remembers markers.
 - [A restart as the oracle](a-restart-as-the-oracle.md): seeing stale members from outside, and the runs after sealing, approvals and the base.
 - [The chaos runs of 0.1](chaos-runs-of-0.1.md): what each kind of fault cost in refusals and waits.
 - [The suite on two cores](two-cores.md): four failures after twenty green runs.
