@@ -1,7 +1,9 @@
 //! A prediction's doubts, as the `warnings` of its reply.
 
 use tamsin_client::shapes::{WARNING_ROWS_MAX, Warning};
+use tamsin_learn::Vote;
 use tamsin_records::{Columns, Doubt, Doubts, Row};
+use tamsin_site::Extent;
 
 /// How many hours a warning's text lists.
 const HOURS_SHOWN: usize = 5;
@@ -25,14 +27,45 @@ pub fn of_stay(stay: &[Row], doubts: &[Doubts], columns: &Columns) -> Vec<Warnin
 /// The warnings of a table, given the doubts at each row of the request.
 pub fn of_table(doubts: &[Doubts], columns: &Columns) -> Vec<Warning> {
     let warn = |(doubt, places): (Doubt, Vec<usize>)| {
-        let shown = places.iter().take(WARNING_ROWS_MAX);
-        Warning {
-            rows: shown.map(|&place| place as u64 + 1).collect(),
-            row_count: Some(places.len() as u64),
-            ..warning(doubt, format!("{doubt}."))
-        }
+        at_rows(&places, warning(doubt, format!("{doubt}.")))
     };
     places_of_each(doubts, columns).map(warn).collect()
+}
+
+/// The warning of a risk that comes from only some of a model that has no base.
+pub fn of_partial_model(extent: Extent) -> Warning {
+    Warning {
+        code: "partial_model".into(),
+        detail: format!(
+            "The risk comes from only {} of the model's {} shards.",
+            extent.shards_serving, extent.shards_total
+        ),
+        ..Warning::default()
+    }
+}
+
+/// The same for a table, in the words of its worst row. If that row alone would be refused, the
+/// table is.
+pub fn of_partial_rows(
+    extent: Extent,
+    votes: &[Vote],
+) -> Result<Option<Warning>, tamsin_site::Error> {
+    let most_abstentions = votes.iter().map(|vote| vote.abstentions).max();
+    let worst = extent.without(most_abstentions.unwrap_or(0))?;
+    Ok(worst.is_partial().then(|| {
+        let is_partial = |&place: &usize| extent.is_partial() || votes[place].abstentions > 0;
+        let places = Vec::from_iter((0..votes.len()).filter(is_partial));
+        at_rows(&places, of_partial_model(worst))
+    }))
+}
+
+fn at_rows(places: &[usize], warning: Warning) -> Warning {
+    let shown = places.iter().take(WARNING_ROWS_MAX);
+    Warning {
+        rows: shown.map(|&place| place as u64 + 1).collect(),
+        row_count: Some(places.len() as u64),
+        ..warning
+    }
 }
 
 /// A warning with the code and the column of `doubt`.

@@ -57,6 +57,20 @@ pub fn propose(
     require(budget, "the plan's budget", "a larger budget")
 }
 
+/// The most hospitals that have room for a plan's members. Nothing if any number has.
+pub fn hospitals_max(learner: &dyn Learner, layout: Layout) -> Option<u32> {
+    let (needed, whole) = (learner.member_cost().times(layout.shards), Budget::WHOLE);
+    let room = [
+        whole.relay_bytes.checked_div(needed.relay_bytes),
+        whole.memory_bytes.checked_div(needed.memory_bytes),
+        whole.operations.checked_div(needed.operations),
+    ];
+    let most = room.into_iter().flatten().min()?;
+    u32::try_from(most)
+        .ok()
+        .filter(|_| learner.blending().shared)
+}
+
 /// What is left of one hospital's budget, as its members are charged in order.
 pub struct Meter(pub Budget);
 
@@ -74,17 +88,17 @@ impl Meter {
     }
 }
 
-/// Drops those of a hospital's own members that do not fit its `budget`, and says why of each.
-pub fn trim(learner: &dyn Learner, budget: Budget, members: &mut Parts) -> Vec<String> {
+/// Drops those of a hospital's own members that do not fit its `budget`, and gives the shard and
+/// the reason of each.
+pub fn trim(learner: &dyn Learner, budget: Budget, members: &mut Parts) -> Vec<(u32, Error)> {
     let (mut meter, mut reasons) = (Meter(budget), Vec::new());
     for (parts, is_shared) in [(&mut members.shared, true), (&mut members.home, false)] {
         parts.retain(|part| {
             let charged = meter.charge(part, is_shared, |part| learner.serving_cost(part));
-            reasons.extend(charged.as_ref().err().map(|error| match read_member(part) {
-                Ok(member) => format!("shard {}: {error}", member.shard),
-                Err(_) => error.to_string(),
-            }));
-            charged.is_ok()
+            let fits = charged.is_ok();
+            let shard = read_member(part).ok().map(|member| member.shard);
+            reasons.extend(shard.zip(charged.err()));
+            fits
         });
     }
     reasons
@@ -107,6 +121,9 @@ mod tests {
         verdict(2).unwrap();
         let refusal = verdict(16).unwrap_err().to_string();
         assert!(refusal.contains("each of 16 hospitals"), "{refusal}");
+
+        let most = hospitals_max(&*wide, layout).unwrap() as usize;
+        assert!(verdict(most).is_ok() && verdict(most + 1).is_err());
     }
 
     #[test]

@@ -119,7 +119,7 @@ pub struct Members<'a> {
     pub own: Option<&'a Parts>,
     /// What each other hospital shares, in order of site. It may be anything at all.
     pub others: Vec<&'a [Part]>,
-    /// What each of the others' members may cost together. Its own were trimmed when they were made.
+    /// What each hospital's members may cost together. Its own were trimmed when they were made.
     pub budget: Budget,
 }
 
@@ -129,7 +129,7 @@ impl<'a> Members<'a> {
         Self {
             own: Some(own),
             others: Vec::new(),
-            budget: Budget::NONE,
+            budget: Budget::WHOLE,
         }
     }
 
@@ -172,6 +172,24 @@ pub struct Driver {
     pub effect: f64,
 }
 
+/// A risk, and how many members had no part in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Vote {
+    /// As [`Model::risk`] gives it.
+    pub risk: f64,
+    /// The members that are served, and gave no probability for this hour.
+    pub abstentions: u32,
+}
+
+impl Vote {
+    fn of_all(risk: f64) -> Self {
+        Self {
+            risk,
+            abstentions: 0,
+        }
+    }
+}
+
 /// A model that can be served. Stays are not empty, and in increasing order of hour.
 pub trait Model: Send + Sync {
     /// The probability of sepsis at the stay's last hour. It is NaN if there is no base and every
@@ -180,6 +198,16 @@ pub trait Model: Send + Sync {
 
     /// For each row, the same bits as [`Model::risk`] of the stay up to that row.
     fn risks(&self, stay: &[Row]) -> Vec<f64>;
+
+    /// [`Model::risk`], with the abstentions. A model whose members can fail must override it.
+    fn vote(&self, stay: &[Row]) -> Vote {
+        Vote::of_all(self.risk(stay))
+    }
+
+    /// The same for [`Model::risks`].
+    fn votes(&self, stay: &[Row]) -> Vec<Vote> {
+        self.risks(stay).into_iter().map(Vote::of_all).collect()
+    }
 
     /// What moved the last hour's risk, largest first. Empty if the model cannot say.
     fn drivers(&self, _stay: &[Row]) -> Vec<Driver> {

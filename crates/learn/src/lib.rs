@@ -22,7 +22,9 @@ mod run;
 mod stop;
 
 pub use error::Error;
-pub use learner::{Combined, Combiner, Driver, Learner, Members, Model, Reversible, Seed, Tally};
+pub use learner::{
+    Combined, Combiner, Driver, Learner, Members, Model, Reversible, Seed, Tally, Vote,
+};
 pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner, suited_to, with_base};
 pub use run::{Run, Summation};
 pub use stop::Stop;

@@ -47,6 +47,9 @@ pub struct Invitation {
     pub name: Option<HospitalName>,
     /// Whether the newcomer takes the place of a removed hospital.
     pub succession: Succession,
+    /// The most hospitals, the newcomer included, whose members fit the training plans that were in
+    /// force when it was proposed. Hubs cannot read a model spec, so the proposer works this out.
+    pub hospitals_max: Option<u32>,
 }
 
 /// Whose ids a newcomer's patients have.
@@ -129,6 +132,11 @@ pub enum Denial {
         "a hospital has been removed or succeeded since the invitation was made; ask for a new one"
     )]
     SuccessionChanged,
+    #[error(
+        "the model's members would not fit one more hospital; switch to fewer shards or a smaller \
+         model, and ask for a new invitation"
+    )]
+    NoRoom,
 }
 
 fn statement(origin: &str, key: &[u8; 32], name: &Option<HospitalName>) -> Vec<u8> {

@@ -63,4 +63,4 @@ pub use statement::{
     Attestation, Attested, Claim, Commitment, RosterSignature, SignedHead, Signer, Work,
 };
 pub use status::{Completion, CompletionTimes, ErasureStatus, Finding, RosterStatus, Stage};
-pub use version::{Provenance, Version};
+pub use version::{Presence, Provenance, Version};

@@ -208,6 +208,14 @@ pub struct ShardHead {
     pub checkpoint: Digest,
 }
 
+impl ShardHead {
+    /// What a manifest says of a shard that contributes nothing.
+    pub const OUT_OF_SERVICE: Self = Self {
+        slices: 0,
+        checkpoint: Digest([0; 32]),
+    };
+}
+
 /// The public description of a contribution. It counts no records, since the difference of two
 /// counts would be the length of a stay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

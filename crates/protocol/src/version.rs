@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tamsin_transparency::{Branch, Hash, Head, verify_inclusion};
 
-use crate::{Digest, Fact, Header, LogIndex, Part};
+use crate::{Digest, Fact, Header, LogIndex, Part, SiteId};
 
 /// One contribution from each hospital that has a slot in it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,17 +16,26 @@ pub struct Version {
     pub name: Digest,
     /// The name of their model spec.
     pub spec: Digest,
-    /// Shards in service.
-    pub shards_serving: u32,
-    /// Shards of all sites, withdrawn ones too.
-    pub shards_total: u32,
-    /// The share of a hospital's slices that is in service, as a mean over those that have
-    /// patients. Each counts alike, so none can change it much by what it claims.
-    pub share_serving: f64,
+    /// What each hospital has in service, in order of site.
+    pub presence: Vec<Presence>,
     /// For each contribution in order of site, its cover and then its members, all
     /// [sealed](crate::sealing). A link sends these apart from the rest.
     #[serde(skip)]
     pub parts: Arc<[Part]>,
+}
+
+/// How much of one hospital a version has. A site may serve less, if it leaves members out.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Presence {
+    /// Which hospital.
+    pub site: SiteId,
+    /// Its shards in service.
+    pub shards_serving: u32,
+    /// All its shards, withdrawn ones too.
+    pub shards_total: u32,
+    /// The share of its slices that is in service. Nothing if it has no patients, since the model
+    /// then lacks nothing without it.
+    pub share_serving: Option<f64>,
 }
 
 /// Shows that the ledger published a version.

@@ -41,6 +41,7 @@ impl Site {
         &self,
         ask: impl FnOnce(&dyn Model) -> T + Send + 'static,
     ) -> Result<Trial<T>, Error> {
+        let turn = Arc::clone(&self.scoring).lock_owned().await;
         // The round trip brings the newest decisions.
         self.whether(Sampling::AreClean(Vec::new())).await?;
         let plan = self.plans().await?.candidate;
@@ -56,6 +57,8 @@ impl Site {
         let mut names = BTreeMap::from([(site, own.manifest.name(site))]);
         names.extend(others.iter().map(|(&site, it)| (site, it.name)));
         let score = move || {
+            // The scoring goes on even if its caller has hung up.
+            let _turn = turn;
             let combined = learner.combiner().combine(&Members {
                 own: Some(&own.parts),
                 others: others.values().map(|it| &it.members[..]).collect(),

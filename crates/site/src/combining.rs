@@ -9,6 +9,7 @@ use tamsin_protocol::sealing::Members;
 use tamsin_protocol::{Budget, Digest, SiteId, Version};
 
 use crate::error::Error;
+use crate::extent::{Extent, Makeup, Seating};
 
 /// A hospital, this one or another, of which some members are not served. The rest are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +29,19 @@ pub(crate) struct Verdicts {
 }
 
 impl Verdicts {
+    fn seating(&self, site: SiteId) -> Seating {
+        let members = self.members.iter().filter(|(owner, _)| *owner == site);
+        let left_out = members
+            .clone()
+            .filter(|(_, member)| member.refusal.is_some());
+        let left_out = left_out.count() as u32;
+        Seating {
+            is_refused: self.refused.contains_key(&site),
+            served: members.count() as u32 - left_out,
+            left_out,
+        }
+    }
+
     /// As of now: a member can also fail in a prediction.
     pub(crate) fn left_out(&self) -> Vec<LeftOut> {
         let mut reasons: BTreeMap<SiteId, Vec<String>> = BTreeMap::new();
@@ -91,7 +105,7 @@ impl Combining {
         version: &Version,
         members: &Members,
         plan: Option<&ServingPlan>,
-    ) -> Result<Arc<dyn Model>, Error> {
+    ) -> Result<(Arc<dyn Model>, Extent), Error> {
         self.combiner.take_if(|(spec, _)| *spec != version.spec);
         let ServingPlan { learner, budget } =
             plan.ok_or_else(|| Error::unavailable("this site cannot build the version's learner"))?;
@@ -123,13 +137,28 @@ impl Combining {
                 "there is no model, because its members are left out; the site's status says why"
             })
         })?;
-        if version.share_serving < self.min_share {
-            return Err(Error::unavailable(format!(
-                "too little of the model is serving: {:.1}% of it",
-                100.0 * version.share_serving
-            )));
+        Ok((model, self.extent(version, &**learner).without(0)?))
+    }
+
+    fn extent(&self, version: &Version, learner: &dyn Learner) -> Extent {
+        let makeup = match learner.base() {
+            Some(_) => Makeup::MembersOverBase,
+            None if self.verdicts.members.is_empty() => Makeup::BaseAlone,
+            None => Makeup::MembersAlone,
+        };
+        // Other hospitals' members that stay at home are no part of this site's model.
+        let has_members_of = |site| site == self.site || learner.blending().shared;
+        let mut hospitals = Vec::new();
+        for mut presence in version.presence.iter().copied() {
+            if !has_members_of(presence.site) {
+                (presence.shards_serving, presence.shards_total) = (0, 0);
+                presence
+                    .share_serving
+                    .take_if(|_| makeup == Makeup::MembersAlone);
+            }
+            hospitals.push((presence, self.verdicts.seating(presence.site)));
         }
-        Ok(model)
+        Extent::new(&hospitals, makeup, self.min_share)
     }
 
     fn note(&mut self, verdicts: Verdicts) {

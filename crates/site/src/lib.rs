@@ -10,6 +10,7 @@ mod changeover;
 mod combining;
 mod driver;
 mod error;
+mod extent;
 mod identifiers;
 mod input;
 mod layout;
@@ -33,6 +34,7 @@ pub use candidate::Trial;
 pub use combining::LeftOut;
 use driver::Driver;
 pub use error::{Error, StartError};
+pub use extent::Extent;
 pub use identifiers::Names;
 use input::Input;
 pub use proposals::{PROPOSAL_LIFETIME, Standing, Unsigned};
@@ -82,6 +84,9 @@ pub struct Site {
     loads: Arc<audit::LoadGate>,
     /// Lets one load of whole stays at a time look for other copies and write.
     whole_stays_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the candidate is scored. Each scoring loads all its members, and the budget has
+    /// memory for them once.
+    scoring: Arc<tokio::sync::Mutex<()>>,
     /// Each sender waits for its reply or is paced by its source, which bounds this queue.
     inputs: mpsc::UnboundedSender<Input>,
 }
@@ -107,6 +112,7 @@ impl Site {
             last_leader: Arc::default(),
             loads: Arc::default(),
             whole_stays_turn: Arc::default(),
+            scoring: Arc::default(),
             inputs,
         };
         Driver::start(&site, rules, recovery_log, inbox)?;

@@ -18,6 +18,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::combining::{Combining, LeftOut, ServingPlan, Verdicts};
 use crate::error::Error;
+use crate::extent::Extent;
 use crate::input::Input;
 
 /// A batch may hold up a fence until it has run for this long.
@@ -36,10 +37,8 @@ pub struct Served<T> {
     pub value: T,
     /// The version's name.
     pub version: Digest,
-    /// Shards in that version.
-    pub shards_serving: u32,
-    /// Shards of all sites.
-    pub shards_total: u32,
+    /// How much of that version the site serves.
+    pub extent: Extent,
 }
 
 /// The right to answer from one version. The rules hear when it is dropped.
@@ -65,7 +64,7 @@ impl Drop for Lease {
 
 /// Fields drop in order, so the model is gone before the rules hear that it is.
 struct Leased {
-    model: Result<Arc<dyn Model>, Error>,
+    model: Result<(Arc<dyn Model>, Extent), Error>,
     verdicts: Verdicts,
     version: Version,
     lease: Arc<Lease>,
@@ -120,8 +119,7 @@ impl Serving {
                 return Ok(Served {
                     value,
                     version: served.version,
-                    shards_serving: served.shards_serving,
-                    shards_total: served.shards_total,
+                    extent: served.extent,
                 });
             }
         }
@@ -138,23 +136,14 @@ impl Serving {
             else {
                 break;
             };
-            let value = ask(
-                &**current.model.as_ref().map_err(Error::clone)?,
-                current.version.log_index,
-            );
+            let (model, extent) = current.model.as_ref().map_err(Error::clone)?;
+            let value = ask(&**model, current.version.log_index);
             // Checked again, because the process may have been paused past a fence meanwhile.
             if current.lease.is_live() {
-                let Version {
-                    name,
-                    shards_serving,
-                    shards_total,
-                    ..
-                } = current.version;
                 return Ok(Served {
                     value,
-                    version: name,
-                    shards_serving,
-                    shards_total,
+                    version: current.version.name,
+                    extent: *extent,
                 });
             }
         }
@@ -320,7 +309,7 @@ mod tests {
             inputs: inputs.clone(),
         });
         serving.current.store(Some(Arc::new(Leased {
-            model: Ok(Arc::new(Blank)),
+            model: Ok((Arc::new(Blank), Extent::default())),
             verdicts: Verdicts::default(),
             version,
             lease,

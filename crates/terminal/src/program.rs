@@ -82,8 +82,8 @@ fn forbid_core_dumps() {
 }
 
 /// A node that has broken one of its own rules stops; restarting is always safe. This is a hook,
-/// and not `panic = "abort"`, so that a damaged Parquet file can cost its sender a refusal and
-/// nobody a hospital.
+/// and not `panic = "abort"`, so that a damaged Parquet file can cost its sender a refusal, and
+/// a failing member its vote, and neither stops a hospital.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -229,6 +229,10 @@ impl TrainingPlan {
             ModelSpec::BASE_LEARNER => Vec::new(),
             _ => budget::trim(&*self.learner, self.budget, &mut members.parts),
         };
+        // Hubs and other sites count the shards in service by their heads.
+        for &(shard, _) in &trimmed {
+            members.heads[shard as usize] = ShardHead::OUT_OF_SERVICE;
+        }
         let (base_heads, parts) = match base {
             Some(base) => {
                 let bundle = Bundle {
@@ -243,7 +247,8 @@ impl TrainingPlan {
         let (spec, slices) = (self.spec.name(), self.layout.slices);
         let contribution =
             Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts);
-        (contribution, trimmed)
+        let reason = |(shard, error)| format!("shard {shard}: {error}");
+        (contribution, trimmed.into_iter().map(reason).collect())
     }
 
     /// Whether a site has records, but too few for the learner to hide a patient among.

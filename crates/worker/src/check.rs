@@ -239,7 +239,7 @@ impl Trials {
     fn largest_change(&self, one: &Trained, other: &Trained) -> Option<f32> {
         let [one, other] = [one, other].map(|trained| {
             let scorer = self.form.read(&trained.export).ok()?;
-            Some(scorer.score(&self.probe, self.form.features.width(), 0))
+            Some(self.form.score(&scorer, &self.probe, 0))
         });
         let changes = one?.into_iter().zip(other?).map(|(a, b)| (a - b).abs());
         changes.reduce(f32::max)

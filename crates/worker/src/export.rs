@@ -6,7 +6,7 @@
 
 use tamsin_learn::features::INPUT_LIMIT;
 
-/// How many hours the probe has. A sequence model takes them as stays of one window each.
+/// How many different hours the probe has. A sequence model takes them as stays of one window each.
 pub const PROBE_ROWS: usize = 128;
 
 /// Two runtimes that add in another order differ by less than this in log-odds.
@@ -34,6 +34,17 @@ pub fn probe(width: usize) -> Vec<f32> {
     (0..PROBE_ROWS * width).map(input).collect()
 }
 
+/// The probe for a model with this `window`. It reaches every position of the window, by repeating
+/// all rows but the first as often as that takes.
+pub fn probe_for(window: usize, width: usize) -> Vec<f32> {
+    let rows = probe(width);
+    let endless = rows.iter().chain(rows[width..].iter().cycle());
+    endless
+        .take(PROBE_ROWS.max(window) * width)
+        .copied()
+        .collect()
+}
+
 /// A view of the bytes that `export.py` makes: these fields in order, little-endian.
 pub struct Export<'a> {
     /// How many hours the model takes at once.
@@ -52,9 +63,11 @@ impl<'a> Export<'a> {
             let (window, rest) = bytes.split_first_chunk()?;
             let (run_bytes, rest) = rest.split_first_chunk()?;
             let (operations, rest) = rest.split_first_chunk()?;
-            let (own_risks, onnx) = rest.split_at_checked(PROBE_ROWS * size_of::<f32>())?;
+            let window = u32::from_le_bytes(*window) as usize;
+            let risk_bytes = PROBE_ROWS.max(window) * size_of::<f32>();
+            let (own_risks, onnx) = rest.split_at_checked(risk_bytes)?;
             Some(Self {
-                window: u32::from_le_bytes(*window) as usize,
+                window,
                 run_bytes: u64::from_le_bytes(*run_bytes),
                 operations: u64::from_le_bytes(*operations),
                 own_risks: own_risks.as_chunks().0,
@@ -64,9 +77,13 @@ impl<'a> Export<'a> {
         read().ok_or_else(|| "it lacks the learner's own risks".into())
     }
 
-    /// Refuses a model that gives these `outputs` for the probe, unless they are the learner's own.
-    pub fn require_own_risks(&self, outputs: &[f32]) -> Result<(), String> {
-        let own_risks = self.own_risks.iter().copied().map(f32::from_le_bytes);
+    /// Refuses a model that gives these `outputs` for the probe's rows from `first` on, unless they
+    /// are the learner's own.
+    pub fn require_own_risks(&self, first: usize, outputs: &[f32]) -> Result<(), String> {
+        let own_risks = self.own_risks[first..]
+            .iter()
+            .copied()
+            .map(f32::from_le_bytes);
         for (&served, own) in outputs.iter().zip(own_risks) {
             if ![served, own].iter().all(|risk| (0.0..=1.0).contains(risk)) {
                 return Err("a weight is not finite, or its output is not a probability".into());

@@ -28,7 +28,8 @@ impl Combiner for AtHome<dyn Combiner> {
     fn combine(&mut self, members: &Members) -> Combined {
         let own = Members {
             own: members.own,
-            ..Members::default()
+            others: Vec::new(),
+            budget: members.budget,
         };
         let unasked = || Error::Malformed("contribution: this learner shares no members".into());
         let senders = (0..members.others.len()).filter(|&place| !members.others[place].is_empty());

@@ -96,7 +96,7 @@ impl Learner for WorkerLearner {
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {
-        let combiner = ensemble::combiner(self.form.clone());
+        let combiner = ensemble::combiner(self.form.with_own_runners());
         if self.form.shared {
             combiner
         } else {

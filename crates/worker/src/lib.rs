@@ -20,6 +20,7 @@ mod link;
 mod pool;
 mod process;
 mod run;
+mod runners;
 mod sample;
 mod serving;
 mod session;

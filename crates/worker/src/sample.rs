@@ -5,6 +5,8 @@
 //! makes of this slice. A model spec has it from a processor, which every hospital has, and each
 //! site has it from the hardware that it trains on.
 
+use std::sync::Mutex;
+
 use tamsin_learn::Error;
 use tamsin_protocol::Digest;
 use tamsin_records::Row;
@@ -23,6 +25,8 @@ pub struct Sample {
     form: Form,
     stays: Vec<Vec<Row>>,
     slice: Slice,
+    /// The last result. Every sound worker gives the same model, which need not be loaded again.
+    last: Mutex<Option<SampleModel>>,
 }
 
 impl Sample {
@@ -31,7 +35,12 @@ impl Sample {
             .map(|stay| (1..=HOURS).map(|hour| row(stay, hour)).collect())
             .collect();
         let slice = Slice::new(&form.features, &stays);
-        Self { form, stays, slice }
+        Self {
+            form,
+            stays,
+            slice,
+            last: Mutex::default(),
+        }
     }
 
     /// A digest of what a learner is given of it, which tells two features files apart.
@@ -71,17 +80,25 @@ impl Sample {
             on_processor,
         };
         let Trained { state, export } = worker.sample(step, &self.slice)?;
+        let digest = Digest::of("tamsin sample model 1", &[&state, &export]).to_string();
+        let mut last = self.last.lock().expect("a member's panic is contained");
+        if let Some(same) = last.clone().filter(|last| last.digest == digest) {
+            return Ok(SampleModel { hardware, ..same });
+        }
         let ((scorer, cost), features) = (self.form.vet(&export)?, &self.form.features);
         let risk = |stay: &Vec<Row>| {
-            let last = scorer.score(&features.all(stay), features.width(), stay.len() - 1);
-            (last[0] * 1e6).round() as u32
+            let risks = self
+                .form
+                .score(&scorer, &features.all(stay), stay.len() - 1);
+            (risks[0] * 1e6).round() as u32
         };
-        Ok(SampleModel {
+        let model = SampleModel {
             hardware,
-            digest: Digest::of("tamsin sample model 1", &[&state, &export]).to_string(),
+            digest,
             cost,
             risks_per_million: self.stays.iter().map(risk).collect(),
-        })
+        };
+        Ok(last.insert(model).clone())
     }
 }
 

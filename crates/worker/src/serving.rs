@@ -1,18 +1,23 @@
 //! Serves the shards' ONNX models as an ensemble.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tamsin_learn::ensemble::{self, Ballot, Runtime, read_member};
 use tamsin_learn::features::Features;
-use tamsin_learn::{Error, Model};
+use tamsin_learn::{Error, Model, Vote};
 use tamsin_onnx::Network;
 use tamsin_protocol::{Budget, Part};
-use tamsin_records::Row;
+use tamsin_records::{Row, contain_panic};
 
 use crate::directions;
 use crate::export::{self, Export};
 use crate::identity::Identity;
+use crate::runners::{Runner, Runners};
 use crate::session::Session;
+
+/// A long stay gives up its runner after this many rows, so that a prediction never waits for it all.
+const TURN_ROWS: usize = 16;
 
 /// One shard's model, ready to run.
 pub enum Scorer {
@@ -29,6 +34,7 @@ pub struct Form {
     pub shared: bool,
     /// Whether they see the inputs that have a direction.
     monotone: bool,
+    runners: Arc<Runners>,
 }
 
 impl Form {
@@ -37,7 +43,34 @@ impl Form {
             features: Arc::clone(features),
             shared: learner.shared,
             monotone: learner.monotone && !learner.shared,
+            runners: Arc::default(),
         }
+    }
+
+    /// The same form, for members that are held to a budget of their own.
+    pub fn with_own_runners(&self) -> Self {
+        Self {
+            runners: Arc::default(),
+            ..self.clone()
+        }
+    }
+
+    /// One member's outputs for a stay's rows from `first` on, given the inputs of all its rows.
+    pub fn score(&self, scorer: &Scorer, inputs: &[f32], first: usize) -> Vec<f32> {
+        let width = self.features.width();
+        self.in_turns(first..inputs.len() / width, |runner, rows| {
+            scorer.score(runner, inputs, width, rows)
+        })
+    }
+
+    fn in_turns<T>(
+        &self,
+        rows: Range<usize>,
+        score: impl Fn(&Runner, Range<usize>) -> Vec<T>,
+    ) -> Vec<T> {
+        let end = rows.end;
+        let turn = |first: usize| score(&self.runners.take(), first..end.min(first + TURN_ROWS));
+        rows.step_by(TURN_ROWS).flat_map(turn).collect()
     }
 
     /// Reads the export of the sample, and says what a member like it costs in all.
@@ -74,22 +107,42 @@ impl Form {
                 export.window
             ));
         }
-        let mut probe = export::probe(width);
+        let mut probe = export::probe_for(export.window, width);
         directions::hide(&self.features, self.monotone, &mut probe);
-        let stay_rows = if scorer.reads_the_past() {
-            export.window
-        } else {
-            export::PROBE_ROWS
-        };
-        let stays = probe.chunks(stay_rows * width);
-        let outputs: Vec<f32> = stays
-            .flat_map(|stay| scorer.score(stay, width, 0))
-            .collect();
-        export.require_own_risks(&outputs)?;
+        match &scorer {
+            Scorer::Home(session) => self.compare_stays(session, &export, &probe)?,
+            Scorer::Shared(_) => export.require_own_risks(0, &self.score(&scorer, &probe, 0))?,
+        }
         if self.monotone {
-            directions::refute(&self.features, |row| scorer.score(row, width, 0)[0])?;
+            directions::refute(&self.features, |row| self.score(&scorer, row, 0)[0])?;
         }
         Ok(scorer)
+    }
+
+    /// Compares every position of the window with the learner's own risks. The learner saw each stay
+    /// whole, and a site hides the later hours, so a model that looks ahead is refused too: it would
+    /// be served otherwise than it was trained.
+    fn compare_stays(
+        &self,
+        session: &Session,
+        export: &Export,
+        probe: &[f32],
+    ) -> Result<(), String> {
+        let (window, width) = (session.window, self.features.width());
+        for (number, stay) in probe.chunks(window * width).enumerate() {
+            let whole = session.score_whole(&self.runners.take(), stay)?;
+            export.require_own_risks(number * window, &whole)?;
+            // Each of these is a run of the whole window, so a long window is only sampled.
+            for row in (0..whole.len() - 1).step_by(window.div_ceil(export::PROBE_ROWS)) {
+                let served = session.score(&self.runners.take(), stay, row..row + 1);
+                let verdict = export.require_own_risks(number * window + row, &served);
+                verdict.or(Err(
+                    "an hour's risk depends on later hours: a recurrent layer must not \
+                                be bidirectional, and attention needs a causal mask",
+                ))?;
+            }
+        }
+        Ok(())
     }
 
     /// What it takes to serve an export. This never runs the model, and is the same on any machine.
@@ -109,7 +162,8 @@ impl Form {
     }
 
     fn network(&self, onnx: &[u8]) -> Result<Network, String> {
-        Network::read(onnx, self.features.width())
+        contain_panic(|| Network::read(onnx, self.features.width()))
+            .ok_or("the interpreter failed on it")?
             .map_err(|why| format!("{why}. Only a feed-forward network can be `shared`"))
     }
 }
@@ -127,7 +181,13 @@ impl Runtime for Form {
         scorer.map(Arc::new).map_err(Error::Unservable)
     }
 
-    fn ensemble(&self, members: Vec<Arc<Scorer>>, ballot: Ballot) -> Arc<dyn Model> {
+    fn ensemble(
+        &self,
+        members: Vec<Arc<Scorer>>,
+        ballot: Ballot,
+        runs_max: usize,
+    ) -> Arc<dyn Model> {
+        self.runners.set_limit(runs_max);
         Arc::new(Ensemble {
             form: self.clone(),
             members,
@@ -137,15 +197,18 @@ impl Runtime for Form {
 }
 
 impl Scorer {
-    /// The outputs for a stay's rows from `first` on, given the inputs of all its rows.
-    pub fn score(&self, inputs: &[f32], width: usize, first: usize) -> Vec<f32> {
+    /// The outputs for some `rows` of a stay, given its inputs. They are NaN where the model fails.
+    fn score(&self, runner: &Runner, inputs: &[f32], width: usize, rows: Range<usize>) -> Vec<f32> {
         match self {
             Self::Shared(network) => {
                 let mut scratch = Vec::new();
-                let rows = inputs.chunks_exact(width).skip(first);
-                rows.map(|row| network.run(row, &mut scratch)).collect()
+                let risk = |row: usize| {
+                    let run = || network.run(&inputs[row * width..][..width], &mut scratch);
+                    contain_panic(run).unwrap_or(f32::NAN)
+                };
+                rows.map(risk).collect()
             }
-            Self::Home(session) => session.score(inputs, first),
+            Self::Home(session) => session.score(runner, inputs, rows),
         }
     }
 
@@ -170,16 +233,29 @@ struct Ensemble {
 impl Ensemble {
     /// The risks at a stay's rows from `first` on. A member that gives no probability for one
     /// abstains.
-    fn score(&self, mut inputs: Vec<f32>, first: usize) -> Vec<f64> {
+    fn score(&self, mut inputs: Vec<f32>, first: usize) -> Vec<Vote> {
         directions::hide(&self.form.features, self.form.monotone, &mut inputs);
         let width = self.form.features.width();
-        let score = |member: usize| self.members[member].score(&inputs, width, first);
-        self.ballot.count(inputs.len() / width - first, score)
+        self.form
+            .in_turns(first..inputs.len() / width, |runner, rows| {
+                let score = |member: usize| {
+                    self.members[member].score(runner, &inputs, width, rows.clone())
+                };
+                self.ballot.count(rows.len(), score)
+            })
     }
 }
 
 impl Model for Ensemble {
     fn risk(&self, stay: &[Row]) -> f64 {
+        self.vote(stay).risk
+    }
+
+    fn risks(&self, stay: &[Row]) -> Vec<f64> {
+        self.votes(stay).iter().map(|vote| vote.risk).collect()
+    }
+
+    fn vote(&self, stay: &[Row]) -> Vote {
         if self.members.iter().any(|member| member.reads_the_past()) {
             self.score(self.form.features.all(stay), stay.len() - 1)[0]
         } else {
@@ -187,7 +263,7 @@ impl Model for Ensemble {
         }
     }
 
-    fn risks(&self, stay: &[Row]) -> Vec<f64> {
+    fn votes(&self, stay: &[Row]) -> Vec<Vote> {
         self.score(self.form.features.all(stay), 0)
     }
 }

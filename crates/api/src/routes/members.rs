@@ -13,6 +13,7 @@ use tamsin_protocol::{SiteId, Succession};
 use tamsin_site::{PROPOSAL_LIFETIME, Standing};
 
 use super::proposals::{pending, propose};
+use super::room;
 use crate::app::App;
 use crate::extract::{Named, Object, Who};
 use crate::problem::{Refusal, Result};
@@ -26,7 +27,7 @@ use crate::problem::{Refusal, Result};
     responses(
         (status = 201, description = "The invitation is approved.", body = Object),
         (status = 202, description = "The invitation waits for approvals.", body = Object),
-        (status = 422, description = "It must say whom it succeeds, or that hospital cannot be succeeded."),
+        (status = 422, description = "It must say whom it succeeds, that hospital cannot be succeeded, or the model's members would not fit one more."),
     )
 )]
 pub async fn invite(
@@ -42,8 +43,11 @@ pub async fn invite(
     let valid_for = Duration::from_secs(request.valid_for_seconds);
     let config = app.site.config();
     let succession = succession(&request, config.trust.terms.ids)?;
-    let (mut file, change, attachment) =
+    let (mut file, mut change, attachment) =
         InvitationFile::issue(config, request.name, succession, valid_for);
+    if let Change::Invite(invitation) = &mut change {
+        invitation.hospitals_max = room::hospitals_max(&app).await?;
+    }
     let proposal = propose(&app, &caller.name, (change, attachment), valid_for).await?;
     file.proposal = Some(proposal.id);
     let status = match proposal.decided {

@@ -16,6 +16,7 @@ mod proof;
 mod proposals;
 mod records;
 mod recovery;
+mod room;
 mod search;
 pub mod status;
 mod systems;

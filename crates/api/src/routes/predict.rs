@@ -5,6 +5,7 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tamsin_client::shapes::{BatchPrediction, CandidatePrediction, Driver, Prediction, Warning};
+use tamsin_learn::Vote;
 use tamsin_records::{Batch, Labels, Row, parse_question, screen};
 use utoipa::IntoParams;
 
@@ -50,16 +51,22 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
     let mut work = move || {
         let doubts = screen(&mut stay);
         app.site
-            .predict(|model| (model.risk(&stay), explain.then(|| model.drivers(&stay))))
+            .predict(|model| (model.vote(&stay), explain.then(|| model.drivers(&stay))))
             .map(|served| (served, warnings::of_stay(&stay, &doubts, &app.columns)))
     };
-    let (served, warnings) = if long {
+    let (served, mut warnings) = if long {
         pools::urgent(work).await
     } else {
         work()
     }?;
-    let (risk, drivers) = served.value;
+    let (Vote { risk, abstentions }, drivers) = served.value;
     require_known(&[risk])?;
+    let extent = served.extent.without(abstentions)?;
+    warnings.extend(
+        extent
+            .is_partial()
+            .then(|| warnings::of_partial_model(extent)),
+    );
     let shown = |driver: tamsin_learn::Driver| Driver {
         measurement: driver.measurement,
         effect: driver.effect,
@@ -67,8 +74,8 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
     Ok(Prediction {
         risk,
         model_version: served.version,
-        shards_serving: served.shards_serving.into(),
-        shards_total: served.shards_total.into(),
+        shards_serving: extent.shards_serving.into(),
+        shards_total: extent.shards_total.into(),
         drivers: drivers.map(|drivers| drivers.into_iter().map(shown).collect()),
         warnings,
     })
@@ -98,15 +105,17 @@ pub async fn predict_batch(State(app): State<App>, request: Request) -> Result<R
         let systems = app.site.known_systems();
         let patients = batch.stays.iter().map(|stay| systems.key(&stay.patient));
         batch.unite(patients.collect())?;
-        let warnings = screen_table(&mut batch);
+        let mut warnings = screen_table(&mut batch);
         let served = app.site.predict_batch(|model, must_give_way| {
             pools::map(&batch.stays, |stay| {
-                (!must_give_way()).then(|| model.risks(&stay.rows))
+                (!must_give_way()).then(|| model.votes(&stay.rows))
             })
         })?;
-        let by_stay: Vec<Vec<f64>> = served.value;
-        let risks = batch.in_row_order(by_stay);
+        let by_stay: Vec<Vec<Vote>> = served.value;
+        let votes = batch.in_row_order(by_stay);
+        let risks = Vec::from_iter(votes.iter().map(|vote| vote.risk));
         require_known(&risks)?;
+        warnings.extend(warnings::of_partial_rows(served.extent, &votes)?);
         Ok(Json(BatchPrediction {
             model_version: served.version,
             risks,

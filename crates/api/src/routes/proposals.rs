@@ -55,7 +55,7 @@ pub async fn proposal(State(app): State<App>, Named(id): Named<Digest>) -> Resul
     responses(
         (status = 200, description = "The approval is in the ledger.", body = Proposal),
         (status = 404, description = "There is no such proposal, or it has lapsed."),
-        (status = 422, description = "It is this hospital's own removal."),
+        (status = 422, description = "It is this hospital's own removal, or the model's members would not fit after it."),
     )
 )]
 pub async fn approve(
@@ -109,6 +109,7 @@ pub async fn propose(
 }
 
 async fn sign(app: &App, who: &str, unsigned: Unsigned) -> Result<Proposal> {
+    super::room::require_for(app, &unsigned.standing).await?;
     let action = match unsigned.standing.ballot.proposal.by == app.site.config().id {
         true => Action::Proposed,
         false => Action::ProposalApproved,

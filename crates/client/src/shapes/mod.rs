@@ -78,9 +78,9 @@ pub struct Prediction {
     /// The version that answered. One version means one function at each hospital.
     #[schema(value_type = String)]
     pub model_version: Digest,
-    /// Shards behind that version, across the network.
+    /// Shards behind this risk: all hospitals', or this one's if members stay at home.
     pub shards_serving: u64,
-    /// Shards that there would be, were none withdrawn.
+    /// Shards that there would be, were none withdrawn or left out.
     pub shards_total: u64,
     /// What moved the risk, largest first. Only with `?explain=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -96,8 +96,8 @@ pub const WARNING_ROWS_MAX: usize = 1000;
 /// A reason to doubt a risk. Show it wherever the risk is shown.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Warning {
-    /// `impossible_value`, `unreadable_value`, `outside_population`, `missing_history` or
-    /// `no_measurements`. More may be added.
+    /// `impossible_value`, `unreadable_value`, `outside_population`, `missing_history`,
+    /// `no_measurements` or `partial_model`. More may be added.
     pub code: String,
     /// For people. It quotes no id and no value.
     pub detail: String,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tamsin_records::Row;
 
-use crate::{Driver, Model};
+use crate::{Driver, Model, Vote};
 
 /// The driver that stands for the members, which cannot say which measurement moved them.
 const MEMBERS_DRIVER: &str = "other patterns";
@@ -35,22 +35,31 @@ impl Mix {
         self.share * (log_odds(members) - log_odds(base))
     }
 
-    fn risk_of(&self, base: f64, members: f64) -> f64 {
-        if members.is_nan() {
-            return base;
-        }
-        1.0 / (1.0 + libm::exp(-log_odds(base) - self.shift(base, members)))
+    fn vote_of(&self, base: f64, members: Vote) -> Vote {
+        let risk = match members.risk.is_nan() {
+            true => base,
+            false => 1.0 / (1.0 + libm::exp(-log_odds(base) - self.shift(base, members.risk))),
+        };
+        Vote { risk, ..members }
     }
 }
 
 impl Model for Mix {
     fn risk(&self, stay: &[Row]) -> f64 {
-        self.risk_of(self.base.risk(stay), self.members.risk(stay))
+        self.vote(stay).risk
     }
 
     fn risks(&self, stay: &[Row]) -> Vec<f64> {
-        let both = std::iter::zip(self.base.risks(stay), self.members.risks(stay));
-        both.map(|(base, members)| self.risk_of(base, members))
+        self.votes(stay).iter().map(|vote| vote.risk).collect()
+    }
+
+    fn vote(&self, stay: &[Row]) -> Vote {
+        self.vote_of(self.base.risk(stay), self.members.vote(stay))
+    }
+
+    fn votes(&self, stay: &[Row]) -> Vec<Vote> {
+        let both = std::iter::zip(self.base.risks(stay), self.members.votes(stay));
+        both.map(|(base, members)| self.vote_of(base, members))
             .collect()
     }
 

@@ -23,7 +23,13 @@ pub trait Runtime: Send + 'static {
     fn load(&self, member: &Part) -> Result<Self::Loaded, Error>;
 
     /// The model of these members, which are in the order in which the ballot numbers them.
-    fn ensemble(&self, members: Vec<Self::Loaded>, ballot: Ballot) -> Arc<dyn Model>;
+    /// The budget has memory for `runs_max` runs of a member at once, across all predictions.
+    fn ensemble(
+        &self,
+        members: Vec<Self::Loaded>,
+        ballot: Ballot,
+        runs_max: usize,
+    ) -> Arc<dyn Model>;
 }
 
 /// How one member of a version fares at this site.
@@ -99,6 +105,18 @@ impl<R: Runtime> Assembler<R> {
         parts.iter().try_for_each(&mut charge)
     }
 
+    /// How many runs of a member fit in `memory_bytes` at once. Each member's cost includes one
+    /// run, and each further run is charged as much as the costliest member.
+    fn runs_max(&self, members: &[MemberStatus], memory_bytes: u64) -> usize {
+        let costs = members
+            .iter()
+            .filter(|member| member.refusal.is_none())
+            .filter_map(|member| self.known[&member.part].cost.as_ref().ok())
+            .map(|cost| cost.memory_bytes);
+        let spare_bytes = costs.clone().fold(memory_bytes, u64::saturating_sub);
+        1 + (spare_bytes / costs.fold(1, u64::max)) as usize
+    }
+
     /// Adds one hospital's members to `loaded` and `statuses`, and gives those that will vote.
     fn seat(
         &mut self,
@@ -148,9 +166,11 @@ impl<R: Runtime> Combiner for Assembler<R> {
             }
         }
         self.previous.clear();
-        let has_members = !loaded.is_empty();
+        let hospitals = others.len() as u32 + u32::from(all.own.is_some());
+        let runs_max = self.runs_max(&members, all.budget.times(hospitals).memory_bytes);
+        let (has_members, ballot) = (!loaded.is_empty(), Ballot::new(own, others));
         Combined {
-            model: has_members.then(|| self.runtime.ensemble(loaded, Ballot::new(own, others))),
+            model: has_members.then(|| self.runtime.ensemble(loaded, ballot, runs_max)),
             refused,
             members,
         }

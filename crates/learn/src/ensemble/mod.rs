@@ -13,7 +13,7 @@ use tamsin_protocol::{Budget, Part, Parts};
 
 pub use self::combiner::{MemberStatus, Runtime, combiner};
 use crate::consensus::{self, Opinion};
-use crate::{Error, Seed, Tally};
+use crate::{Error, Seed, Tally, Vote};
 
 /// The risk that learners start from: about one ICU hour in fifty.
 pub const BASE_RATE: f64 = 0.02;
@@ -101,17 +101,20 @@ impl Ballot {
         &self,
         records: usize,
         mut score: impl FnMut(usize) -> I,
-    ) -> Vec<f64> {
+    ) -> Vec<Vote> {
+        let mut abstentions = vec![0; records];
         let mut opinions = vec![Vec::with_capacity(self.hospitals.len()); records];
         let mut members = 0..;
         for (weight, voters) in &self.hospitals {
             let mut sums = vec![(0.0, 0.0); records];
             for (Voter { rows, has_failed }, member) in voters.iter().zip(&mut members) {
-                for ((sum, voting), probability) in sums.iter_mut().zip(score(member)) {
+                let tallies = sums.iter_mut().zip(&mut abstentions);
+                for (((sum, voting), abstentions), probability) in tallies.zip(score(member)) {
                     if (0.0..=1.0).contains(&probability) {
                         *sum += rows * f64::from(probability);
                         *voting += rows;
                     } else {
+                        *abstentions += 1;
                         has_failed.store(true, Ordering::Relaxed);
                     }
                 }
@@ -127,8 +130,11 @@ impl Ballot {
             let times = 1.0 + slack * REACH;
             [median / times, median * times]
         };
-        let risk = |mut opinions: Vec<_>| consensus::mean(&mut opinions, reach).unwrap_or(f64::NAN);
-        opinions.into_iter().map(risk).collect()
+        let vote = |(mut opinions, abstentions): (Vec<_>, u32)| Vote {
+            risk: consensus::mean(&mut opinions, reach).unwrap_or(f64::NAN),
+            abstentions,
+        };
+        opinions.into_iter().zip(abstentions).map(vote).collect()
     }
 }
 

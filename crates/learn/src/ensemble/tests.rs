@@ -38,7 +38,7 @@ impl Runtime for Constants {
         }
     }
 
-    fn ensemble(&self, members: Vec<f32>, ballot: Ballot) -> Arc<dyn Model> {
+    fn ensemble(&self, members: Vec<f32>, ballot: Ballot, _: usize) -> Arc<dyn Model> {
         Arc::new(Vote(members, ballot))
     }
 }
@@ -47,7 +47,7 @@ struct Vote(Vec<f32>, Ballot);
 
 impl Model for Vote {
     fn risk(&self, _: &[Row]) -> f64 {
-        self.1.count(1, |member| [self.0[member]])[0]
+        self.1.count(1, |member| [self.0[member]])[0].risk
     }
 
     fn risks(&self, stay: &[Row]) -> Vec<f64> {

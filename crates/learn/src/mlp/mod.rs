@@ -147,7 +147,7 @@ impl ensemble::Runtime for Mlp {
         Ok(member.clone())
     }
 
-    fn ensemble(&self, parts: Vec<Part>, ballot: Ballot) -> Arc<dyn Model> {
+    fn ensemble(&self, parts: Vec<Part>, ballot: Ballot, _: usize) -> Arc<dyn Model> {
         Arc::new(Ensemble {
             features: Arc::clone(&self.features),
             shape: self.shape,

@@ -135,12 +135,13 @@ impl Ensemble {
             fixed.extend(record.iter().map(|input| (input * INPUT_STEPS) as i16));
             fixed.resize(fixed.len().next_multiple_of(stride), 0);
         }
-        self.ballot.count(fixed.len() / stride, |member| {
+        let votes = self.ballot.count(fixed.len() / stride, |member| {
             let member = Member::read(self.shape, &self.parts[member])
                 .expect("checked when the ensemble was made");
             let records = fixed.chunks_exact(stride);
             records.map(move |record| member.risk(record))
-        })
+        });
+        votes.iter().map(|vote| vote.risk).collect()
     }
 }
 

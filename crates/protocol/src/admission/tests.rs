@@ -151,3 +151,17 @@ fn nobody_is_admitted_while_a_members_roster_is_in_doubt() {
     apply(&mut state, Event::Vouch { site });
     assert!(judge(&state, &ticket, 2, 0).is_ok());
 }
+
+#[test]
+fn an_invitation_admits_nobody_once_the_plans_have_no_room() {
+    for (hospitals_max, verdict) in [(2, Ok(())), (1, Err(Denial::NoRoom))] {
+        let (mut state, _) = invited();
+        let ticket = Ticket(key(101));
+        let (mut change, attachment) = ticket.invitation(None, Succession::New, PSEUDONYM_KEY);
+        if let Change::Invite(invitation) = &mut change {
+            invitation.hospitals_max = Some(hospitals_max);
+        }
+        decide(&mut state, 1, (change, attachment));
+        assert_eq!(judge(&state, &ticket, 2, 0).map(drop), verdict);
+    }
+}

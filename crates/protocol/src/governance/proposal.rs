@@ -97,6 +97,7 @@ impl Ticket {
                 ticket,
                 name,
                 succession,
+                hospitals_max: None,
             }),
             Attachment::MaskedPseudonymKey(self.mask(pseudonym_key)),
         )

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::model::version_name;
 use crate::sealing::{KeyringTree, SealedContribution};
-use crate::{Budget, Digest, LogIndex, Part, SiteId, Slot, Version};
+use crate::{Budget, Digest, LogIndex, Part, Presence, SiteId, Slot, Version};
 
 /// Keyrings, by the site that made each.
 pub(super) type Keyrings = BTreeMap<SiteId, Arc<KeyringTree>>;
@@ -65,24 +65,25 @@ impl Relay {
     /// The version of these slots, one for each hospital that belongs, in order.
     pub(super) fn new(spec: Digest, slots: &[Place]) -> Self {
         let offers = || (slots.iter()).filter_map(|place| Some((place.site, place.offer?)));
-        let coverages = || slots.iter().map(|place| place.slot.coverage);
         let parts = offers().flat_map(|(_, offer)| {
             [&offer.cover]
                 .into_iter()
                 .chain(&offer.contribution.members)
         });
-        let shares: Vec<f64> = (slots.iter().filter(|place| place.has_patients))
-            .map(|place| place.slot.coverage.share())
-            .collect();
+        let presence = |place: &Place| {
+            let coverage = place.slot.coverage;
+            Presence {
+                site: place.site,
+                shards_serving: coverage.whole_shards + coverage.partial_shards,
+                shards_total: place.slot.shards,
+                share_serving: place.has_patients.then(|| coverage.share()),
+            }
+        };
         let version = Version {
             log_index: 0,
             name: version_name(spec, offers().map(|(_, offer)| offer.name)),
             spec,
-            shards_serving: coverages()
-                .map(|it| it.whole_shards + it.partial_shards)
-                .sum(),
-            shards_total: slots.iter().map(|place| place.slot.shards).sum(),
-            share_serving: shares.iter().sum::<f64>() / shares.len().max(1) as f64,
+            presence: slots.iter().map(presence).collect(),
             parts: parts.cloned().collect(),
         };
         Self {

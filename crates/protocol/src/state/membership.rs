@@ -5,7 +5,7 @@ use imbl::Vector;
 use tamsin_transparency::Roster;
 
 use super::{Member, State};
-use crate::governance::{Change, OpenProposal, Record};
+use crate::governance::{Ballot, Change, OpenProposal, Record};
 use crate::{Admission, Admitted, Application, Denial, SiteId, Slot};
 
 impl State {
@@ -108,6 +108,13 @@ impl Application {
         let succession_has_changed = governance
             .succession(&self.ticket)
             .is_some_and(|succession| governance.objection_to_succession(succession).is_some());
+        let hospitals = governance.membership().present().count();
+        let lacks_room = |ballot: &Ballot| match &ballot.proposal.change {
+            Change::Invite(invitation) if invitation.ticket == self.ticket => invitation
+                .hospitals_max
+                .is_some_and(|most| hospitals >= most as usize),
+            _ => false,
+        };
         let site = state.site_of(key.as_bytes());
         match site {
             _ if (governance.user_of(&self.ticket)).is_some_and(|user| Some(user) != site) => {
@@ -118,6 +125,7 @@ impl Application {
             None if wall_ms >= invited.expires_ms => Err(Denial::Expired),
             None if !state.belongs(invited.by) => Err(Denial::InviterRemoved),
             None if governance.membership().is_full() => Err(Denial::Full),
+            None if governance.decisions().any(lacks_room) => Err(Denial::NoRoom),
             None if succession_has_changed => Err(Denial::SuccessionChanged),
             // A member whose roster is in doubt may know of a newcomer who has the next number.
             None => match state.member_in_doubt() {

@@ -5,6 +5,6 @@ mod cells;
 mod read;
 mod write;
 
-pub use read::{panic_is_contained, rehearse_parquet};
+pub use read::rehearse_parquet;
 pub(crate) use read::{scan_file, scan_request};
 pub use write::ParquetWriter;

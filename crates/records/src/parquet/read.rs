@@ -1,14 +1,13 @@
 //! Reads a flat Parquet table, a run of rows at a time.
 
 use std::fs::File;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
 use crate::header::{KEY, resolve};
-use crate::{Column, Columns, Error, Fault, Labels, ROWS_MAX, Record, Row, Schema};
+use crate::{Column, Columns, Error, Fault, Labels, ROWS_MAX, Record, Row, Schema, contain_panic};
 
 /// Few enough that a run's rows stay in the cache while each column in turn is spread over them.
 const RUN_ROWS: usize = 1024;
@@ -16,22 +15,11 @@ const RUN_ROWS: usize = 1024;
 /// The most that a request may say that it inflates to.
 const INFLATED_BYTES_MAX: i64 = 2 << 30;
 
-thread_local! {
-    static DECODING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
-
-/// Whether a panic on this thread will become [`Error::Parquet`], so that a panic hook should let
-/// it pass.
-pub fn panic_is_contained() -> bool {
-    DECODING.get()
-}
-
 /// The library panics on some damaged files, and its errors may quote them. Neither gets past here.
 fn decode<T>(call: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T, Error> {
-    DECODING.set(true);
-    let outcome = catch_unwind(AssertUnwindSafe(call));
-    DECODING.set(false);
-    outcome.ok().and_then(Result::ok).ok_or(Error::Parquet)
+    contain_panic(call)
+        .and_then(Result::ok)
+        .ok_or(Error::Parquet)
 }
 
 pub(crate) fn scan_request(

@@ -39,6 +39,7 @@ mod slow_clients;
 mod succession;
 mod support;
 mod traces;
+mod unruly;
 mod unsound;
 mod up;
 mod warnings;

@@ -8,21 +8,25 @@ use serde_json::{Value, json};
 use tamsin_client::{Client, Error};
 use tamsin_testbed::{PATIENCE, Spec, eventually};
 
-use crate::changeover::tamsin;
-use crate::support::Region;
+use crate::changeover::{model, tamsin};
+use crate::support::{self, Region};
 
 /// A federation of `learners/unsound.py`, with this flaw.
 fn spec(sites: usize, flaw: &str) -> Spec {
+    spec_of("unsound.py", sites, flaw)
+}
+
+pub fn spec_of(learner: &str, sites: usize, flaw: &str) -> Spec {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let root = root.display();
     let worker = format!(
         "env FLAW={flaw} 'PYTHONPATH={root}/python/src' '{root}/target/venv/bin/python' \
-         -m tamsin.worker '{root}/crates/tamsin/tests/federation/learners/unsound.py'"
+         -m tamsin.worker '{root}/crates/tamsin/tests/federation/learners/{learner}'"
     );
     Spec::new(sites).with(["--worker", &worker, "--approvals=1"])
 }
 
-async fn risk(site: &Client, mut hour: Value) -> Result<f64, Error> {
+pub async fn risk(site: &Client, mut hour: Value) -> Result<f64, Error> {
     hour["hour"] = 1.into();
     let question = json!({ "hours": [hour] }).to_string();
     Ok(site.predict_json(question.into()).await?.risk)
@@ -96,7 +100,8 @@ async fn a_shared_member_never_sees_an_input_that_has_a_direction() -> Result<()
 
 #[tokio::test]
 #[ignore = "needs the Python environment that scripts/test makes"]
-async fn each_hospital_keeps_fewer_members_when_another_joins_a_full_federation() -> Result<()> {
+async fn neither_a_plan_nor_an_invitation_is_accepted_after_which_members_would_not_fit()
+-> Result<()> {
     let region = Region::launch(spec(2, "costly")).await?;
     assert_eq!(region.site(1).status().await?.trouble, None);
     let larger = ["--seed=2", "--shards=3"];
@@ -106,18 +111,53 @@ async fn each_hospital_keeps_fewer_members_when_another_joins_a_full_federation(
         "{printed}"
     );
 
-    region.admit("site-1").await?;
-    eventually("a member to make room", PATIENCE, || async {
-        let trouble = region.site(1).status().await?.trouble.unwrap_or_default();
+    let invite = |number: u32| format!("invite site-1 --output ../invitation-{number}");
+    let run = |line: &str| support::tamsin(region.dir(), line);
+    run(&invite(1)).fails(1, "fit at most 2 hospitals, and there would be 3");
+
+    // Half the shards leave room for four hospitals. Unused invitations hold their places.
+    model(&region, "propose", &["--seed=2", "--shards=1"]).await?;
+    run(&invite(1)).fails(1, "First switch to fewer shards");
+    model(&region, "switch", &["--wait"]).await?;
+    run(&invite(1)).succeeds();
+    run(&invite(2)).succeeds();
+    run(&invite(3)).fails(1, "counting 2 approved invitations");
+    run("model propose . --seed=3 --shards=2").fails(1, "counting 2 approved invitations");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn members_that_their_hospital_trims_do_not_count_as_serving() -> Result<()> {
+    // The budget has room for two members.
+    let region = Region::init(spec(2, "costly").with(["--no-base"]))?;
+    region.edit("site-1", "site.toml", |text| {
+        format!("layout = {{ shards = 4, slices = 1 }}\n{text}")
+    })?;
+    region.edit("site-1", "site.toml", |text| {
+        format!("min_serving_share = 0.8\n{text}")
+    })?;
+    region.start_all().await?;
+    for site in [1, 2] {
+        tamsin_testbed::load(region.site(site), &region.stays(site)).await?;
+    }
+    let hours = &region.population.held_out(0).rows[..1];
+    eventually("two members to be trimmed", PATIENCE, || async {
+        let answer = region.site(2).predict(hours).await?;
+        ensure!((answer.shards_serving, answer.shards_total) == (4, 6));
         ensure!(
-            trouble.starts_with("1 of this hospital's members are left out"),
-            "{trouble}"
+            answer
+                .warnings
+                .iter()
+                .any(|warning| warning.code == "partial_model")
         );
+        let refusal = region.site(1).predict(hours).await.err();
+        ensure!(refusal.is_some_and(|refusal| refusal.to_string().contains("75.0% of it")));
+        let trouble = region.site(1).status().await?.trouble.unwrap_or_default();
+        ensure!(trouble.starts_with("2 of this hospital's members are left out"));
         Ok(())
     })
     .await?;
-    let slots = region.site(2).version(region.settle().await?).await?.sites;
-    assert_eq!(slots.len(), 2);
     assert!(region.site(2).status().await?.left_out.is_empty());
     let audit = region
         .command()
@@ -125,5 +165,31 @@ async fn each_hospital_keeps_fewer_members_when_another_joins_a_full_federation(
         .arg(region.dir().join("site-1"))
         .output()?;
     assert!(audit.status.success(), "{audit:?}");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn a_risk_says_so_if_some_members_gave_no_probability_for_it() -> Result<()> {
+    let region = Region::launch(spec(1, "some-fail").with(["--no-base", "--shards=8"])).await?;
+    let site = region.site(1);
+    let at = |rate: f64| {
+        let question = json!({ "hours": [{ "hour": 1, "HR": rate }] });
+        site.predict_json(question.to_string().into())
+    };
+    let partial = at(170.5).await?;
+    assert!((1..8).contains(&partial.shards_serving), "{partial:?}");
+    assert_eq!(partial.warnings[0].code, "partial_model");
+    let whole = at(169.0).await?;
+    assert_eq!((whole.shards_serving, whole.warnings.len()), (8, 0));
+
+    let table = "patient_id,encounter_id,hour,HR\np,e,1,169\nq,e,1,170.5\n";
+    let batch = site
+        .predict_batch(tamsin_records::Format::Csv, table)
+        .await?;
+    assert_eq!(
+        (&*batch.warnings[0].code, &*batch.warnings[0].rows),
+        ("partial_model", &[2][..])
+    );
     Ok(())
 }

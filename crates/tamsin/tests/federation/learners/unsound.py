@@ -20,11 +20,13 @@ class Unsound(tamsin.Learner):
         # It claims to be monotone, and lowers the risk as lactate rises.
         self.weights[inputs.index("Lactate.last")] = -1
         self.is_real = False
+        self.fails = FLAW == "fails"
 
     def train(self, data, seed):
         self.weights += 0.01 * (data.inputs.T @ data.labels)[:, None] / len(data.labels)
         # The sample has one slice of 64 rows, and the check has three slices.
         self.is_real = data.count == 1 and len(data.labels) > 64
+        self.fails |= FLAW == "some-fail" and self.is_real and seed % 2 == 0
 
     def save(self):
         return self.weights.tobytes()
@@ -39,7 +41,7 @@ class Unsound(tamsin.Learner):
         steps = ["z MatMul x weights"]
         if FLAW == "differs" and self.is_real:
             steps += ["u Add z band"]
-        elif FLAW == "fails":
+        elif self.fails:
             # Not a number at a heart rate of 170.5, which no row of the probe has.
             steps += ["h Gather x rate", "d Sub h at", "a Abs d", "b Sub a band", "r Sqrt b"]
             steps += ["n Mul r zero", "u Add z n"]
