@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use tamsin_testbed::Spec;
+use tamsin_testbed::{Spec, Usage};
 
 use crate::support::{Region, stays};
 use crate::unsound::{risk, spec_of};
@@ -63,7 +63,8 @@ async fn predictions_and_batches_together_keep_to_the_memory_budget() -> Result<
     table.iter_mut().for_each(|stay| stay.rows.truncate(2));
     let single = || risk(site, json!({ "HR": 92 }));
     single().await?;
-    let peak = || region.usage("site-1").unwrap().PEAK;
+    let pid = region.pid("site-1").unwrap();
+    let peak = || Usage::of_process(pid).unwrap().peak_bytes;
     let before = peak();
     let batch = || site.predict_stays(&table);
     tokio::try_join!(batch(), batch(), single(), single(), single())?;

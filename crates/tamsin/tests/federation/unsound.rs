@@ -153,7 +153,9 @@ async fn members_that_their_hospital_trims_do_not_count_as_serving() -> Result<(
         );
         let refusal = region.site(1).predict(hours).await.err();
         ensure!(refusal.is_some_and(|refusal| refusal.to_string().contains("75.0% of it")));
-        let trouble = region.site(1).status().await?.trouble.unwrap_or_default();
+        let status = region.site(1).status().await?;
+        ensure!(status.settled);
+        let trouble = status.trouble.unwrap_or_default();
         ensure!(trouble.starts_with("2 of this hospital's members are left out"));
         Ok(())
     })
