@@ -63,5 +63,7 @@ Runtimes pick kernels by shape, so a stay's tenth hour can get other bits in a r
 | export one step and its state | one step a row | not what anyone writes, and impossible for attention |
 | **a fixed window, padded with zeros, one output an hour** | two steps a row | shapes never vary, and tracing a transformer works |
 
+*Overturned in part: the probe missed a model that looked ahead, so [each hour now has a run of its own](served-as-trained.md#a-probe-is-not-all-inputs).*
+
 Only the last was built. It is exact only if no hour looks ahead, so every export is probed for that. That also refuses a bidirectional layer, which would have
 been trained on the future of the very label that it predicts.

@@ -26,3 +26,26 @@ The two networks that were exported wrongly are now served to within 1.2e-7 of P
 
 **Batches aborted a site** for a related reason: RTen runs in a rayon pool, and a thread of the batch's pool that waits for another pool takes further stays meanwhile, on the same
 stack. An ordinary thread now does the waiting.
+
+## A probe is not all inputs
+
+A second reading from outside found three bugs with one cause: the probe was taken to cover all inputs. Where we could, a trial gave way to a construction.
+
+| finding | now |
+|---|---|
+| A member averaged the inputs that were not clipped. A heart rate of 200 left none, RTen panicked, and the site aborted. Another did so on loading, at every restart. | Every call into a runtime is contained, and the panic hook lets it pass. The member abstains or is left out, and is named. |
+| A network pooled how far the heart rate was above 2, over the whole window. The look-ahead trial stopped at 1.5, so in a batch hour 1 got its risk from hour 5. | Each hour has a run of its own, in which later hours are zeros. A batch makes the very calls that single predictions do. |
+| A window of 336 was compared with its learner at 128 positions, so a branch that tracing dropped went unseen. | The probe fills the window. |
+
+Guarding the caller's thread is not enough: RTen works out a graph's constants in a global pool of its own, and the hook runs on the thread that panics. Those threads are marked too.
+A failed allocation cannot be contained, so the worker refuses a graph in which a patient's values set the size of an Expand, a Range or the like. A count of selected values, as from NonZero, still may.
+
+**The cost of a run for each hour.** One batch of 250 stays of 40 hours, three times, in development builds on a 32-core VM at a load of 50 to 100; processor time of the site, for each row:
+
+| | before | now |
+|---|---|---|
+| `gru.py`, two members, a window of 96 | 64 to 68 us | 1,180 to 1,270 us |
+| `trees.py` | 101 to 107 us | 122 to 150 us |
+
+A single prediction makes one run, as before. We rejected a wider trial, which the next threshold would pass, and proving causality from the graph, which needs a rule for every operator and for the values of masks.
+The probe still refuses a model that it sees look ahead, since that model was trained on another function than is served. It remains a sample: an export that is wrong only for other inputs is not found.

@@ -208,14 +208,6 @@ pub struct ShardHead {
     pub checkpoint: Digest,
 }
 
-impl ShardHead {
-    /// What a manifest says of a shard that contributes nothing.
-    pub const OUT_OF_SERVICE: Self = Self {
-        slices: 0,
-        checkpoint: Digest([0; 32]),
-    };
-}
-
 /// The public description of a contribution. It counts no records, since the difference of two
 /// counts would be the length of a stay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,7 +218,10 @@ pub struct Manifest {
     pub slices: u32,
     /// One head for each of the site's shards, in order.
     pub shards: Vec<ShardHead>,
-    /// The same for the base, in [`Layout::BASE`]; none if the model spec has no base.
+    /// The shards whose members did not fit the budget, in order. Their checkpoints are audited like
+    /// any other, and serve nowhere.
+    pub trimmed: Vec<u32>,
+    /// The heads of the base, in [`Layout::BASE`]; none if the model spec has no base.
     pub base: Vec<ShardHead>,
     /// The keyed digest of the members that all hospitals get.
     pub shared: Digest,
@@ -240,6 +235,8 @@ impl Manifest {
         let (shards, slices) = (self.shards.len(), self.slices);
         u32::try_from(shards).is_ok_and(|shards| Layout { shards, slices }.is_possible())
             && self.shards.iter().all(|head| head.slices <= slices)
+            && self.trimmed.is_sorted_by(|one, next| one < next)
+            && self.trimmed.iter().all(|&shard| (shard as usize) < shards)
             && [0, Layout::BASE.shards as usize].contains(&self.base.len())
             && (self.base.iter()).all(|head| head.slices <= Layout::BASE.slices)
     }
@@ -257,8 +254,14 @@ impl Manifest {
 
     /// Stands for all that other hospitals need not see.
     pub(crate) fn remainder(&self) -> Digest {
-        let fields = encode(&(self.slices, &self.shards, &self.base, self.home));
-        Digest::of("tamsin manifest 1", &[&fields])
+        let fields = encode(&(
+            self.slices,
+            &self.shards,
+            &self.trimmed,
+            &self.base,
+            self.home,
+        ));
+        Digest::of("tamsin manifest 2", &[&fields])
     }
 }
 
@@ -328,6 +331,7 @@ impl Contribution {
             spec,
             slices,
             shards,
+            trimmed: Vec::new(),
             base,
             shared: name_members(secret, &parts.shared),
             home: name_members(secret, &parts.home),

@@ -35,17 +35,27 @@ pub struct Coverage {
 impl Coverage {
     /// What a manifest says.
     pub fn of(manifest: &Manifest) -> Self {
-        let lengths = || manifest.shards.iter().map(|head| head.slices);
+        let lengths = || {
+            let heads = (0..).zip(&manifest.shards);
+            let kept = heads.filter(|(shard, _)| manifest.trimmed.binary_search(shard).is_err());
+            kept.map(|(_, head)| head.slices)
+        };
         let whole_shards = lengths().filter(|&it| it == manifest.slices).count() as u32;
-        let (heads, slices) = match manifest.base.is_empty() {
-            true => (&manifest.shards, manifest.slices),
-            false => (&manifest.base, Layout::BASE.slices),
+        let (slices_serving, slices_total) = match &manifest.base[..] {
+            [] => (
+                lengths().sum(),
+                manifest.shards.len() as u32 * manifest.slices,
+            ),
+            base => (
+                base.iter().map(|head| head.slices).sum(),
+                base.len() as u32 * Layout::BASE.slices,
+            ),
         };
         Self {
             whole_shards,
             partial_shards: lengths().filter(|&it| it > 0).count() as u32 - whole_shards,
-            slices_serving: heads.iter().map(|head| head.slices).sum(),
-            slices_total: heads.len() as u32 * slices,
+            slices_serving,
+            slices_total,
         }
     }
 

@@ -229,10 +229,6 @@ impl TrainingPlan {
             ModelSpec::BASE_LEARNER => Vec::new(),
             _ => budget::trim(&*self.learner, self.budget, &mut members.parts),
         };
-        // Hubs and other sites count the shards in service by their heads.
-        for &(shard, _) in &trimmed {
-            members.heads[shard as usize] = ShardHead::OUT_OF_SERVICE;
-        }
         let (base_heads, parts) = match base {
             Some(base) => {
                 let bundle = Bundle {
@@ -245,8 +241,9 @@ impl TrainingPlan {
             None => (Vec::new(), members.parts),
         };
         let (spec, slices) = (self.spec.name(), self.layout.slices);
-        let contribution =
+        let mut contribution =
             Contribution::new(&secret.0, spec, slices, members.heads, base_heads, parts);
+        contribution.manifest.trimmed = trimmed.iter().map(|&(shard, _)| shard).collect();
         let reason = |(shard, error)| format!("shard {shard}: {error}");
         (contribution, trimmed.into_iter().map(reason).collect())
     }

@@ -59,7 +59,7 @@ fn a_learner_that_cannot_be_served_as_trained_or_within_a_budget_is_refused() {
 async fn predictions_and_batches_together_keep_to_the_memory_budget() -> Result<()> {
     // One run takes 48 MB.
     let region = Region::launch(spec("wide").with(["--memory-bytes=50000000"])).await?;
-    let (site, mut table) = (region.site(1), stays(40));
+    let (site, mut table) = (region.site(1), stays(16));
     table.iter_mut().for_each(|stay| stay.rows.truncate(2));
     let single = || risk(site, json!({ "HR": 92 }));
     single().await?;

@@ -132,9 +132,7 @@ async fn members_that_their_hospital_trims_do_not_count_as_serving() -> Result<(
     // The budget has room for two members.
     let region = Region::init(spec(2, "costly").with(["--no-base"]))?;
     region.edit("site-1", "site.toml", |text| {
-        format!("layout = {{ shards = 4, slices = 1 }}\n{text}")
-    })?;
-    region.edit("site-1", "site.toml", |text| {
+        let text = text.replace("# layout = ", "layout = { shards = 4, slices = 1 } # ");
         format!("min_serving_share = 0.8\n{text}")
     })?;
     region.start_all().await?;

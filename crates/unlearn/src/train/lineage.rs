@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tamsin_learn::{Stop, Tally};
-use tamsin_protocol::{Keep, Pseudonym, Retirement, ShardHead};
+use tamsin_protocol::{Digest, Keep, Pseudonym, Retirement, ShardHead};
 
 use super::replay::Replay;
 use super::replay_queue::PendingId;
@@ -24,6 +24,11 @@ use crate::training_plan::{Portion, TrainingPlan};
 
 /// Tells lineages apart for as long as the engine is open.
 pub(crate) type LineageId = u64;
+
+const OUT_OF_SERVICE: ShardHead = ShardHead {
+    slices: 0,
+    checkpoint: Digest([0; 32]),
+};
 
 /// The learner's running combination of shards, and the checkpoint that each has in it.
 struct Aggregate {
@@ -415,7 +420,7 @@ impl Lineage {
 
     fn heads(&self, admit: Admit) -> impl Iterator<Item = ShardHead> {
         let head = move |shard| self.in_service(shard, admit).map(Checkpoint::head);
-        (self.shards()).map(move |shard| head(shard).unwrap_or(ShardHead::OUT_OF_SERVICE))
+        (self.shards()).map(move |shard| head(shard).unwrap_or(OUT_OF_SERVICE))
     }
 
     fn serves_all_of(&self, shard: u32) -> bool {
