@@ -254,14 +254,10 @@ impl Manifest {
 
     /// Stands for all that other hospitals need not see.
     pub(crate) fn remainder(&self) -> Digest {
-        let fields = encode(&(
-            self.slices,
-            &self.shards,
-            &self.trimmed,
-            &self.base,
-            self.home,
-        ));
-        Digest::of("tamsin manifest 2", &[&fields])
+        let mut fields = encode(&(self.slices, &self.shards, &self.base, self.home));
+        // Names are pinned, so a contribution with nothing trimmed keeps the name that it had.
+        fields.extend(self.trimmed.iter().flat_map(|shard| shard.to_le_bytes()));
+        Digest::of("tamsin manifest 1", &[&fields])
     }
 }
 

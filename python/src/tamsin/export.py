@@ -87,7 +87,9 @@ def _require_sizes_apart_from(given: str, graph: Any) -> None:
     for node in graph.node:
         operands = {place for place, name in enumerate(node.input) if name in dependent}
         if operands.intersection(SIZE_OPERANDS.get(node.op_type, ())):
-            raise ValueError(f"the size of a {node.op_type} depends on the inputs, so the model has no fixed cost")
+            raise ValueError(
+                f"the size of a {node.op_type} depends on the inputs, so the model has no fixed cost"
+            )
         if operands and node.op_type not in ("Shape", "Size"):
             dependent.update(name for name in node.output if name)
 

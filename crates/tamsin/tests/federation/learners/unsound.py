@@ -53,7 +53,9 @@ class Unsound(tamsin.Learner):
         else:
             steps += ["u Identity z"]
         nodes = [
-            helper.make_node(kind, operands, [result], **({"axis": 1} if kind in ("Gather", "Concat") else {}))
+            helper.make_node(
+                kind, operands, [result], **({"axis": 1} if kind in ("Gather", "Concat") else {})
+            )
             for result, kind, *operands in map(str.split, [*steps, "y Sigmoid u"])
         ]
         numbers = {"weights": self.weights, "at": [4.525], "band": [0.01], "zero": [0]}
