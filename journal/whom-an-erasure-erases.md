@@ -84,9 +84,23 @@ A reader who had seen none of this reproduced seven bugs within ten minutes, and
 | The 202, and an open status, did not name a later request for the same person. | Every form of a status names it. |
 | An officer's losing cancellation retracted her winning approval from the register. | The trail says which of the two lost. |
 | A lost request that was asked for again kept the later deadline. | The earlier time of acceptance stands. |
-| (From a second reader.) A recovery made a complete request wait for an open one that was linked to it later, and so moved its `completed_at`. | A person is joined only by links that precede its request. |
+| (From the reader of ids and lists.) A recovery made a complete request wait for an open one that was linked to it later, and so moved its `completed_at`. | A person is joined only by links that precede its request. |
 
 What they had in common: the design treated a leftover link as if it were a late one, and a list as if it were its pairs.
+
+## What the second reader found
+
+| bug | rule that now holds |
+|---|---|
+| Our cure for the cancelled list overshot: it also withdrew a pair that another hospital's right list had named since. | A narrower list *seconds* the pairs that it repeats, and a cancellation leaves those. |
+| A completion's times were lost if one holder had been away, since each holder kept only its own receipt. | Every holder keeps all the receipts of the person. |
+| A site and a hub that were restored together checked the trail against each other, before the rollback was noticed. | Every recovery leaves a line that says that the trail could not be vouched for. |
+| An export did not show that line. | It now has a period, like a gap. |
+| A restored trail brought back a cancelled list, which could be approved. | A gap puts the lists that were waiting in doubt. They must be sent again. |
+| Linked identifiers that were counted but not erased were never counted again. | Only an identifier that was asked for by name is free the second time. |
+| A recovery made a reviewed request wait for a draft that was approved later. | It waits only for earlier requests, and for those that it would have taken along. |
+
+In each, a fact was inferred from a stand-in: a position for a list, "recorded" for "erased".
 
 ## What it costs
 

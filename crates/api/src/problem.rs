@@ -133,7 +133,8 @@ impl Refusal {
             Self::ApprovalRequired(_) => (StatusCode::CONFLICT, "approval-required"),
             Self::Office(Office::OwnDraft) => (StatusCode::FORBIDDEN, "own-draft"),
             Self::DraftChanged(_) => (StatusCode::CONFLICT, "draft-changed"),
-            Self::DraftDecided | Self::Office(Office::Approved | Office::Cancelled) => {
+            Self::DraftDecided
+            | Self::Office(Office::Approved | Office::Cancelled | Office::InDoubt) => {
                 (StatusCode::CONFLICT, "draft-decided")
             }
             Self::Overloaded | Self::Office(Office::TooManyDrafts) => {

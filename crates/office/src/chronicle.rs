@@ -25,12 +25,17 @@ pub(crate) struct Chronicle {
     gaps: Vec<Event>,
     /// The ids of the original events that the site started with, until they are checked.
     ids_at_start: Vec<i64>,
+    /// When the last of those events was, if there was any.
+    last_before_start: Option<Timestamp>,
     is_checked: bool,
+    /// Whether the last mark that the ledger showed was stale.
+    was_stale: bool,
 }
 
 impl Chronicle {
     pub(crate) fn replay(&mut self, id: i64, event: &Event) {
         self.ids_at_start.extend(is_original(event).then_some(id));
+        self.last_before_start = Some(event.at);
         self.apply(event);
     }
 
@@ -44,26 +49,30 @@ impl Chronicle {
                 let case = self.cases.entry(reference.to_lowercase()).or_default();
                 case.extend(Patients::of(event).asked());
             }
-            (Action::Gap, _) => self.gaps.push(event.clone()),
+            (Action::Gap | Action::Unwitnessed, _) => self.gaps.push(event.clone()),
             _ => {}
         }
     }
 
     /// The gap, if the site started with less than the ledger has `witnessed`. Only the first call
-    /// can find one, since a running site loses nothing that was durable.
+    /// can find one, since a running site loses nothing that was durable. But that call may have
+    /// trusted a ledger that had been rolled back too, so each recovery gets its line.
     fn find_gap(&mut self, witnessed: TrailMark) -> Option<Event> {
+        let was_stale = std::mem::replace(&mut self.was_stale, witnessed.is_stale);
         if std::mem::replace(&mut self.is_checked, true) {
-            return None;
+            return (witnessed.is_stale && !was_stale).then(|| unwitnessed(self.last_before_start));
         }
         let mut kept = std::mem::take(&mut self.ids_at_start);
-        let was_empty = kept.is_empty();
         kept.retain(|&id| id <= witnessed.last_id);
         // An old backup may be longer than the trail that it replaces, but lacks its last event.
         let lacks_last = witnessed.events > 0 && kept.last() != Some(&witnessed.last_id);
         let missing = witnessed.events.saturating_sub(kept.len() as u64);
         let missing = missing.max(lacks_last.into());
         if missing == 0 && witnessed.is_stale {
-            return Some(unwitnessed(was_empty));
+            return Some(
+                self.last_before_start
+                    .map_or_else(emptied, |since| unwitnessed(Some(since))),
+            );
         }
         // Ids are times in microseconds. If the last event is there, any earlier one may be lost.
         let last_kept = kept.last().filter(|&&id| id != witnessed.last_id);
@@ -81,12 +90,19 @@ impl Chronicle {
     }
 }
 
-/// What to say at a start, if the ledger has lost its word on how long the trail was.
-fn unwitnessed(was_empty: bool) -> Event {
-    if !was_empty {
-        let detail = "the ledger was recovered, and cannot show whether this trail is an old copy";
-        return Event::anonymous(Action::Unwitnessed).detail(detail);
+/// The ledger has lost its word on how long the trail was, so events `since` the last one before this
+/// start may be missing.
+fn unwitnessed(since: Option<Timestamp>) -> Event {
+    let detail = "the ledger was recovered, and cannot show whether the trail was an old copy at the \
+                  site's last start";
+    Event {
+        since: Some(since.unwrap_or(Timestamp(0))),
+        ..Event::anonymous(Action::Unwitnessed).detail(detail)
     }
+}
+
+/// The same, if the trail had nothing at this start.
+fn emptied() -> Event {
     let detail = "the trail was empty at this start, and the ledger has lost its count of the \
                   earlier events";
     Event {
@@ -124,7 +140,12 @@ impl Office {
         }
     }
 
-    /// Every gap that was ever marked, oldest first.
+    /// Whether the trail has been compared with the ledger since the site started.
+    pub fn is_checked(&self) -> bool {
+        lock(&self.chronicle).is_checked
+    }
+
+    /// Every gap that was ever marked, and every time that one could not be ruled out, oldest first.
     pub fn gaps(&self) -> Vec<Event> {
         lock(&self.chronicle).gaps.clone()
     }
@@ -220,6 +241,19 @@ mod tests {
     fn a_long_old_backup_does_not_pass_for_the_short_trail_that_it_replaces() {
         assert_eq!(finding(&[1, 2, 3], (9, 2), false), Some(Action::Gap));
         assert_eq!(finding(&[8, 9, 10], (9, 2), false), None);
+    }
+
+    #[test]
+    fn a_recovery_casts_doubt_on_a_check_that_was_made_before_it() {
+        let mut chronicle = Chronicle::default();
+        let findings = [false, true, true, false].map(|is_stale| {
+            let mark = TrailMark {
+                is_stale,
+                ..TrailMark::default()
+            };
+            chronicle.find_gap(mark).map(|event| event.action)
+        });
+        assert_eq!(findings, [None, Some(Action::Unwitnessed), None, None]);
     }
 
     #[test]

@@ -21,6 +21,12 @@ pub enum Error {
     /// The draft cannot be approved any more.
     #[error("the draft was cancelled; send the list again to make a new one")]
     Cancelled,
+    /// The draft may have been cancelled in events that the trail has lost.
+    #[error(
+        "the audit trail has lost events since this draft was made, and one may have cancelled it; \
+         cancel it, and send the list again if it is still wanted"
+    )]
+    InDoubt,
     /// There is no room for another draft.
     #[error("too many drafts are waiting; approve or cancel some, and try again")]
     TooManyDrafts,

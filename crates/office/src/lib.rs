@@ -201,6 +201,7 @@ impl Office {
         let is_same = |list: &List| {
             (list.request.requested_by == who && list.request.reference == event.reference)
                 && list.patients == patients
+                && list.stage != ListStage::InDoubt
         };
         if let Some((id, _)) = register.open_lists().find(|(_, list)| is_same(list)) {
             return Ok(Ruling::Draft(id.clone()));
@@ -257,6 +258,7 @@ impl Office {
         let list = register.lists.get(id).ok_or(Error::UnknownDraft)?;
         match list.stage {
             ListStage::Cancelled => return Err(Error::Cancelled),
+            ListStage::InDoubt => return Err(Error::InDoubt),
             ListStage::Waiting if list.request.requested_by == who => return Err(Error::OwnDraft),
             ListStage::Waiting => {
                 let event = patients.in_event(decision(Action::DraftApproved, who, id, list));
@@ -272,6 +274,7 @@ impl Office {
         let list = self.list(id).ok_or(Error::UnknownDraft)?;
         match list.stage {
             ListStage::Approved | ListStage::Submitted => Ok(list.patients),
+            ListStage::InDoubt => Err(Error::InDoubt),
             ListStage::Waiting | ListStage::Cancelled => Err(Error::Cancelled),
         }
     }
@@ -317,7 +320,7 @@ impl Office {
         let list = register.lists.get(id).ok_or(Error::UnknownDraft)?;
         match list.stage {
             ListStage::Approved | ListStage::Submitted => return Err(Error::Approved),
-            ListStage::Waiting => {
+            ListStage::Waiting | ListStage::InDoubt => {
                 let event = decision(Action::DraftCancelled, who, id, list);
                 self.append(&mut register, event, Urgency::Awaited);
             }

@@ -28,7 +28,7 @@ pub struct List {
 impl List {
     /// Whether it still needs somebody.
     pub fn is_open(&self) -> bool {
-        matches!(self.stage, ListStage::Waiting | ListStage::Approved)
+        !matches!(self.stage, ListStage::Submitted | ListStage::Cancelled)
     }
 }
 
@@ -37,6 +37,8 @@ impl List {
 pub enum ListStage {
     /// Nobody has decided.
     Waiting,
+    /// It was waiting when the trail lost events, of which one may have cancelled it.
+    InDoubt,
     /// Approved, but the ledger is not known to have it.
     Approved,
     /// The ledger has it.
@@ -53,8 +55,8 @@ pub(crate) struct Register {
     later: HashMap<Pseudonym, Vec<Arc<Request>>>,
     /// When each person lately erased patients with no approval, and how many.
     erased_alone: HashMap<String, VecDeque<(Timestamp, u64)>>,
-    /// Those whose first request was the approval of a link's draft. The ledger may never have heard
-    /// of it, and another site may have cancelled the draft since, so they still count against limits.
+    /// Those that were recorded without being named: by a link, or by the approval of a link's draft.
+    /// The ledger may not have erased them, so they still count against limits.
     uncounted: HashSet<Pseudonym>,
     pub lists: BTreeMap<String, List>,
     /// What each person was called when they last signed in.
@@ -74,6 +76,9 @@ impl Register {
     }
 
     pub(crate) fn apply(&mut self, event: &Event) {
+        if matches!(event.action, Action::Gap | Action::Unwitnessed) {
+            self.doubt_lists(event);
+        }
         let Some(who) = &event.who else { return };
         if let Some(name) = &event.display_name {
             self.people.insert(who.clone(), name.clone());
@@ -114,6 +119,28 @@ impl Register {
                 _ = self.link_senders.insert(who.clone())
             }
             _ => {}
+        }
+        if matches!(
+            event.action,
+            Action::ErasureRequested | Action::DraftApproved
+        ) && self.approval.is_some()
+        {
+            let named = event
+                .pseudonyms
+                .len()
+                .saturating_sub(event.linked.unwrap_or_default() as usize);
+            self.uncounted.extend(&event.pseudonyms[named..]);
+        }
+    }
+
+    /// The events that are lost may have cancelled any list that was waiting before them.
+    fn doubt_lists(&mut self, loss: &Event) {
+        let before = loss.since.filter(|_| loss.action == Action::Unwitnessed);
+        for list in self.lists.values_mut() {
+            let is_older = list.request.requested_at <= before.unwrap_or(loss.at);
+            if list.stage == ListStage::Waiting && is_older {
+                list.stage = ListStage::InDoubt;
+            }
         }
     }
 
@@ -214,7 +241,9 @@ impl Register {
         if new.is_empty() {
             return;
         }
-        self.uncounted.retain(|pseudonym| !new.contains(pseudonym));
+        for pseudonym in &new {
+            self.uncounted.remove(pseudonym);
+        }
         let lately = self.erased_alone.entry(who.into()).or_default();
         lately.push_back((now, new.len() as u64));
         while (lately.pop_front_if(|(at, _)| !is_within(approval, *at, now))).is_some() {}
@@ -246,6 +275,17 @@ mod tests {
         assert!(!needs("ann", &[3, 4, 5], 1000));
         assert!(!needs("bob", &[3, 4, 5], 0));
         assert!(needs("bob", &[3, 4, 5, 6], 0));
+    }
+
+    #[test]
+    fn an_identifier_that_a_link_brought_in_buys_no_later_allowance() {
+        let within = Duration::from_secs(1);
+        let mut register = Register::new(Some(Approval { above: 0, within }));
+        let [named, linked] = [1, 2].map(|byte| Pseudonym([byte; 16]));
+        let request = Event::new(Action::ErasureRequested, "ann");
+        register.apply(&Patients::new(&[named], [linked]).in_event(request));
+        let needs = |id| register.needs_approval("ann", &[id], Timestamp(u64::MAX));
+        assert_eq!([named, linked].map(needs), [false, true]);
     }
 
     #[test]

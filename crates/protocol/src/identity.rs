@@ -47,6 +47,8 @@ pub struct PatientLink {
     pub state: LinkState,
     /// Whether an end was erased already. A recovery can bring the link back without that erasure.
     pub late: bool,
+    /// Whether another list has named the same two, so that cancelling the first list leaves it.
+    pub seconded: bool,
     /// Who put it in this state.
     pub author: Author,
     /// When. The links of one list share their position.
@@ -86,7 +88,11 @@ impl PatientLink {
             one.position.precedes(other.position) && one.position != other.position
         };
         let position = self.position.join(shown.position);
+        let seconded = self.seconded || shown.seconded;
         match (self.state, shown.state) {
+            _ if (Self { seconded, ..self }) == (Self { seconded, ..shown }) => {
+                Self { seconded, ..self }
+            }
             (Made, Made) if shown.position < self.position => shown,
             (_, Made) => self,
             (Made, _) => shown,

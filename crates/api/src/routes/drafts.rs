@@ -15,6 +15,7 @@ use tamsin_protocol::{Answer, ErasureOrder, LinkRefusal, Position, Pseudonym, Qu
 use utoipa::IntoParams;
 
 use super::erasures::{Options, acknowledge};
+use super::follower;
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
 use crate::problem::{Refusal, Result};
@@ -147,6 +148,11 @@ async fn approve_list(
     shown: Shown,
     options: Options,
 ) -> Result<Response> {
+    // Until the ledger has been asked, a restored trail may show a cancelled list as waiting.
+    if !app.office.is_checked() && follower::catch_up_briefly(app).await.is_none() {
+        let reason = "this site has yet to compare its audit trail with the ledger";
+        return Err(tamsin_site::Error::unavailable(reason).into());
+    }
     let list = app.office.list(id).ok_or(Error::UnknownDraft)?;
     let current = review_list(app, &list).await;
     if let (ListStage::Waiting, Ok(review)) = (list.stage, &current) {

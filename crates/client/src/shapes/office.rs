@@ -178,7 +178,7 @@ pub enum Action {
     /// At least `count` events are missing from the time between `since` and `at`, because the
     /// trail was emptied, restored or damaged.
     Gap,
-    /// The site started after a loss of the ledger, which therefore could not check the trail.
+    /// The ledger was recovered, and so could not vouch that the trail is whole.
     Unwitnessed,
     /// The ledger has requests to erase these patients of this hospital, from `asked_at_site`.
     PatientsErased,

@@ -129,11 +129,14 @@ impl EntryBuilder<'_> {
         self.links.reach(start, |link, to| {
             let from = link.other_end(to).pseudonym;
             let cause = request_for(batch, from);
-            if self.request_for(batch, to).is_some() {
-                // A recovery must not make a request wait for somebody who was linked to it later.
-                return [first, cause]
-                    .iter()
-                    .any(|each| link.position.precedes(each.position));
+            if let Some(other) = self.request_for(batch, to) {
+                // A recovery must not make a request wait for what was linked or approved after it.
+                let was_known = |request: ErasureRequest| {
+                    link.position.precedes(request.position)
+                        && other.position.precedes(request.position)
+                };
+                let was_due = link.is_followed_at(cause.position) && !cause.reviewed;
+                return was_known(first) || was_known(cause) || was_due;
             }
             let was_shown = || taken_along.contains(&from) && reviewed.contains(&to);
             let follows = link.is_followed_at(cause.position) && (!cause.reviewed || was_shown());

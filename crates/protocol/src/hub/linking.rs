@@ -60,6 +60,7 @@ impl<'a> EntryBuilder<'a> {
                 systems: [one.system, other.system],
                 state: LinkState::Made,
                 late: self.is_erased(one.pseudonym) || self.is_erased(other.pseudonym),
+                seconded: false,
                 author,
                 position,
             })
@@ -82,6 +83,12 @@ impl<'a> EntryBuilder<'a> {
                 reply.withdrawn.push(row);
                 continue;
             }
+            let named = list.iter().map(|end| end.pseudonym).collect();
+            // A list with an erased identifier may be cancelled itself, so it seconds no other.
+            let seconded_lists = match links.iter().any(|link| link.late) {
+                true => BTreeSet::new(),
+                false => attempt.graph.lists_beyond(&named),
+            };
             for link in links {
                 let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
                 match attempt.graph.get(link.ends) {
@@ -94,6 +101,12 @@ impl<'a> EntryBuilder<'a> {
                     None => attempt.set(link),
                     Some(known) if self.is_hidden_draft(author.site, known) => {
                         repeated_drafts.push(known.ends);
+                    }
+                    Some(known) if !known.seconded && seconded_lists.contains(&known.position) => {
+                        attempt.set(PatientLink {
+                            seconded: true,
+                            ..known
+                        });
                     }
                     Some(_) => {}
                 }

@@ -94,12 +94,10 @@ impl State {
         };
         let is_news = |&(pseudonym, completed): &(Pseudonym, LogIndex)| {
             let is_orphan = self.taker(pseudonym).is_none();
-            is_orphan || (completed >= log_index && self.keepers(pseudonym, None).contains(&site))
+            is_orphan || (completed >= log_index && self.keepers(pseudonym).contains(&site))
         };
         let news = self.erasures.completed_since(since).filter(is_news);
-        let mut completions = self.completions(news.map(|(pseudonym, _)| pseudonym).collect());
-        completions.retain(|kept| self.keepers(kept.pseudonym, kept.holder).contains(&site));
-        completions
+        self.completions(news.map(|(pseudonym, _)| pseudonym).collect())
     }
 
     /// One for each holder of each of these identifiers that is complete, or one without a holder.
@@ -128,21 +126,15 @@ impl State {
         completions
     }
 
-    /// Who keeps a completion: the site that took the request, or all once that site is removed, and
-    /// the `holder` that it names. If it names none, all who held the person keep it.
-    pub(crate) fn keepers(&self, pseudonym: Pseudonym, holder: Option<SiteId>) -> BTreeSet<SiteId> {
+    /// Who keeps the completions of `pseudonym`: all who held the person, and the site that took the
+    /// request, or every site once that one is removed. So any one of them can bring the times back.
+    pub(crate) fn keepers(&self, pseudonym: Pseudonym) -> BTreeSet<SiteId> {
         let Some(taker) = self.taker(pseudonym) else {
             return self.members().map(|(site, _)| site).collect();
         };
-        let mut keepers = BTreeSet::from([taker]);
-        match holder {
-            Some(holder) => _ = keepers.insert(holder),
-            None => {
-                let person = self.erasures.members(pseudonym);
-                keepers.extend(person.flat_map(|&(member, _)| self.holders_of(member)));
-            }
-        }
-        keepers
+        let person = self.erasures.members(pseudonym);
+        let holders = person.flat_map(|&(member, _)| self.holders_of(member));
+        holders.chain([taker]).collect()
     }
 
     /// The site that took the request, unless it has been removed.

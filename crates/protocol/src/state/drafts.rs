@@ -86,11 +86,14 @@ impl State {
     }
 
     /// The links that cancelling a draft withdraws: those that wait, and the others that the same list
-    /// made to the waiting identifiers. If the list was wrong, none of them can be trusted.
+    /// made to the waiting identifiers. If the list was wrong, none of them can be trusted, unless
+    /// another list has seconded it.
     pub fn links_of_draft(&self, position: Position) -> Vec<PatientLink> {
         let waiting = self.draft(position).into_iter();
         let links = self.links_of(waiting.map(|each| each.waiting().pseudonym).unique());
         let of_the_list = links.filter(|link| link.position == position);
+        let of_the_list =
+            of_the_list.filter(|&link| !link.seconded || self.as_waiting(link).is_some());
         of_the_list.unique_by(|link| link.ends).collect()
     }
 

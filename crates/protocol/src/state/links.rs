@@ -9,7 +9,7 @@ use super::paged::Map;
 use crate::{Author, LinkState, LogIndex, PatientLink, Position, Pseudonym, Tag};
 
 /// A [`PatientLink`] without its ends, which are its key.
-type Details = ([Tag; 2], LinkState, bool, Author, Position);
+type Details = ([Tag; 2], LinkState, [bool; 2], Author, Position);
 
 /// Every link ever made or withdrawn.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ impl Links {
         let details = (
             link.systems,
             link.state,
-            link.late,
+            [link.late, link.seconded],
             link.author,
             link.position,
         );
@@ -42,12 +42,13 @@ impl Links {
     }
 
     pub(crate) fn get(&self, ends: [Pseudonym; 2]) -> Option<PatientLink> {
-        let (systems, state, late, author, position) = self.by_ends.get(ends)?;
+        let (systems, state, [late, seconded], author, position) = self.by_ends.get(ends)?;
         Some(PatientLink {
             ends,
             systems,
             state,
             late,
+            seconded,
             author,
             position,
         })
@@ -113,6 +114,15 @@ impl Graph<'_> {
         let ways = [of, Pseudonym::default()]..=[of, Pseudonym([u8::MAX; 16])];
         let unwritten = self.unwritten.range(ways).filter(|(_, link)| link.holds());
         written.chain(unwritten.map(|(&[_, to], _)| to))
+    }
+
+    /// The positions of the lists that link any of these identifiers to one that is not among them.
+    pub(crate) fn lists_beyond(&self, list: &BTreeSet<Pseudonym>) -> BTreeSet<Position> {
+        let outward = list.iter().flat_map(|&from| {
+            let others = self.neighbours(from).filter(|to| !list.contains(to));
+            others.filter_map(move |to| self.get(ends(from, to)))
+        });
+        outward.map(|link| link.position).collect()
     }
 
     /// Every identifier of the person who has this one.

@@ -142,3 +142,17 @@ fn a_later_request_for_a_linked_identifier_does_not_move_the_first_ones_times() 
     let completed_ms = |script: &Script| script.status(UNHELD).unwrap().completed_ms.unwrap();
     assert_eq!(completed_ms(&script), completed_ms(&lost));
 }
+
+#[test]
+fn one_holder_brings_back_the_times_of_an_erasure_that_had_two() {
+    let mut lost = Script::new();
+    lost.enrol(BYSTANDER, PATIENT);
+    let erased_at = lost.erase();
+    for holder in BOTH {
+        lost.offer(holder, erased_at, "without the patient");
+    }
+    finish(&mut lost, &BOTH);
+
+    let script = recovered(&lost, receipts(&lost, HOLDER), &BOTH);
+    assert_eq!(overdue_in_four_days(&script), 0);
+}

@@ -152,6 +152,21 @@ fn cancelling_a_draft_withdraws_its_whole_list() {
 }
 
 #[test]
+fn cancelling_a_draft_leaves_a_pair_that_another_list_has_named_too() {
+    let wrong = [PATIENT, ALIAS, UNHELD];
+    for (second, stays_linked) in [(&wrong[1..], true), (&wrong[..], false)] {
+        let mut script = with_alias();
+        script.erase();
+        let draft = script.link_late(HOLDER, &wrong);
+        script.call(BYSTANDER, add(&[second]));
+        let links = script.hub.state().links_of_draft(draft.link.position);
+        script.call(HOLDER, by_somebody(LinkAction::Cancel(links)));
+        script.call(HOLDER, Call::erase([ALIAS]));
+        assert_eq!(script.status(UNHELD).is_some(), stays_linked);
+    }
+}
+
+#[test]
 fn an_open_request_names_a_later_one_for_the_same_person() {
     let mut script = with_alias();
     script.erase();
@@ -324,6 +339,18 @@ fn a_recovery_does_not_make_a_request_wait_for_an_erasure_that_was_linked_to_it_
         (status.stage, status.unfinished),
         (Stage::Complete, vec![PATIENT])
     );
+}
+
+#[test]
+fn a_recovery_does_not_make_a_reviewed_request_wait_for_a_draft_that_was_approved_later() {
+    let mut lost = Script::new();
+    lost.call(HOLDER, add(&[&[UNHELD, STRANGER, PATIENT]]));
+    lost.call(HOLDER, erase_reviewed(UNHELD, &[STRANGER]));
+    lost.call(HOLDER, Call::erase([PATIENT]));
+
+    let mut script = Script::new();
+    script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+    assert_eq!(script.status(UNHELD).unwrap().identifiers, 2);
 }
 
 #[test]

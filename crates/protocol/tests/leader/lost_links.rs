@@ -20,6 +20,7 @@ fn give_back(state: LinkState, epoch: u32, wall_ms: Millis) -> Call {
         systems: Default::default(),
         state,
         late: false,
+        seconded: false,
         author: Author {
             site: SiteId(HOLDER),
             name: Tag::default(),

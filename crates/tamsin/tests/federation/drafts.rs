@@ -194,6 +194,38 @@ async fn nobody_approves_a_list_that_her_earlier_link_adds_to_even_while_no_hub_
 }
 
 #[tokio::test]
+async fn a_cancelled_list_that_a_restored_trail_brings_back_cannot_be_approved() -> Result<()> {
+    let cluster = hospitals(1, Some(0)).await?;
+    let (site, ann) = (cluster.site(1), caller(&cluster, 1, "ann", Role::Erase)?);
+    let patients = ids(&["A"]);
+    let ask = || retry(PATIENCE, || ann.erase(&patients, State::Accepted));
+    let id = ask().await.unwrap_err().draft().unwrap().to_owned();
+    cluster.kill("site-1");
+    let backup = cluster.backup("site-1")?;
+    cluster.start("site-1")?;
+    retry(PATIENCE, || ann.cancel_draft(&id)).await?;
+    eventually(
+        "the ledger to witness the cancellation",
+        PATIENCE,
+        || async {
+            ensure!(site.latest_events(None).await?.is_witnessed);
+            Ok(())
+        },
+    )
+    .await?;
+
+    cluster.kill("site-1");
+    cluster.restore("site-1", &backup)?;
+    cluster.start("site-1")?;
+    assert_eq!(
+        refusal(retry(PATIENCE, || site.approve_draft(&id, None)).await),
+        "draft-decided"
+    );
+    let again = ask().await.unwrap_err();
+    approve(site, again.draft().unwrap(), None).await
+}
+
+#[tokio::test]
 async fn a_link_draft_that_has_grown_is_approved_only_as_it_is_now() -> Result<()> {
     let cluster = hospitals(2, None).await?;
     let (site, feed) = (cluster.site(1), caller(&cluster, 1, "feed", Role::Load)?);

@@ -127,7 +127,7 @@ impl LeaderState {
         }
         let completed = state.erasures().completed_since(state.last_index());
         for completion in state.completions(completed.map(|(pseudonym, _)| pseudonym).collect()) {
-            let keepers = state.keepers(completion.pseudonym, completion.holder);
+            let keepers = state.keepers(completion.pseudonym);
             give(keepers, &[Subject::Completion(completion)]);
         }
         for (site, copies) in copies {
